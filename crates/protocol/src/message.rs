@@ -1,0 +1,111 @@
+//! What daemons say to each other, and to the console that collects the job's output.
+//!
+//! Any message may be lost, repeated or overtaken. Each states absolute positions, so the next
+//! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
+
+use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Time};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    /// The body is the stream's bytes from `at`.
+    Payload { from: Life, to: Destination, at: u64 },
+    Offer(Offer),
+    Want(Want),
+
+    /// The body is the writer's receipts from `at`. It may be empty, to ask what the logger has.
+    Receipts { writer: Writer, span: ReceiptSpan, at: u64, sent: Time },
+    /// The logger has the writer's receipts up to `end`. `sent` is echoed. If `gap`, it had to drop some.
+    Saved { writer: Writer, end: u64, sent: Time, gap: bool },
+
+    /// Asks what the vault holds, and lets it delete whatever is older than `durable`.
+    Inquire { writer: Writer, durable: Option<CheckpointId> },
+    Holding { writer: Writer, checkpoints: Vec<CheckpointId> },
+    /// Asks a vault to send its copy to another.
+    Forward { checkpoint: CheckpointId, to: MachineId },
+
+    /// Makes a logger and vault refuse all earlier incarnations, and then say what they hold.
+    Seal { by: Life },
+    Sealed { by: Life, receipts: Option<ReceiptLog>, checkpoint: Option<CheckpointId> },
+    /// Asks a sealed logger for some of the receipts that `writer` left, from `at`.
+    Read { by: Life, writer: Incarnation, at: u64 },
+    /// The body is the receipts asked for.
+    Excerpt { by: Life, writer: Incarnation, at: u64 },
+}
+
+/// From a sender: the state of its stream. Always answered with a [`Want`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    pub from: Life,
+    pub to: Destination,
+    /// Everything before this has been freed. A console that has no history starts here.
+    pub base: Mark,
+    /// How far it has transmitted. A receiver that has less asks for a rewind.
+    pub sent: u64,
+    /// Whether it has more to send than it has been allowed.
+    pub starved: bool,
+    pub pressure: Pressure,
+}
+
+/// How badly a sender needs its receiver to checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Pressure {
+    None,
+    /// The sender log is filling.
+    Filling,
+    /// The sender log is full, and the sender is waiting.
+    Full,
+}
+
+/// From a receiver: what it has, and how much more it will take.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Want {
+    /// The sending rank.
+    pub of: Rank,
+    pub by: Destination,
+    /// The receiver's incarnation. A console gives 0.
+    pub incarnation: Incarnation,
+    pub received: Mark,
+    /// The sender may transmit up to this position.
+    pub limit: u64,
+    /// What the receiver's durable checkpoint contains, or what a console has written and synced.
+    pub covered: Mark,
+    /// Bytes were lost on the way: transmit again from `received`.
+    pub rewind: bool,
+}
+
+/// Who is writing to a replica, and as a member of which set it is being asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Writer {
+    pub life: Life,
+    pub set: u64,
+}
+
+/// The bounds that a writer puts on its receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReceiptSpan {
+    /// Receipts before this are covered by a durable checkpoint.
+    pub base: u64,
+    /// Where the receipts that the writer inherited end. A shorter copy must not be trusted.
+    pub inherited: u64,
+}
+
+/// A logger's best copy of a rank's receipts. Recovery takes the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReceiptLog {
+    pub writer: Incarnation,
+    pub end: u64,
+    pub base: u64,
+}
+
+impl Message {
+    /// Appends the message to `frame`. Its body, if any, goes after it.
+    pub fn encode(&self, frame: &mut Vec<u8>) {
+        postcard::to_io(self, frame).expect("a Vec accepts every write");
+    }
+
+    /// Splits a frame into its message and body.
+    pub fn decode(frame: &[u8]) -> Option<(Message, &[u8])> {
+        postcard::take_from_bytes(frame).ok()
+    }
+}

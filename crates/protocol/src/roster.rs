@@ -1,0 +1,119 @@
+//! What the consensus group has decided: which machines exist, and where each rank and its replicas are.
+//!
+//! The data path only reads the roster, and may skip versions. It asks for changes with a
+//! [`Proposal`]. The rules that turn proposals into the next roster are in `regrow-control`.
+
+use crate::{Incarnation, Life, MachineId, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster {
+    /// Grows with every change.
+    pub version: u64,
+    pub machines: BTreeMap<MachineId, Machine>,
+    /// Indexed by rank. Empty until the job has started.
+    pub ranks: Vec<Placement>,
+    pub end: Option<End>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Machine {
+    pub name: String,
+    pub rack: String,
+    pub address: SocketAddr,
+    pub pid: u32,
+    /// Machines with equal values compute the same bits, so a rank may move between them.
+    pub platform: u64,
+    /// Final: a lost machine's ranks have been replaced, and nothing that it holds counts.
+    pub lost: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    pub machine: MachineId,
+    pub incarnation: Incarnation,
+    /// Every set that may hold the rank's saved receipts or durable checkpoint, oldest first.
+    /// The current incarnation writes to the last, which is always its own.
+    pub sets: Vec<ReplicaSet>,
+    /// True from a restart until [`Proposal::CaughtUp`].
+    pub recovering: bool,
+    /// The rank's exit code. It stays, even if the rank is later restarted to serve its log.
+    pub exit: Option<i32>,
+}
+
+/// Machines of which any k may acknowledge a rank's receipts and checkpoints.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaSet {
+    /// The roster version that made this set. It differs between any two sets of a rank.
+    pub version: u64,
+    /// The only incarnation that writes to it.
+    pub writer: Incarnation,
+    /// Between k and 2k-1 machines in order of preference, starting with the writer's own.
+    pub members: Arc<[MachineId]>,
+}
+
+impl ReplicaSet {
+    /// Whether the members that `answer` include one of any `k` that acknowledged something.
+    pub fn is_readable(&self, k: usize, answer: impl Fn(MachineId) -> bool) -> bool {
+        self.members.iter().filter(|&&member| !answer(member)).count() < k
+    }
+}
+
+/// How the job ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct End {
+    pub code: i32,
+    /// True if Regrow gave up, and false if the program or its user ended the job.
+    pub halted: bool,
+    /// What to tell the user. Empty after a normal finish.
+    pub report: String,
+}
+
+/// A change that a daemon asks for. Each is idempotent, and void if its `life` has been replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Proposal {
+    /// A signal killed the rank after `progress` sends and receives. Restart it where it is.
+    Crashed { life: Life, signal: i32, progress: u64 },
+    /// The rank cannot be started or restored on its machine. Try another, or halt.
+    Unfit { life: Life, reason: String },
+    /// The rank has been restored from this checkpoint (0 for the program's start), and is replaying.
+    Restored { life: Life, checkpoint: u64 },
+    /// The rank has replayed all of its receipts.
+    CaughtUp { life: Life },
+    /// All that the rank needs is on k members of the set with this version. Forget older sets.
+    Settled { life: Life, set: u64 },
+    /// The rank has exited, its receipts are saved, and its output has been handed over.
+    Exited { life: Life, code: i32 },
+    /// The rank called `MPI_Abort`. End the job with `code`.
+    Abort { life: Life, code: i32 },
+    /// The rank exited without `MPI_Finalize`, and the others have not followed. End the job with
+    /// the code of the lowest rank that failed, or 1.
+    Deserted { life: Life },
+    /// The rank cannot go on to a right answer. End the job with code 70.
+    Halt { life: Life, reason: String },
+    /// The user sent this signal to the launcher. End the job with 128 + `signal`.
+    Interrupt { signal: i32 },
+}
+
+impl Roster {
+    pub fn placement(&self, rank: Rank) -> Option<&Placement> {
+        self.ranks.get(rank as usize)
+    }
+
+    /// Whether a later incarnation has been decided.
+    pub fn has_replaced(&self, life: Life) -> bool {
+        self.placement(life.rank).is_some_and(|placement| placement.incarnation > life.incarnation)
+    }
+
+    pub fn is_lost(&self, machine: MachineId) -> bool {
+        self.machines.get(&machine).is_none_or(|machine| machine.lost)
+    }
+
+    /// The name to show a user.
+    pub fn name(&self, machine: MachineId) -> &str {
+        self.machines.get(&machine).map_or("an unknown machine", |machine| &machine.name)
+    }
+}
