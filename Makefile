@@ -1,0 +1,39 @@
+# make                      build, and lay the result out in $(BUILD) as it would be installed
+# make install PREFIX=DIR   the same layout in DIR
+# make demo                 run the coastal model, kill a machine, and check the answer
+# make test                 formatting, lints and every test
+
+BUILD ?= build
+PREFIX ?= /usr/local
+CARGO ?= cargo
+CARGO_TARGET_DIR ?= target
+export CARGO CARGO_TARGET_DIR
+
+RELEASE := $(CARGO_TARGET_DIR)/release
+
+.PHONY: all release install packages demo test clean
+.NOTPARALLEL:
+
+all: release
+	@scripts/stage "$(RELEASE)" "$(BUILD)"
+
+release:
+	$(CARGO) build --release -p regrow-cli -p regrow-mpi
+
+install: release
+	@scripts/stage "$(RELEASE)" "$(DESTDIR)$(PREFIX)"
+
+packages:
+	@scripts/install-packages $$(sed 's/#.*//' scripts/packages.txt)
+
+demo:
+	@scripts/install-packages gcc libc6-dev gfortran jq
+	@$(MAKE) --no-print-directory all
+	@scripts/demo "$(BUILD)"
+
+test: packages all
+	@scripts/test "$(BUILD)"
+
+clean:
+	$(CARGO) clean
+	rm -rf "$(BUILD)"
