@@ -1,0 +1,87 @@
+//! What a machine knows about the job before it has spoken to any other.
+
+use regrow_protocol::roster::Machine;
+use regrow_protocol::{MachineId, Rank};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Everything but `id`, `machine` and `first_life` is the same on every machine of a job.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: MachineId,
+    pub machine: Machine,
+    /// False if a daemon has run under this name in this job before. Only a first life may found the job.
+    pub first_life: bool,
+    pub ranks: u32,
+    pub k: usize,
+    /// The machines that the job starts with.
+    pub founders: Vec<Founder>,
+    /// With protection off, any crash, or the loss of a machine that hosts ranks, ends the job.
+    pub protected: bool,
+    /// How long to wait for silent machines that the job cannot do without, before halting.
+    pub wait_for_machines: Duration,
+    /// How long after the latest founder's arrival the job starts without the others, if it can.
+    pub wait_for_founders: Duration,
+    /// How long a machine must be silent to be declared lost.
+    pub failure_timeout: Duration,
+}
+
+impl Config {
+    /// A protected job with the default waits, as seen by a first life.
+    pub fn new(id: MachineId, machine: Machine, ranks: u32, k: usize, founders: Vec<Founder>) -> Config {
+        Config {
+            id,
+            machine,
+            first_life: true,
+            ranks,
+            k,
+            founders,
+            protected: true,
+            wait_for_machines: Duration::from_secs(300),
+            wait_for_founders: Duration::from_secs(15),
+            failure_timeout: Duration::from_secs(3),
+        }
+    }
+}
+
+/// One line of the job's list of machines.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Founder {
+    pub name: String,
+    pub address: SocketAddr,
+    pub rack: String,
+    /// How many ranks it has room for. `None` takes an even share of what the others leave.
+    pub slots: Option<u32>,
+    /// A spare starts with no ranks.
+    pub spare: bool,
+}
+
+/// Deals `ranks` in blocks, and returns each founder's block.
+///
+/// Founders with `slots` are filled in order, and those without share the rest evenly. If all have
+/// `slots` and these do not suffice, the excess is shared evenly. Spares get nothing unless all are spares.
+pub fn deal_ranks(ranks: u32, founders: &[Founder]) -> Vec<Range<Rank>> {
+    let all_spare = founders.iter().all(|founder| founder.spare);
+    let workers: Vec<usize> = (0..founders.len()).filter(|&i| all_spare || !founders[i].spare).collect();
+    let mut counts = vec![0; founders.len()];
+    let mut left = ranks;
+    for &i in &workers {
+        counts[i] = founders[i].slots.unwrap_or(0).min(left);
+        left -= counts[i];
+    }
+    let unlimited: Vec<usize> = workers.iter().copied().filter(|&i| founders[i].slots.is_none()).collect();
+    let sharers = if unlimited.is_empty() { workers } else { unlimited };
+    for (turn, &i) in sharers.iter().enumerate() {
+        let share = left.div_ceil((sharers.len() - turn) as u32);
+        counts[i] += share;
+        left -= share;
+    }
+    let mut next = 0;
+    let block = |count: u32| {
+        next += count;
+        next - count..next
+    };
+    counts.into_iter().map(block).collect()
+}

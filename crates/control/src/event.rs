@@ -1,0 +1,91 @@
+//! The job's history, as `regrow events` shows it.
+
+use regrow_protocol::roster::End;
+use regrow_protocol::{Incarnation, Rank};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Event {
+    /// Counts from 1. Only the latest events are kept, so the first in a list may be a later one.
+    pub number: u64,
+    /// Milliseconds since the Unix epoch, by the clock of the machine that proposed the change.
+    pub unix_ms: u64,
+    pub what: What,
+}
+
+/// Tagged externally, because the format between machines cannot read serde's other taggings.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum What {
+    Started {
+        ranks: u32,
+        machines: u32,
+    },
+    MachineJoined {
+        machine: String,
+        rack: String,
+    },
+    MachineLost {
+        machine: String,
+        reason: String,
+    },
+    /// These machines are silent, and the job could not be recovered without them.
+    Waiting {
+        machines: Vec<String>,
+    },
+    /// The machines that the job was waiting for have answered, or have been replaced.
+    WaitOver,
+    RankRestarted {
+        rank: Rank,
+        incarnation: Incarnation,
+        machine: String,
+        reason: String,
+    },
+    /// `checkpoint` is 0 for the program's start.
+    RankRestored {
+        rank: Rank,
+        incarnation: Incarnation,
+        checkpoint: u64,
+    },
+    RankCaughtUp {
+        rank: Rank,
+        incarnation: Incarnation,
+    },
+    RedundancyRestored {
+        can_lose: u32,
+    },
+    Ended(End),
+}
+
+impl fmt::Display for What {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            What::Started { ranks, machines } => write!(f, "started {ranks} ranks on {machines} machines"),
+            What::MachineJoined { machine, rack } => write!(f, "machine {machine} joined in rack {rack}"),
+            What::MachineLost { machine, reason } => write!(f, "machine {machine} is lost: {reason}"),
+            What::Waiting { machines } => {
+                write!(f, "waiting for silent machines that the job needs: {}", machines.join(", "))
+            }
+            What::WaitOver => write!(f, "no longer waiting for silent machines"),
+            What::RankRestarted { rank, incarnation, machine, reason } => {
+                write!(f, "rank {rank} restarts on {machine} as incarnation {incarnation}: {reason}")
+            }
+            What::RankRestored { rank, checkpoint: 0, .. } => {
+                write!(f, "rank {rank} replays from the program's start")
+            }
+            What::RankRestored { rank, checkpoint, .. } => {
+                write!(f, "rank {rank} replays from its checkpoint {checkpoint}")
+            }
+            What::RankCaughtUp { rank, .. } => write!(f, "rank {rank} has caught up"),
+            What::RedundancyRestored { can_lose } => {
+                write!(f, "redundancy is restored: any {can_lose} more machines may fail")
+            }
+            What::Ended(End { halted: true, report, .. }) => write!(f, "halted: {report}"),
+            What::Ended(End { code, report, .. }) if report.is_empty() => {
+                write!(f, "finished with code {code}")
+            }
+            What::Ended(End { code, report, .. }) => write!(f, "ended with code {code}: {report}"),
+        }
+    }
+}
