@@ -1,1 +1,33 @@
+//! The job directory, and the protocol between a daemon and the `regrow` command.
+//!
+//! The directory may be shared between machines, also over NFS, or each may have a copy. Nothing
+//! that recovery needs is kept in it.
+//!
+//! ```text
+//! JOB/                 mode 0700
+//!   job.json           the Description
+//!   key                32 secret bytes
+//!   started/NAME       a daemon has run under this name
+//!   addresses/ADDRESS  a daemon has listened here
+//!   farewells/ views/  how each daemon left
+//!   left-output/       output that no console had collected when its rank exited
+//!   output.journal     output that a console has collected
+//!   console.lock       held by the console that collects
+//!   logs/NAME.log      the stderr of each daemon that `regrow run` started
+//! ```
+#![forbid(unsafe_code)]
 
+mod client;
+mod description;
+mod directory;
+mod error;
+mod farewell;
+mod files;
+mod left_output;
+
+pub use client::{RankReport, Reply, Request};
+pub use description::{Description, FORMAT, is_machine_name};
+pub use directory::JobDir;
+pub use error::Error;
+pub use farewell::Farewell;
+pub use left_output::LeftOutput;

@@ -1,0 +1,82 @@
+//! What a job is. `regrow init` writes it once, and nothing changes it afterwards.
+
+use regrow_control::{Config, Founder};
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::Machine;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+/// The format of `job.json`, and with it of the whole job directory.
+pub const FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// Always [`FORMAT`].
+    pub format: u32,
+    /// Random. It tells jobs apart, and is no secret.
+    pub id: u64,
+    pub created: SystemTime,
+
+    /// Absolute.
+    pub program: PathBuf,
+    /// The arguments after the program's name.
+    pub args: Vec<String>,
+    pub cwd: PathBuf,
+    /// The whole environment of a rank, before the daemon adds its own variables. It is the same
+    /// on every machine, so that a rank replays there as it first ran.
+    pub environment: BTreeMap<String, String>,
+
+    pub ranks: u32,
+    pub k: u32,
+    /// The machines that found the job, in the order in which they are dealt ranks.
+    pub hosts: Vec<Founder>,
+    /// Absolute. See [`Description::store_of`].
+    pub store: PathBuf,
+
+    pub checkpoint_every: Duration,
+    /// The most bytes of sender log that one rank keeps in memory.
+    pub log_memory: u64,
+    /// The most bytes of sender log that one rank spills to its machine's store.
+    pub log_spill: u64,
+    /// How long to wait for silent machines that hold the only copies, before halting.
+    pub wait_for_machines: Duration,
+    /// How long a machine may be silent before it is declared lost.
+    pub failure_timeout: Duration,
+    /// False for no log, receipts or checkpoints.
+    pub protection: bool,
+    /// Whether connections are encrypted. They are always authenticated.
+    pub encrypt: bool,
+}
+
+impl Description {
+    pub fn host(&self, name: &str) -> Option<&Founder> {
+        self.hosts.iter().find(|host| host.name == name)
+    }
+
+    /// The directory that belongs to the machine `name` alone, under `store` or else the job's store.
+    ///
+    /// A daemon empties it on starting, so two jobs that run at once need different stores.
+    pub fn store_of(&self, name: &str, store: Option<&Path>) -> PathBuf {
+        store.unwrap_or(&self.store).join(name)
+    }
+
+    /// What the daemon `id` needs in order to take part. `first_life` comes from [`crate::JobDir::claim`].
+    pub fn config(&self, id: MachineId, machine: Machine, first_life: bool) -> Config {
+        Config {
+            first_life,
+            protected: self.protection,
+            wait_for_machines: self.wait_for_machines,
+            failure_timeout: self.failure_timeout,
+            ..Config::new(id, machine, self.ranks, self.k as usize, self.hosts.clone())
+        }
+    }
+}
+
+/// Whether `name` can name a machine. Names become file names and arguments to `ssh`.
+pub fn is_machine_name(name: &str) -> bool {
+    (1..=200).contains(&name.len())
+        && !name.starts_with(['.', '-'])
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:".contains(&byte))
+}

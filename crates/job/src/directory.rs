@@ -1,0 +1,129 @@
+//! Making and opening a job directory, and the marks that daemons leave in it as they start.
+
+use crate::{Description, Error, FORMAT, files};
+use serde::Deserialize;
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const DESCRIPTION: &str = "job.json";
+const KEY: &str = "key";
+const STARTED: &str = "started";
+const ADDRESSES: &str = "addresses";
+
+/// An open job directory. Cloning it is cheap.
+#[derive(Clone)]
+pub struct JobDir {
+    path: PathBuf,
+    description: Arc<Description>,
+    key: [u8; 32],
+}
+
+impl JobDir {
+    /// Writes a job with a fresh key into `path`, which must be new or empty.
+    pub fn create(path: &Path, description: Description) -> Result<JobDir, Error> {
+        let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        fs::create_dir_all(&path).map_err(Error::io("create the job directory", &path))?;
+        if path.join(KEY).exists() {
+            return Err(Error::InUse(path));
+        }
+        if fs::read_dir(&path).map_err(Error::io("read", &path))?.next().is_some() {
+            return Err(Error::NotEmpty(path));
+        }
+        fs::set_permissions(&path, Permissions::from_mode(0o700)).map_err(Error::io("protect", &path))?;
+        // Of two launchers that race for one directory, only one can make this.
+        match fs::create_dir(path.join(STARTED)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Err(Error::InUse(path)),
+            outcome => outcome.map_err(Error::io("write in", &path))?,
+        }
+
+        let mut key = [0; 32];
+        getrandom::fill(&mut key).map_err(|cause| Error::io("draw a key for", &path)(cause.into()))?;
+        let json = serde_json::to_vec_pretty(&description)
+            .map_err(|cause| Error::io("describe the job in", &path)(cause.into()))?;
+        // The description goes last, so that whoever sees it finds the key too.
+        files::publish(&path, KEY, &key).map_err(Error::io("write in", &path))?;
+        files::publish(&path, DESCRIPTION, &json).map_err(Error::io("write in", &path))?;
+        Ok(JobDir { path, description: Arc::new(description), key })
+    }
+
+    pub fn open(path: &Path) -> Result<JobDir, Error> {
+        #[derive(Deserialize)]
+        struct Envelope {
+            format: u32,
+        }
+
+        let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        let file = path.join(DESCRIPTION);
+        let json = match fs::read(&file) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return Err(Error::NotAJob(path));
+            }
+            outcome => outcome.map_err(Error::io("read", &file))?,
+        };
+        let damaged =
+            |cause: serde_json::Error| Error::Damaged { path: file.clone(), reason: cause.to_string() };
+        let Envelope { format } = serde_json::from_slice(&json).map_err(damaged)?;
+        if format != FORMAT {
+            return Err(Error::Format { path: file, found: format });
+        }
+        let description = serde_json::from_slice(&json).map_err(damaged)?;
+
+        let file = path.join(KEY);
+        let key = fs::read(&file).map_err(Error::io("read", &file))?;
+        let key = key.try_into().map_err(|_| Error::Damaged { path: file, reason: "wrong length".into() })?;
+        Ok(JobDir { path, description: Arc::new(description), key })
+    }
+
+    /// Absolute.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn description(&self) -> &Description {
+        &self.description
+    }
+
+    /// The secret that authenticates the job's machines and consoles to each other.
+    pub fn key(&self) -> [u8; 32] {
+        self.key
+    }
+
+    /// True only the first time that a daemon starts under `name`.
+    ///
+    /// A mark that cannot be made for certain counts as not the first. The daemon then joins as a
+    /// spare, which is always safe.
+    pub fn claim(&self, name: &str) -> bool {
+        let directory = self.path.join(STARTED);
+        files::private_directory(&directory)
+            .and_then(|()| File::create_new(directory.join(name)))
+            .and_then(|mark| mark.sync_all())
+            .and_then(|()| files::sync_directory(&directory))
+            .is_ok()
+    }
+
+    /// Whether any daemon has started from this directory. One that has its own copy leaves no mark here.
+    pub fn has_started(&self) -> bool {
+        files::published(&self.path.join(STARTED)).next().is_some()
+    }
+
+    /// Notes that a daemon listens at `address`, so that the job can be found after its founders are gone.
+    pub fn announce(&self, address: SocketAddr) -> Result<(), Error> {
+        let directory = self.path.join(ADDRESSES);
+        files::private_directory(&directory)
+            .and_then(|()| File::create(directory.join(address.to_string())))
+            .map(drop)
+            .map_err(Error::io("write in", &self.path))
+    }
+
+    /// Every address at which a daemon may listen: the founders', and then those announced.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let founders = self.description.hosts.iter().map(|host| host.address);
+        let announced = files::published(&self.path.join(ADDRESSES)).filter_map(|name| name.parse().ok());
+        let mut seen = std::collections::HashSet::new();
+        founders.chain(announced).filter(|&address| seen.insert(address)).collect()
+    }
+}

@@ -1,0 +1,29 @@
+//! Why a job directory could not be made or read.
+
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} already holds a job. Name a new directory, or remove that one if its job is over.")]
+    InUse(PathBuf),
+    #[error("{0} is not empty, so it cannot become a job directory. Name a new or an empty one.")]
+    NotEmpty(PathBuf),
+    #[error("{0} is not a job directory. Make one with `regrow init`, or copy it to this machine.")]
+    NotAJob(PathBuf),
+    #[error(
+        "{path} has format {found}, and this Regrow reads {}. Use the Regrow that wrote it.",
+        crate::FORMAT
+    )]
+    Format { path: PathBuf, found: u32 },
+    #[error("{path} is damaged ({reason}). Copy it again from where `regrow init` wrote it.")]
+    Damaged { path: PathBuf, reason: String },
+    #[error("cannot {action} {path}: {cause}. Check its permissions and its file system.")]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+}
+
+impl Error {
+    pub(crate) fn io(action: &'static str, path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Error {
+        move |cause| Error::Io { action, path: path.into(), cause }
+    }
+}

@@ -1,0 +1,96 @@
+//! What each daemon writes as it leaves, so that `status`, `events` and `attach` work after the end.
+//!
+//! A view grows with the job, and nearly all daemons leave with the same one. It is therefore kept
+//! apart, once for each roster version, and a daemon's own file holds only its own ranks.
+
+use crate::{JobDir, RankReport, files};
+use regrow_control::View;
+use regrow_protocol::roster::End;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::{fs, io};
+
+const NOTES: &str = "farewells";
+const VIEWS: &str = "views";
+
+#[derive(Clone, Debug)]
+pub struct Farewell {
+    /// The name of the machine that is leaving.
+    pub machine: String,
+    pub view: View,
+    /// Its own ranks.
+    pub ranks: Vec<RankReport>,
+    pub end: End,
+    /// Whether the consensus group decided `end`. If not, this daemon gave up by itself, and the
+    /// job may be going on without it.
+    pub committed: bool,
+}
+
+/// A farewell without its view.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    machine: String,
+    ranks: Vec<RankReport>,
+    end: End,
+    committed: bool,
+    version: u64,
+}
+
+impl Note {
+    /// Greater for a farewell that knows better. It also names the view.
+    fn authority(&self) -> (bool, u64) {
+        (self.committed, self.version)
+    }
+
+    fn view_name(&self) -> String {
+        format!("{}.{}", self.version, if self.committed { "committed" } else { "alone" })
+    }
+}
+
+impl JobDir {
+    /// Writes the farewell atomically. It is synced when this returns.
+    pub fn say_farewell(&self, farewell: &Farewell) -> io::Result<()> {
+        let Farewell { machine, view, ranks, end, committed } = farewell;
+        let note = Note {
+            machine: machine.clone(),
+            ranks: ranks.clone(),
+            end: end.clone(),
+            committed: *committed,
+            version: view.roster.version,
+        };
+        let views = self.path().join(VIEWS);
+        if !views.join(note.view_name()).exists() {
+            files::publish(&views, &note.view_name(), &encode(view))?;
+        }
+        // A cut-off daemon must not overwrite what its successor of the same name has committed.
+        let name = format!("{machine}.{}", note.view_name());
+        files::publish(&self.path().join(NOTES), &name, &encode(&note))
+    }
+
+    /// The farewell that knows best, a committed one before any other, with every daemon's `ranks`.
+    pub fn last_farewell(&self) -> Option<Farewell> {
+        let directory = self.path().join(NOTES);
+        let mut notes: Vec<Note> =
+            files::published(&directory).filter_map(|name| read(&directory.join(name))).collect();
+        notes.sort_by_key(Note::authority);
+        let views = self.path().join(VIEWS);
+        let (best, view) =
+            notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;
+        Some(Farewell {
+            machine: best.machine.clone(),
+            view,
+            ranks: notes.iter().flat_map(|note| note.ranks.iter().cloned()).collect(),
+            end: best.end.clone(),
+            committed: best.committed,
+        })
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a Vec accepts every write")
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    postcard::from_bytes(&fs::read(path).ok()?).ok()
+}

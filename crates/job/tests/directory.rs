@@ -1,0 +1,117 @@
+//! The job directory, as launchers, daemons and consoles use it.
+
+use regrow_control::{Founder, View};
+use regrow_job::{Description, Error, FORMAT, Farewell, JobDir, RankReport};
+use regrow_protocol::Destination;
+use regrow_protocol::roster::{End, Roster};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tempfile::TempDir;
+
+fn description() -> Description {
+    let address = "127.0.0.1:20000".parse().unwrap();
+    Description {
+        format: FORMAT,
+        id: u64::MAX,
+        created: SystemTime::now(),
+        program: "/bin/true".into(),
+        args: vec!["two words".into()],
+        cwd: "/".into(),
+        environment: [("A".into(), "b".into())].into(),
+        ranks: 2,
+        k: 1,
+        hosts: vec![Founder { name: "m0".into(), address, rack: "r0".into(), slots: None, spare: false }],
+        store: "/var/tmp/store".into(),
+        checkpoint_every: Duration::from_secs(30),
+        log_memory: 1 << 30,
+        log_spill: 4 << 30,
+        wait_for_machines: Duration::from_secs(300),
+        failure_timeout: Duration::from_secs(3),
+        protection: true,
+        encrypt: false,
+    }
+}
+
+fn job() -> (TempDir, JobDir) {
+    let scratch = TempDir::new().unwrap();
+    let job = JobDir::create(&scratch.path().join("job"), description()).unwrap();
+    (scratch, job)
+}
+
+fn farewell(machine: &str, rank: u32, version: u64, code: i32, committed: bool) -> Farewell {
+    Farewell {
+        machine: machine.into(),
+        view: View { roster: Arc::new(Roster { version, ..Roster::default() }), ..View::default() },
+        ranks: vec![RankReport { rank, ..RankReport::default() }],
+        end: End { code, halted: !committed, report: String::new() },
+        committed,
+    }
+}
+
+#[test]
+fn a_job_is_private_and_opens_as_it_was_written() {
+    let (_scratch, job) = job();
+    let mode = |name| fs::metadata(job.path().join(name)).unwrap().permissions().mode() & 0o777;
+    assert_eq!((mode("."), mode("key"), mode("job.json")), (0o700, 0o600, 0o600));
+    let opened = JobDir::open(job.path()).unwrap();
+    assert_eq!((opened.description(), opened.key()), (job.description(), job.key()));
+}
+
+#[test]
+fn an_occupied_directory_is_refused() {
+    let (scratch, job) = job();
+    assert!(matches!(JobDir::create(job.path(), description()), Err(Error::InUse(_))));
+    assert!(matches!(JobDir::create(scratch.path(), description()), Err(Error::NotEmpty(_))));
+}
+
+#[test]
+fn what_is_not_a_job_of_this_format_is_refused() {
+    let (scratch, job) = job();
+    assert!(matches!(JobDir::open(scratch.path()), Err(Error::NotAJob(_))));
+    fs::write(job.path().join("key"), "short").unwrap();
+    assert!(matches!(JobDir::open(job.path()), Err(Error::Damaged { .. })));
+    fs::write(job.path().join("job.json"), r#"{"format": 99}"#).unwrap();
+    assert!(matches!(JobDir::open(job.path()), Err(Error::Format { found: 99, .. })));
+}
+
+#[test]
+fn a_name_has_one_first_life() {
+    let (_scratch, job) = job();
+    assert!(!job.has_started());
+    assert_eq!([job.claim("m0"), job.claim("m0"), job.claim("m1")], [true, false, true]);
+    assert!(job.has_started());
+}
+
+#[test]
+fn announced_addresses_follow_the_founders() {
+    let (_scratch, job) = job();
+    let (founder, joiner) = (job.description().hosts[0].address, "[::1]:20001".parse().unwrap());
+    job.announce(joiner).unwrap();
+    job.announce(founder).unwrap();
+    assert_eq!(job.addresses(), [founder, joiner]);
+}
+
+#[test]
+fn a_committed_farewell_outranks_a_lone_one_and_views_are_shared() {
+    let (_scratch, job) = job();
+    assert!(job.last_farewell().is_none());
+    job.say_farewell(&farewell("m0", 0, 7, 0, true)).unwrap();
+    job.say_farewell(&farewell("m1", 1, 7, 0, true)).unwrap();
+    job.say_farewell(&farewell("m1", 2, 9, 70, false)).unwrap();
+    let last = job.last_farewell().unwrap();
+    assert_eq!((last.committed, last.end.code, last.view.roster.version, last.ranks.len()), (true, 0, 7, 3));
+    assert_eq!(fs::read_dir(job.path().join("views")).unwrap().count(), 2);
+}
+
+#[test]
+fn left_output_comes_back_in_order_of_position() {
+    let (_scratch, job) = job();
+    for (position, bytes) in [(100, "later"), (98, "early"), (100, "later")] {
+        job.leave_output(3, Destination::Stdout, position, bytes.as_bytes()).unwrap();
+    }
+    let pieces = job.left_output();
+    assert_eq!(pieces.iter().map(|piece| piece.positions.clone()).collect::<Vec<_>>(), [98..103, 100..105]);
+    assert_eq!(fs::read(&pieces[0].path).unwrap(), b"early");
+}
