@@ -3,7 +3,7 @@
 //! Any message may be lost, repeated or overtaken. Each states absolute positions, so the next
 //! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
 
-use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Time};
+use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,8 +42,8 @@ pub struct Offer {
     pub base: Mark,
     /// How far it has transmitted. A receiver that has less asks for a rewind.
     pub sent: u64,
-    /// Whether it has more to send than it has been allowed.
-    pub starved: bool,
+    /// How far it would transmit, if it were allowed.
+    pub released: u64,
     pub pressure: Pressure,
 }
 
@@ -60,8 +60,8 @@ pub enum Pressure {
 /// From a receiver: what it has, and how much more it will take.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Want {
-    /// The sending rank.
-    pub of: Rank,
+    /// The sender, as in its latest [`Offer`]. The receiver takes no more from earlier incarnations.
+    pub of: Life,
     pub by: Destination,
     /// The receiver's incarnation. A console gives 0.
     pub incarnation: Incarnation,
