@@ -1,1 +1,24 @@
+//! Authenticated connections between daemons, and from clients to daemons.
+//!
+//! A [`Listener`] and [`dial`] make a [`Connection`] once both ends have proved that they hold the
+//! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`]. Gossip goes through
+//! [`seal`] and [`open`]. What this does and does not stop is in `docs/security.md`.
 
+mod connection;
+mod credentials;
+mod datagram;
+mod dial;
+mod error;
+mod frame;
+mod handshake;
+mod listener;
+mod mesh;
+mod socket;
+
+pub use connection::Connection;
+pub use credentials::{Credentials, Key, Lane, MAX_FRAME};
+pub use datagram::{DATAGRAM_OVERHEAD, open, seal};
+pub use dial::dial;
+pub use error::Error;
+pub use listener::{Listener, Serving};
+pub use mesh::{Failure, MAX_QUEUED, Mesh};

@@ -1,0 +1,48 @@
+//! Gossip packets.
+//!
+//! ```text
+//! | nonce: 24 | payload, encrypted under the switch | tag: 16 |
+//! ```
+//!
+//! Every machine uses the same key and keeps no counter, so nonces are random. XChaCha20-Poly1305's
+//! are long enough for that. Without encryption the payload is its associated data.
+
+use crate::Credentials;
+use crate::credentials::random;
+use chacha20poly1305::{AeadInPlace, KeyInit, XChaCha20Poly1305};
+
+const NONCE: usize = 24;
+const TAG: usize = 16;
+
+/// How many bytes [`seal`] adds.
+pub const DATAGRAM_OVERHEAD: usize = NONCE + TAG;
+
+/// Makes a packet that only a holder of the job's key could have made.
+pub fn seal(credentials: &Credentials, payload: &[u8]) -> Vec<u8> {
+    let nonce = random::<NONCE>();
+    let mut packet = Vec::with_capacity(payload.len() + DATAGRAM_OVERHEAD);
+    packet.extend(nonce.iter().chain(payload));
+    let (clear, secret) = divide(credentials, &mut packet[NONCE..]);
+    let tag = cipher(credentials).encrypt_in_place_detached(&nonce.into(), clear, secret);
+    packet.extend(tag.expect("a datagram is far below the cipher's limit"));
+    packet
+}
+
+/// The payload of a packet from this job. A recorded packet opens again, as a duplicated one would.
+pub fn open(credentials: &Credentials, packet: &[u8]) -> Option<Vec<u8>> {
+    let (nonce, rest) = packet.split_first_chunk::<NONCE>()?;
+    let (payload, tag) = rest.split_last_chunk::<TAG>()?;
+    let mut payload = payload.to_vec();
+    let (clear, secret) = divide(credentials, &mut payload);
+    cipher(credentials).decrypt_in_place_detached(nonce.into(), clear, secret, tag.into()).ok()?;
+    Some(payload)
+}
+
+fn divide<'a>(credentials: &Credentials, payload: &'a mut [u8]) -> (&'a mut [u8], &'a mut [u8]) {
+    payload.split_at_mut(if credentials.encrypt { 0 } else { payload.len() })
+}
+
+fn cipher(credentials: &Credentials) -> XChaCha20Poly1305 {
+    let purpose = if credentials.encrypt { "secret datagram" } else { "clear datagram" };
+    XChaCha20Poly1305::new(&credentials.key.derive(purpose).into())
+}

@@ -1,0 +1,277 @@
+//! Frames, built and checked in place in the buffers that sockets write from and read into.
+//!
+//! ```text
+//! | length: u32 | payload | CRC-32 of both: u32 |          by default
+//! | length: u32 | encrypted payload | tag: 16 |            under the switch
+//! ```
+//!
+//! Encryption is AES-256-GCM, with one key for each direction. The nonce counts frames, so one that
+//! is dropped, repeated or moved fails like one that is altered.
+
+use crate::Error;
+use crate::socket::moved;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::hmac;
+use std::io::{Read, Write};
+use std::ops::Range;
+
+const HEADER: usize = 4;
+
+/// What an idle buffer may keep. A machine can have a thousand of each kind.
+const SMALL: usize = 4 << 10;
+
+/// The most to read at once, unless one frame is longer. It is a peer's turn among the others.
+const TURN: usize = 256 << 10;
+
+/// AES-GCM's margin shrinks with the data under one key, and a link carries petabytes in a long run.
+const BYTES_PER_KEY: u64 = 1 << 34;
+
+/// What protects the frames that go one way.
+pub(crate) enum Protection {
+    Checksum,
+    Cipher(Box<Cipher>),
+}
+
+pub(crate) struct Cipher {
+    chain: hmac::Key,
+    key: LessSafeKey,
+    frames: u64,
+    bytes: u64,
+}
+
+impl Cipher {
+    fn new(secret: &[u8]) -> Cipher {
+        let chain = hmac::Key::new(hmac::HMAC_SHA256, secret);
+        let key = UnboundKey::new(&AES_256_GCM, hmac::sign(&chain, b"frames").as_ref());
+        Cipher { chain, key: LessSafeKey::new(key.expect("SHA-256 gives 32 bytes")), frames: 0, bytes: 0 }
+    }
+
+    /// Both ends count the same frames, so they move to the next key without a word.
+    fn next_nonce(&mut self, length: usize) -> Nonce {
+        if self.bytes >= BYTES_PER_KEY {
+            *self = Cipher::new(hmac::sign(&self.chain, b"next").as_ref());
+        }
+        let mut nonce = [0; 12];
+        nonce[4..].copy_from_slice(&self.frames.to_le_bytes());
+        self.frames += 1;
+        self.bytes += length as u64;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+impl Protection {
+    pub fn new(encrypt: bool, secret: &[u8; 32]) -> Protection {
+        if encrypt { Protection::Cipher(Box::new(Cipher::new(secret))) } else { Protection::Checksum }
+    }
+
+    fn trailer(&self) -> usize {
+        match self {
+            Protection::Checksum => 4,
+            Protection::Cipher(_) => 16,
+        }
+    }
+
+    /// Appends the trailer of the frame that begins at `start`.
+    fn seal(&mut self, buffer: &mut Vec<u8>, start: usize) {
+        let frame = &mut buffer[start..];
+        match self {
+            Protection::Checksum => {
+                let checksum = crc32fast::hash(frame);
+                buffer.extend_from_slice(&checksum.to_le_bytes());
+            }
+            Protection::Cipher(cipher) => {
+                let nonce = cipher.next_nonce(frame.len());
+                let (header, payload) = frame.split_at_mut(HEADER);
+                let tag = cipher.key.seal_in_place_separate_tag(nonce, Aad::from(&*header), payload);
+                buffer.extend_from_slice(tag.expect("a frame is far below the cipher's limit").as_ref());
+            }
+        }
+    }
+
+    fn open(&mut self, frame: &mut [u8]) -> bool {
+        let covered = frame.len() - self.trailer();
+        match self {
+            Protection::Checksum => crc32fast::hash(&frame[..covered]).to_le_bytes() == frame[covered..],
+            Protection::Cipher(cipher) => {
+                let nonce = cipher.next_nonce(covered);
+                let (header, rest) = frame.split_at_mut(HEADER);
+                cipher.key.open_in_place(nonce, Aad::from(&*header), rest).is_ok()
+            }
+        }
+    }
+}
+
+/// Frames on their way out.
+pub(crate) struct Outbox {
+    buffer: Vec<u8>,
+    written: usize,
+    protection: Protection,
+    limit: usize,
+    /// The most that the buffer has held since it was last offered the chance to shrink.
+    peak: usize,
+}
+
+impl Outbox {
+    /// `preface` goes out as it is, ahead of the first frame.
+    pub fn new(protection: Protection, limit: usize, preface: &[u8]) -> Outbox {
+        Outbox { buffer: preface.to_vec(), written: 0, protection, limit, peak: 0 }
+    }
+
+    pub fn queue(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.buffer.len();
+        append(&mut self.buffer, self.limit, fill);
+        self.protection.seal(&mut self.buffer, start);
+    }
+
+    pub fn queued(&self) -> usize {
+        self.buffer.len() - self.written
+    }
+
+    /// Writes once, and says whether that was everything.
+    pub fn write_to(&mut self, mut sink: impl Write) -> Result<bool, Error> {
+        self.peak = self.peak.max(self.buffer.len());
+        if self.queued() > 0 {
+            self.written += moved(sink.write(&self.buffer[self.written..]))?.unwrap_or(0);
+        }
+        // Moving no more than was written keeps the cost linear, however far behind the peer is.
+        if self.written >= self.queued() {
+            self.buffer.drain(..self.written);
+            self.written = 0;
+        }
+        Ok(self.buffer.is_empty())
+    }
+
+    /// Gives back memory that has not been needed since the last call.
+    pub fn shrink(&mut self) {
+        let needed = std::mem::take(&mut self.peak).max(self.buffer.len()).max(SMALL);
+        if self.buffer.capacity() > 4 * needed {
+            self.buffer.shrink_to(needed);
+        }
+    }
+}
+
+/// Appends a length and the payload that `fill` writes.
+fn append(buffer: &mut Vec<u8>, limit: usize, fill: impl FnOnce(&mut Vec<u8>)) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER]);
+    fill(buffer);
+    let length = buffer.len().checked_sub(start + HEADER).expect("a frame is only appended to");
+    assert!(length <= limit, "a frame of {length} bytes is over its lane's limit of {limit}");
+    buffer[start..][..HEADER].copy_from_slice(&(length as u32).to_le_bytes());
+}
+
+/// Frames for a connection that has no keys yet.
+#[derive(Default)]
+pub(crate) struct Waiting(Vec<u8>);
+
+impl Waiting {
+    pub fn queue(&mut self, limit: usize, fill: impl FnOnce(&mut Vec<u8>)) {
+        append(&mut self.0, limit, fill);
+    }
+
+    pub fn queued(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (header, after) = rest.split_first_chunk()?;
+            let frame;
+            (frame, rest) = after.split_at(u32::from_le_bytes(*header) as usize);
+            Some(frame)
+        })
+    }
+}
+
+/// How a read went.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Filled {
+    Nothing,
+    /// It left room, so the socket is empty, and another read would be wasted.
+    Partly,
+    Wholly,
+}
+
+/// Frames on their way in.
+pub(crate) struct Inbox {
+    /// Initialised throughout, so that it is zeroed only when it grows.
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+    protection: Protection,
+    limit: usize,
+    /// The most that the buffer has held since it was last offered the chance to shrink.
+    peak: usize,
+}
+
+impl Inbox {
+    pub fn new(protection: Protection, limit: usize) -> Inbox {
+        Inbox { buffer: Vec::new(), unread: 0..0, protection, limit, peak: 0 }
+    }
+
+    /// Reads once.
+    pub fn read_from(&mut self, mut source: impl Read) -> Result<Filled, Error> {
+        self.make_room()?;
+        let room = &mut self.buffer[self.unread.end..];
+        let Some(count) = moved(source.read(room))? else { return Ok(Filled::Nothing) };
+        self.unread.end += count;
+        self.peak = self.peak.max(self.unread.end);
+        Ok(if count == room.len() { Filled::Wholly } else { Filled::Partly })
+    }
+
+    fn make_room(&mut self) -> Result<(), Error> {
+        let size = self.buffer.len();
+        let eager = if self.unread.end == size { (2 * size).clamp(SMALL, TURN) } else { 0 };
+        // With room beyond the frame's end, the read that completes it also shows if more is there.
+        let needed = self.next_size()?.unwrap_or(0).max(self.unread.len()) + HEADER;
+        self.compact();
+        if size < needed.max(eager) {
+            self.buffer.resize(needed.max(eager), 0);
+        }
+        Ok(())
+    }
+
+    fn compact(&mut self) {
+        if self.unread.start > 0 {
+            self.buffer.copy_within(self.unread.clone(), 0);
+            self.unread = 0..self.unread.len();
+        }
+    }
+
+    /// The size of the next frame with its header and trailer, once the header is here.
+    fn next_size(&self) -> Result<Option<usize>, Error> {
+        let Some(header) = self.buffer[self.unread.clone()].first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*header) as usize;
+        if length > self.limit {
+            return Err(Error::Oversized { length, limit: self.limit });
+        }
+        Ok(Some(HEADER + length + self.protection.trailer()))
+    }
+
+    pub fn has_frame(&self) -> Result<bool, Error> {
+        Ok(self.next_size()?.is_some_and(|size| size <= self.unread.len()))
+    }
+
+    /// A frame that fails its check is not passed over: nothing after it is ever returned.
+    pub fn next_frame(&mut self) -> Result<Option<&[u8]>, Error> {
+        let Some(size) = self.next_size()?.filter(|&size| size <= self.unread.len()) else { return Ok(None) };
+        let frame = &mut self.buffer[self.unread.start..][..size];
+        if !self.protection.open(frame) {
+            // An impossible length, so that every later call fails too.
+            frame[..HEADER].fill(0xff);
+            return Err(Error::Damaged);
+        }
+        self.unread.start += size;
+        Ok(Some(&frame[HEADER..size - self.protection.trailer()]))
+    }
+
+    /// Gives back memory that has not been needed since the last call.
+    pub fn shrink(&mut self) {
+        let needed = std::mem::take(&mut self.peak).max(self.unread.len()).max(SMALL);
+        if self.buffer.len() > 4 * needed {
+            self.compact();
+            self.buffer.truncate(needed);
+            self.buffer.shrink_to_fit();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! One connection of a mesh, and what edge-triggered events have said about its socket.
+//!
+//! Methods that give `true` ask the mesh to put the link on its list for reading or for writing.
+
+use crate::frame::{Filled, Inbox, Outbox};
+use crate::{Connection, Error};
+use mio::event::Event;
+use mio::net::TcpStream;
+use regrow_protocol::MachineId;
+use std::mem::replace;
+use std::net::Shutdown;
+
+pub(super) struct Link {
+    pub peer: MachineId,
+    pub stream: TcpStream,
+    /// Whether this end made the call.
+    pub dialled: bool,
+    /// Nothing is written while earlier frames may still be on their way over another link.
+    paused: bool,
+    /// This end closes its half as soon as the outbox is empty.
+    retiring: bool,
+    inbox: Option<Inbox>,
+    outbox: Outbox,
+    listed_for_reading: bool,
+    listed_for_writing: bool,
+    /// The last write filled the socket, so an event will say when it has room.
+    full: bool,
+    /// The stream's end is waiting behind the data, and will bring no event of its own.
+    ending: bool,
+    /// Why a write failed. It is reported once what the peer sent has been read.
+    write_error: Option<Error>,
+}
+
+impl Link {
+    /// The caller lists it for reading, because its inbox may hold frames already.
+    pub fn accepted(connection: Connection) -> Link {
+        let peer = connection.peer();
+        let (stream, inbox, outbox) = connection.into_parts();
+        Link {
+            peer,
+            stream,
+            dialled: false,
+            paused: false,
+            retiring: false,
+            inbox: Some(inbox),
+            outbox,
+            listed_for_reading: true,
+            listed_for_writing: false,
+            full: false,
+            // The event that announced it may have been spent on the handshake.
+            ending: true,
+            write_error: None,
+        }
+    }
+
+    /// The caller lists it for reading and for writing.
+    pub fn dialled(connection: Connection) -> Link {
+        Link { dialled: true, listed_for_writing: true, ..Link::accepted(connection) }
+    }
+
+    pub fn queued(&self) -> usize {
+        self.outbox.queued()
+    }
+
+    pub fn queue(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.outbox.queue(fill);
+        self.list_for_writing()
+    }
+
+    pub fn note_readable(&mut self, event: &Event) -> bool {
+        self.ending |= event.is_read_closed() || event.is_error();
+        (event.is_readable() || self.ending) && !replace(&mut self.listed_for_reading, true)
+    }
+
+    pub fn note_writable(&mut self, event: &Event) -> bool {
+        event.is_writable() && replace(&mut self.full, false) && self.list_for_writing()
+    }
+
+    pub fn pause(&mut self) {
+        self.paused = true;
+    }
+
+    pub fn resume(&mut self) -> bool {
+        self.paused = false;
+        self.list_for_writing()
+    }
+
+    pub fn retire(&mut self) -> bool {
+        self.retiring = true;
+        self.list_for_writing()
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        self.retiring
+    }
+
+    fn list_for_writing(&mut self) -> bool {
+        !self.full && !self.paused && !replace(&mut self.listed_for_writing, true)
+    }
+
+    /// Writes once. A failure lists the link for reading, which finds the stream's end.
+    pub fn flush(&mut self) -> bool {
+        if !replace(&mut self.listed_for_writing, false) || self.paused {
+            return false;
+        }
+        match self.outbox.write_to(&self.stream) {
+            Ok(true) if self.retiring => drop(self.stream.shutdown(Shutdown::Write)),
+            Ok(done) => self.full = !done,
+            Err(error) => {
+                self.write_error.get_or_insert(error);
+                self.ending = true;
+                return !replace(&mut self.listed_for_reading, true);
+            }
+        }
+        false
+    }
+
+    /// Reads once, and gives the inbox, with whether to read again without waiting for an event.
+    pub fn lend_inbox(&mut self) -> Option<(Inbox, Result<bool, Error>)> {
+        if !replace(&mut self.listed_for_reading, false) {
+            return None;
+        }
+        let mut inbox = self.inbox.take()?;
+        let more = match inbox.read_from(&self.stream) {
+            Ok(Filled::Wholly) => Ok(true),
+            Ok(Filled::Partly) => Ok(self.ending),
+            Ok(Filled::Nothing) => {
+                self.ending = false;
+                self.write_error.take().map_or(Ok(false), Err)
+            }
+            Err(error) => Err(self.write_error.take().unwrap_or(error)),
+        };
+        Some((inbox, more))
+    }
+
+    pub fn has_lent_inbox(&self) -> bool {
+        self.inbox.is_none()
+    }
+
+    pub fn return_inbox(&mut self, inbox: Inbox, more: bool) -> bool {
+        self.inbox = Some(inbox);
+        more && !replace(&mut self.listed_for_reading, true)
+    }
+
+    pub fn shrink(&mut self) {
+        self.outbox.shrink();
+        self.inbox.iter_mut().for_each(Inbox::shrink);
+    }
+}
