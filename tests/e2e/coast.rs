@@ -1,0 +1,20 @@
+//! The Fortran example, built against MPICH. On any number of ranks it prints what one rank does.
+
+use regrow_tests::{Job, Program};
+
+#[test]
+fn the_answer_does_not_depend_on_how_the_bay_is_cut() {
+    let coast = Program::coast("--tides 1 --cells 96");
+    for options in ["-n 1", "-n 7 --machines 5"] {
+        Job::run(options, &coast).finish().assert_same_as(&coast.mpich_answer(1));
+    }
+}
+
+#[test]
+fn with_openmp_threads_it_survives_losing_two_machines() {
+    let coast = Program::coast("--tides 2 --threads 2");
+    let mut job = Job::run("-n 12 --machines 6 --spares 1 --checkpoint-every 500ms", &coast);
+    job.wait_for_line("hour").wait_for_checkpoints(1);
+    job.kill_machines(&["m0", "m3"]).wipe_store("m0").wipe_store("m3");
+    job.finish().assert_same_as(&coast.mpich_answer(1));
+}

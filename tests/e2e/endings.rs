@@ -1,0 +1,64 @@
+//! Jobs that do not succeed end with the documented code, say why, and leave nothing running.
+
+use regrow_tests::{Job, Outcome, Program};
+
+const SIGSEGV: i32 = 11;
+const SIGTERM: i32 = 15;
+const HALTED: i32 = 70;
+
+fn ending(how: &str, code: i32) -> Outcome {
+    let outcome = Job::run("-n 5 --machines 5", &Program::new("endings.c", how)).finish_with(code);
+    assert_eq!(outcome.stdout, "last words\n");
+    outcome
+}
+
+fn assert_none_restarted(outcome: &Outcome) {
+    assert!(outcome.status.ranks.iter().all(|rank| rank.incarnation == 0), "{:?}", outcome.status);
+}
+
+#[test]
+fn the_code_is_that_of_the_lowest_failing_rank() {
+    assert_none_restarted(&ending("codes", 12));
+}
+
+#[test]
+fn mpi_abort_ends_the_job_with_its_code() {
+    assert_none_restarted(&ending("abort", 42));
+}
+
+#[test]
+fn a_crash_that_repeats_ends_the_job_with_its_signal() {
+    let outcome = ending("crash", 128 + SIGSEGV);
+    assert!(outcome.stderr.contains("rank 2"), "{}", outcome.stderr);
+    for rank in &outcome.status.ranks {
+        assert_eq!(
+            rank.incarnation > 0,
+            rank.rank == 2,
+            "only the rank that crashed is tried again: {rank:?}"
+        );
+    }
+}
+
+#[test]
+fn sigterm_to_the_launcher_ends_the_job_everywhere() {
+    let mut job = Job::run("-n 5 --machines 5", &Program::new("orphans.c", "1000000000"));
+    job.status();
+    job.terminate_launcher();
+    job.finish_with(128 + SIGTERM);
+}
+
+#[test]
+fn losing_more_than_the_logs_cover_halts_and_names_what_was_lost() {
+    let options = "-n 5 --machines 5 --checkpoint-every 500ms --wait-for-machines 3s";
+    let mut job = Job::run(options, &Program::new("orphans.c", "1000000000"));
+    let lost = ["m0", "m1", "m2"];
+    job.wait_for_checkpoints(1).kill_machines(&lost);
+    for name in lost {
+        job.wipe_store(name);
+    }
+
+    let outcome = job.finish_with(HALTED);
+    assert_eq!(outcome.status.state, "halted");
+    let (_, report) = outcome.stderr.split_once("halted").expect("stderr says that the job halted");
+    assert!(lost.iter().all(|name| report.contains(name)), "{report}");
+}

@@ -1,0 +1,55 @@
+//! What `make install` leaves is enough to build and run programs, with no other MPI.
+
+use regrow_tests::{Job, Program, repository, succeed};
+use std::path::Path;
+use std::process::Command;
+
+#[test]
+fn an_installed_regrow_builds_and_runs_c_cpp_and_fortran() {
+    let scratch = tempfile::tempdir().unwrap();
+    let prefix = scratch.path().join("prefix");
+    // `-o release` installs what has been built, which is what the other tests run.
+    let mut install = Command::new("make");
+    succeed(
+        install
+            .args(["-o", "release", "install", &format!("PREFIX={}", prefix.display())])
+            .current_dir(repository()),
+    );
+
+    let mut pkg_config = Command::new("pkg-config");
+    pkg_config.args(["--cflags", "--libs", "mpich"]).env("PKG_CONFIG_LIBDIR", prefix.join("lib/pkgconfig"));
+    let flags = succeed(&mut pkg_config);
+    let cpp = scratch.path().join("hello.cpp");
+    std::fs::write(&cpp, HELLO_CPP).unwrap();
+
+    let build = |compiler: &Path, source: &Path, flags: &str, args: &str| {
+        let path = scratch.path().join(source.file_stem().unwrap());
+        succeed(Command::new(compiler).arg(source).args(flags.split_whitespace()).arg("-o").arg(&path));
+        Program { path, args: args.into() }
+    };
+    let run = |program: &Program| Job::run_from(&prefix, "-n 10 --machines 5", program).finish();
+
+    for (compiler, flags) in [(&*prefix.join("bin/mpicc"), "-O2"), (Path::new("cc"), &flags)] {
+        let halo = build(compiler, &repository().join("bench/halo.c"), flags, "-s 2000 -p 500");
+        run(&halo).assert_same_as(&halo.mpich_answer(10));
+    }
+    let coast = Program::coast_built_by(&prefix.join("bin/mpifort"), scratch.path(), "--tides 1 --cells 96");
+    run(&coast).assert_same_as(&coast.mpich_answer(1));
+
+    let hello = build(&prefix.join("bin/mpicxx"), &cpp, "", "");
+    let mut mpiexec = Command::new(prefix.join("bin/mpiexec"));
+    assert_eq!(succeed(mpiexec.args(["-n", "2"]).arg(&hello.path).current_dir(&scratch)), "of 2\nof 2\n");
+}
+
+const HELLO_CPP: &str = r#"
+#include <iostream>
+#include <mpi.h>
+
+int main(int argc, char **argv) {
+    int size;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    std::cout << "of " << size << std::endl;
+    return MPI_Finalize();
+}
+"#;

@@ -1,0 +1,38 @@
+//! The programs in `tests/programs/mpi/`, which check the MPI calls themselves and pass under MPICH.
+
+use regrow_tests::{Job, Program, repository};
+
+/// Runs them all, and then names every one that failed.
+fn every_program_passes(options: &str) {
+    let files = std::fs::read_dir(repository().join("tests/programs/mpi")).unwrap();
+    let mut sources: Vec<_> = files.map(|file| file.unwrap().file_name().into_string().unwrap()).collect();
+    sources.retain(|name| [".c", ".cpp", ".f", ".f90"].iter().any(|ending| name.ends_with(ending)));
+    sources.sort();
+    assert!(!sources.is_empty());
+
+    let run = |source: &str| {
+        Job::run(options, &Program::new(&format!("mpi/{source}"), "")).finish().assert_passed()
+    };
+    sources.retain(|source| std::panic::catch_unwind(|| run(source)).is_err());
+    assert!(sources.is_empty(), "these failed with `{options}`: {sources:?}");
+}
+
+#[test]
+fn on_one_rank() {
+    every_program_passes("-n 1");
+}
+
+#[test]
+fn on_two_ranks_of_one_machine() {
+    every_program_passes("-n 2");
+}
+
+#[test]
+fn on_seven_ranks() {
+    every_program_passes("-n 7 --machines 5");
+}
+
+#[test]
+fn on_sixteen_ranks() {
+    every_program_passes("-n 16 --machines 5");
+}

@@ -1,0 +1,81 @@
+//! Up to k-1 machines fail, and neither the answer nor any survivor shows it. 32 ranks on 8 machines, k = 3.
+
+use regrow_tests::{Job, Outcome, Program, cores};
+
+const RANKS: usize = 32;
+
+fn run(program: &Program, fault: fn(&mut Job)) -> Outcome {
+    let mut job = Job::run(&format!("-n {RANKS} --machines 8 --checkpoint-every 500ms"), program);
+    job.wait_for_checkpoints(1);
+    fault(&mut job);
+    job.finish()
+}
+
+fn no_failure(_: &mut Job) {}
+
+fn one_rank_killed(job: &mut Job) {
+    job.kill_rank(13);
+}
+
+fn one_machine_killed_and_wiped(job: &mut Job) {
+    job.kill_machines(&["m0"]).wipe_store("m0");
+}
+
+fn two_neighbours_killed_together(job: &mut Job) {
+    job.kill_machines(&["m3", "m4"]).wipe_store("m3").wipe_store("m4");
+}
+
+/// The arithmetic alone takes several seconds, however many cores share it and however fast Regrow is.
+fn yardstick(flags: &str, fault: fn(&mut Job)) {
+    let steps = match cores() {
+        ..=2 => 1000,
+        3..=8 => 3000,
+        _ => 10000,
+    };
+    let halo = Program::yardstick(&format!("-s {steps} -w 200000 -p {}{flags}", steps / 4));
+    run(&halo, fault).assert_same_as(&halo.mpich_answer(RANKS));
+}
+
+fn named(fault: fn(&mut Job)) {
+    yardstick("", fault);
+}
+
+fn wildcard(fault: fn(&mut Job)) {
+    yardstick(" -a", fault);
+}
+
+fn orphans(fault: fn(&mut Job)) {
+    assert_no_orphans(&run(&Program::new("orphans.c", "1500"), fault));
+}
+
+/// The program checks its messages. Its reader is a witness too: each line must go on from the last.
+pub fn assert_no_orphans(outcome: &Outcome) {
+    outcome.assert_passed();
+    for rank in 0..outcome.status.ranks.len() {
+        let mut seen = "0";
+        for line in outcome.lines_of(rank) {
+            let step = line.strip_prefix("went from ").and_then(|rest| rest.split_once(" to "));
+            let (from, to) = step.unwrap_or_else(|| panic!("rank {rank} printed `{line}`"));
+            assert_eq!(from, seen, "rank {rank} does not recall what it printed");
+            seen = to;
+        }
+        assert_ne!(seen, "0", "rank {rank} printed nothing");
+    }
+}
+
+macro_rules! under_each_fault {
+    ($($workload:ident),*) => {$(
+        mod $workload {
+            under_each_fault!($workload: no_failure, one_rank_killed, one_machine_killed_and_wiped,
+                two_neighbours_killed_together);
+        }
+    )*};
+    ($workload:ident: $($fault:ident),*) => {$(
+        #[test]
+        fn $fault() {
+            super::$workload(super::$fault);
+        }
+    )*};
+}
+
+under_each_fault!(named, wildcard, orphans);

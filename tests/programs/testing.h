@@ -1,0 +1,84 @@
+/* What the test programs share. They are plain MPI, and run under any implementation. */
+#include <inttypes.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int rank, size;
+
+/* Ends the job with code 1 unless `condition` holds. The rest is a message, as for printf. */
+#define REQUIRE(condition, ...)                                                                    \
+    do {                                                                                           \
+        if (condition) break;                                                                      \
+        fprintf(stderr, "FAIL on rank %d: ", rank);                                                \
+        fprintf(stderr, __VA_ARGS__);                                                              \
+        fputc('\n', stderr);                                                                       \
+        MPI_Abort(MPI_COMM_WORLD, 1);                                                              \
+    } while (0)
+
+static inline void start(int *argc, char ***argv, int arguments, const char *usage) {
+    int provided;
+    MPI_Init_thread(argc, argv, MPI_THREAD_FUNNELED, &provided);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    REQUIRE(*argc == arguments + 1, "usage: %s %s", (*argv)[0], usage);
+}
+
+/* The rank `offset` places further round the ring. */
+static inline int along(int offset) { return ((rank + offset) % size + size) % size; }
+
+static inline uint64_t mix(uint64_t digest, uint64_t value) {
+    uint64_t x = digest * 0xbf58476d1ce4e5b9u + value;
+    x = (x ^ x >> 31) * 0x9e3779b97f4a7c15u;
+    return (x ^ x >> 29) + 1;
+}
+
+static inline uint64_t bits_of(double value) {
+    uint64_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    return bits;
+}
+
+/* Passes `digest` to the next rank, and returns it mixed with that of the one before. */
+static inline uint64_t pass_round(uint64_t digest) {
+    uint64_t heard;
+    MPI_Sendrecv(&digest, 1, MPI_UINT64_T, along(1), 0, &heard, 1, MPI_UINT64_T, along(-1), 0, MPI_COMM_WORLD,
+                 MPI_STATUS_IGNORE);
+    return mix(digest, heard);
+}
+
+/* Contents in which a byte that is lost, repeated, moved or left over from another message shows. */
+static inline void fill(unsigned char *payload, size_t bytes, uint64_t seed) {
+    for (size_t at = 0; at < bytes; at += 8) {
+        uint64_t word = (seed + at) * 0x9e3779b97f4a7c15u;
+        if (bytes - at >= 8) memcpy(payload + at, &word, 8);
+        else memcpy(payload + at, &word, bytes - at);
+    }
+}
+
+static inline int is_filled(const unsigned char *payload, size_t bytes, uint64_t seed) {
+    unsigned char expected[4096];
+    for (size_t at = 0; at < bytes; at += sizeof expected) {
+        size_t piece = bytes - at < sizeof expected ? bytes - at : sizeof expected;
+        fill(expected, piece, seed + at);
+        if (memcmp(payload + at, expected, piece)) return 0;
+    }
+    return 1;
+}
+
+/* Rank 0 reports each tenth of the run, which is what tests time their faults by. */
+static inline void report_progress(long done, long total) {
+    if (rank != 0 || done * 10 / total == (done - 1) * 10 / total) return;
+    printf("done %ld%%\n", done * 10 / total * 10);
+    fflush(stdout);
+}
+
+/* Prints PASS once every rank has got here. */
+static inline int pass(const char *name) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 0) printf("PASS %s on %d ranks\n", name, size);
+    MPI_Finalize();
+    return 0;
+}

@@ -1,0 +1,98 @@
+//! The ways in which a test breaks a job. Each insists that it hit a job in mid-run.
+
+use crate::process::Process;
+use crate::{Job, Status};
+use rustix::process::Signal;
+
+impl Job {
+    pub fn kill_rank(&mut self, rank: usize) -> &mut Job {
+        let status = self.status();
+        let process = self.take_victim(&status, rank);
+        self.kill(&[process])
+    }
+
+    /// Crashes the machines together: each one's daemon, its ranks, and whatever they have forked.
+    pub fn kill_machines(&mut self, names: &[&str]) -> &mut Job {
+        let processes = self.freeze_machines(names);
+        self.kill(&processes)
+    }
+
+    /// Loses the disk of a machine that has crashed.
+    pub fn wipe_store(&mut self, name: &str) -> &mut Job {
+        std::fs::remove_dir_all(self.workspace.directory.join("store").join(name)).unwrap();
+        self
+    }
+
+    /// The machine falls silent with its connections open, and stays so until the job has replaced it.
+    pub fn pause_machine(&mut self, name: &str) -> &mut Job {
+        let processes = self.freeze_machines(&[name]);
+        self.paused.extend(processes);
+        self
+    }
+
+    pub fn resume_machines(&mut self) -> &mut Job {
+        for process in std::mem::take(&mut self.paused) {
+            process.signal(Signal::CONT);
+        }
+        self.assert_in_mid_run();
+        self
+    }
+
+    /// Kills `regrow run` outright, and returns what it had printed.
+    pub fn kill_launcher(&mut self) -> String {
+        let mut launcher = self.console.take().expect("the job has a launcher");
+        launcher.kill().unwrap();
+        assert_eq!(launcher.wait().unwrap().code(), None, "the launcher had exited already");
+        self.assert_in_mid_run();
+        self.stdout()
+    }
+
+    /// What a scheduler does when the time is up.
+    pub fn terminate_launcher(&mut self) -> &mut Job {
+        self.assert_in_mid_run();
+        let launcher = Process::find(self.console.as_ref().expect("the job has a launcher").id());
+        assert!(launcher.is_some_and(|launcher| launcher.signal(Signal::TERM)));
+        self
+    }
+
+    /// Stopping comes before killing, so that no process can see another die and tell the rest.
+    fn freeze_machines(&mut self, names: &[&str]) -> Vec<Process> {
+        let status = self.status();
+        let mut processes = Vec::new();
+        for name in names {
+            let daemon = status.machine(name).and_then(|machine| Process::find(machine.pid?));
+            processes.push(daemon.unwrap_or_else(|| panic!("{name} has no daemon: {status:?}")));
+            processes.extend(status.ranks_on(name).into_iter().map(|rank| self.take_victim(&status, rank)));
+        }
+        for process in &processes {
+            assert!(process.signal(Signal::STOP), "process {} had gone before the fault", process.pid);
+        }
+        let is_theirs = |child: &Process| processes.iter().any(|process| child.parent() == Some(process.pid));
+        let forked: Vec<_> =
+            Process::all().filter(|child| !processes.contains(child) && is_theirs(child)).collect();
+        processes.extend(forked.into_iter().filter(|child| child.signal(Signal::STOP)));
+        self.assert_in_mid_run();
+        processes
+    }
+
+    fn take_victim(&mut self, status: &Status, rank: usize) -> Process {
+        self.victims.insert(rank, status.ranks[rank].incarnation);
+        let process = status.ranks[rank].pid.and_then(Process::find);
+        process.unwrap_or_else(|| panic!("rank {rank} had gone before the fault"))
+    }
+
+    fn kill(&mut self, processes: &[Process]) -> &mut Job {
+        self.assert_in_mid_run();
+        for process in processes {
+            process.signal(Signal::KILL);
+        }
+        self.wait("the killed to die", |_| processes.iter().all(|process| !process.is_alive()).then_some(()));
+        self
+    }
+
+    fn assert_in_mid_run(&mut self) {
+        let answered =
+            self.stdout().lines().any(|line| line.starts_with("RESULT") || line.starts_with("PASS"));
+        assert!(!answered && !self.has_ended(), "the job was over before the fault");
+    }
+}

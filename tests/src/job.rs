@@ -1,0 +1,225 @@
+//! Starting a job, watching it, and checking what must hold whenever one ends.
+
+use crate::cores::Reservation;
+use crate::process::Process;
+use crate::workspace::Workspace;
+use crate::{Outcome, Program, Status, staged_build, succeed};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(50);
+/// How long a job's processes may take to go, once it has ended.
+const GRACE: Duration = Duration::from_secs(60);
+
+pub struct Job {
+    pub(crate) workspace: Workspace,
+    /// `regrow run` or `regrow attach`.
+    pub(crate) console: Option<Child>,
+    /// The incarnation of each rank that the latest fault to hit it ended. All others are survivors.
+    pub(crate) victims: BTreeMap<usize, u64>,
+    pub(crate) paused: Vec<Process>,
+    nodes: Vec<Child>,
+    first_pids: BTreeMap<usize, u32>,
+    ranks: usize,
+    _cores: Reservation,
+}
+
+impl Job {
+    /// `regrow run OPTIONS -- PROGRAM`, in a fresh directory.
+    pub fn run(options: &str, program: &Program) -> Job {
+        Job::run_from(&staged_build(), options, program)
+    }
+
+    /// The same, with the Regrow that is installed under `prefix`.
+    pub fn run_from(prefix: &Path, options: &str, program: &Program) -> Job {
+        let mut job = Job::new(prefix, options);
+        let mut run = job.describe("run --job job", options, program);
+        job.console = Some(job.workspace.spawn("console", &mut run));
+        job
+    }
+
+    /// `regrow init`. The test starts the nodes, and attaches.
+    pub fn init(options: &str, program: &Program) -> Job {
+        let job = Job::new(&staged_build(), options);
+        succeed(&mut job.describe("init job", options, program));
+        job
+    }
+
+    fn new(prefix: &Path, options: &str) -> Job {
+        let ranks = options.split_whitespace().skip_while(|word| *word != "-n").nth(1);
+        let ranks = ranks.and_then(|ranks| ranks.parse().ok()).expect("the options include -n RANKS");
+        Job {
+            _cores: Reservation::wait_for(ranks),
+            workspace: Workspace::new(prefix),
+            console: None,
+            victims: BTreeMap::new(),
+            paused: Vec::new(),
+            nodes: Vec::new(),
+            first_pids: BTreeMap::new(),
+            ranks,
+        }
+    }
+
+    fn describe(&self, verb: &str, options: &str, program: &Program) -> Command {
+        let mut command = self.workspace.regrow(&format!("{verb} --store store {options} --"));
+        command.arg(&program.path).args(program.args.split_whitespace());
+        eprintln!("{command:?}");
+        command
+    }
+
+    /// `regrow node JOB --name NAME OPTIONS`.
+    pub fn start_node(&mut self, name: &str, options: &str) -> &mut Job {
+        let mut node = self.workspace.regrow(&format!("node job --name {name} {options}"));
+        self.nodes.push(self.workspace.spawn(name, &mut node));
+        self
+    }
+
+    /// `regrow attach JOB`. From here on, the job's output is what this prints.
+    pub fn attach(&mut self) -> &mut Job {
+        assert!(self.console.is_none(), "a console is attached already");
+        self.console = Some(self.workspace.spawn("console", &mut self.workspace.regrow("attach job")));
+        self
+    }
+
+    pub fn stdout(&self) -> String {
+        self.workspace.read("console.out")
+    }
+
+    /// Waits for a status in which every rank runs.
+    pub fn status(&mut self) -> Status {
+        self.wait_until("every rank to run", |_| true)
+    }
+
+    /// Waits for a status in which every rank runs and `condition` holds.
+    pub fn wait_until(&mut self, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+        self.wait(what, |job| job.look().filter(|status| job.all_run(status) && condition(status)))
+    }
+
+    /// Waits until every rank has at least this many durable checkpoints.
+    pub fn wait_for_checkpoints(&mut self, count: u64) -> &mut Job {
+        let enough = |status: &Status| status.ranks.iter().all(|rank| rank.checkpoints >= count);
+        self.wait_until(&format!("{count} checkpoints of every rank"), enough);
+        self
+    }
+
+    pub fn wait_for_line(&mut self, start: &str) -> &mut Job {
+        let printed = |job: &mut Job| job.stdout().lines().any(|line| line.starts_with(start)).then_some(());
+        self.wait(&format!("the line `{start}`"), printed);
+        self
+    }
+
+    /// Waits until every rank that a fault has ended runs again.
+    pub fn wait_for_recovery(&mut self) -> Status {
+        let victims = self.victims.clone();
+        let back =
+            |status: &Status| victims.iter().all(|(&rank, &ended)| status.ranks[rank].incarnation > ended);
+        self.wait_until("the recovery", back)
+    }
+
+    /// Waits for the job to succeed, and checks that the faults, and nothing else, restarted ranks.
+    pub fn finish(self) -> Outcome {
+        let victims = self.victims.clone();
+        let outcome = self.finish_with(0);
+        assert_eq!(outcome.status.state, "finished");
+        for rank in &outcome.status.ranks {
+            let (number, incarnation) = (rank.rank, rank.incarnation);
+            match victims.get(&number) {
+                Some(&ended) => {
+                    assert!(incarnation > ended, "the fault came too late to restart rank {number}")
+                }
+                None => assert_eq!(incarnation, 0, "rank {number} was restarted, though it had survived"),
+            }
+        }
+        outcome
+    }
+
+    /// Waits for the job to end with `code`, leaving nothing running.
+    pub fn finish_with(mut self, code: i32) -> Outcome {
+        let exit = self.wait("the job to end", |job| {
+            job.look();
+            job.console.as_mut().expect("a console is attached").try_wait().unwrap()
+        });
+        assert_eq!(exit.code(), Some(code), "the job ended with {exit}");
+        self.assert_nothing_left_running();
+        for node in &mut self.nodes {
+            node.wait().unwrap();
+        }
+        self.look();
+        let outcome = Outcome::of(self.workspace);
+        assert_eq!(outcome.status.ranks.len(), self.ranks);
+        outcome
+    }
+
+    fn assert_nothing_left_running(&self) {
+        let deadline = Instant::now() + GRACE;
+        while let [process, ..] = self.workspace.processes()[..] {
+            let name = process.read("cmdline").replace('\0', " ");
+            assert!(Instant::now() < deadline, "process {} outlived the job: {name}", process.pid);
+            std::thread::sleep(POLL);
+        }
+    }
+
+    pub(crate) fn has_ended(&mut self) -> bool {
+        self.console.as_mut().is_some_and(|console| console.try_wait().unwrap().is_some())
+    }
+
+    pub(crate) fn wait<T>(&mut self, what: &str, mut attempt: impl FnMut(&mut Job) -> Option<T>) -> T {
+        let deadline = Instant::now() + patience();
+        loop {
+            let ended = self.has_ended();
+            if let Some(found) = attempt(self) {
+                return found;
+            }
+            assert!(!ended, "the job ended while the test was waiting for {what}");
+            if Instant::now() > deadline {
+                let status = self.workspace.regrow("status job").output().unwrap();
+                panic!("gave up waiting for {what}\n{}", String::from_utf8_lossy(&status.stdout));
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// One `regrow status`, which may fail while the job starts. Every look checks survivors' pids.
+    pub(crate) fn look(&mut self) -> Option<Status> {
+        let output = self.workspace.regrow("status job --json").output().unwrap();
+        let status: Status =
+            output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())?;
+        for rank in status.ranks.iter().filter(|rank| rank.incarnation == 0) {
+            let Some(pid) = rank.pid else { continue };
+            let first = *self.first_pids.entry(rank.rank).or_insert(pid);
+            assert_eq!(pid, first, "rank {} has a new process, but no new incarnation", rank.rank);
+        }
+        let daemons = status.machines.iter().filter_map(|machine| machine.pid).collect::<Vec<_>>();
+        for process in status.ranks.iter().filter_map(|rank| Process::find(rank.pid?)) {
+            // A pid in an old status may have passed to a stranger, whom the test must not kill.
+            if process.parent().is_some_and(|parent| daemons.contains(&parent)) {
+                self.workspace.adopt(process);
+            }
+        }
+        Some(status)
+    }
+
+    /// Whether every rank has a process that has got as far as loading an MPI library, and it is Regrow's.
+    fn all_run(&self, status: &Status) -> bool {
+        let regrow = self.workspace.build.join("lib/libmpi.so.12");
+        let regrow = regrow.to_str().unwrap();
+        let runs = |rank: &crate::Rank| {
+            let Some(process) = rank.pid.and_then(Process::find) else { return false };
+            let maps = process.read("maps");
+            let foreign = maps.lines().find(|line| line.contains("/libmpi") && !line.contains(regrow));
+            assert_eq!(foreign, None, "rank {} has loaded another MPI", rank.rank);
+            // A restored rank may hold its code in memory that has no file's name.
+            rank.incarnation > 0 || maps.contains(regrow)
+        };
+        status.state == "running" && status.ranks.len() == self.ranks && status.ranks.iter().all(runs)
+    }
+}
+
+/// How long any one wait may take: ample for a busy two-core machine. Lower it when chasing a hang.
+fn patience() -> Duration {
+    let seconds =
+        std::env::var("REGROW_TEST_PATIENCE").map(|text| text.parse().expect("a number of seconds"));
+    Duration::from_secs(seconds.unwrap_or(600))
+}

@@ -1,0 +1,50 @@
+//! What a job left behind.
+
+use crate::workspace::Workspace;
+use crate::{Status, succeed};
+
+pub struct Outcome {
+    pub stdout: String,
+    pub stderr: String,
+    /// `regrow status`, asked after the last daemon had gone.
+    pub status: Status,
+    /// Held so that a failed assertion still finds the logs there.
+    workspace: Workspace,
+}
+
+impl Outcome {
+    pub(crate) fn of(workspace: Workspace) -> Outcome {
+        Outcome {
+            stdout: workspace.read("console.out"),
+            stderr: workspace.read("console.err"),
+            status: serde_json::from_str(&succeed(&mut workspace.regrow("status job --json"))).unwrap(),
+            workspace,
+        }
+    }
+
+    /// The stdout of a `regrow` command. The job's directory is called `job`.
+    pub fn regrow(&self, args: &str) -> String {
+        succeed(&mut self.workspace.regrow(args))
+    }
+
+    /// Every line is as in `answer`, but for the yardstick's timings.
+    #[track_caller]
+    pub fn assert_same_as(&self, answer: &str) {
+        let lines: Vec<_> = self.stdout.lines().filter(|line| !line.starts_with("TIMING ")).collect();
+        assert_eq!(lines, answer.lines().collect::<Vec<_>>());
+    }
+
+    /// A program that checks itself said so, once, and as one job: ranks that had found another MPI
+    /// would each have run alone, and each said so.
+    #[track_caller]
+    pub fn assert_passed(&self) {
+        let verdicts = self.stdout.lines().filter(|line| line.starts_with("PASS")).count();
+        assert_eq!(verdicts, 1, "the output was:\n{}", self.stdout);
+    }
+
+    /// What follows `rank N ` on each of that rank's lines of stdout.
+    pub fn lines_of(&self, rank: usize) -> Vec<&str> {
+        let start = format!("rank {rank} ");
+        self.stdout.lines().filter_map(|line| line.strip_prefix(&start)).collect()
+    }
+}

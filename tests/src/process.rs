@@ -1,0 +1,60 @@
+//! Processes as `/proc` shows them. Daemons detach, so most of a job's are not the test's children.
+
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+
+/// Pids are reused, so the start time is part of a process's identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Process {
+    pub pid: u32,
+    started: u64,
+}
+
+impl Process {
+    /// `None` if it has exited, even if it has not been reaped.
+    pub fn find(pid: u32) -> Option<Process> {
+        let stat = stat(pid)?;
+        (!matches!(&*stat[STATE], "Z" | "X"))
+            .then(|| Process { pid, started: stat[STARTED].parse().unwrap() })
+    }
+
+    pub fn all() -> impl Iterator<Item = Process> {
+        let entries = fs::read_dir("/proc").unwrap().flatten();
+        entries.filter_map(|entry| Process::find(entry.file_name().to_str()?.parse().ok()?))
+    }
+
+    pub fn is_alive(self) -> bool {
+        Process::find(self.pid) == Some(self)
+    }
+
+    /// False if it was no longer there.
+    pub fn signal(self, signal: Signal) -> bool {
+        self.is_alive() && kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal).is_ok()
+    }
+
+    pub fn parent(self) -> Option<u32> {
+        stat(self.pid)?[PARENT].parse().ok()
+    }
+
+    /// One of its files under `/proc`, or nothing once it has gone.
+    pub fn read(self, file: &str) -> String {
+        String::from_utf8_lossy(&fs::read(format!("/proc/{}/{file}", self.pid)).unwrap_or_default()).into()
+    }
+
+    /// Resident bytes, with each shared page divided among those that share it.
+    pub fn memory(self) -> u64 {
+        let summary = self.read("smaps_rollup");
+        let kib = summary.lines().find_map(|line| line.strip_prefix("Pss:")?.strip_suffix("kB"));
+        kib.map_or(0, |kib| kib.trim().parse::<u64>().unwrap() * 1024)
+    }
+}
+
+const STATE: usize = 0;
+const PARENT: usize = 1;
+const STARTED: usize = 19;
+
+/// The fields of `/proc/PID/stat` that follow the name.
+fn stat(pid: u32) -> Option<Vec<String>> {
+    let line = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(line.rsplit_once(") ")?.1.split(' ').map(String::from).collect())
+}

@@ -1,0 +1,94 @@
+//! The MPI programs that tests run. They are built against MPICH, and know nothing of Regrow.
+
+use crate::{repository, staged_build};
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Mutex, PoisonError};
+
+/// An executable with its arguments.
+#[derive(Clone, Debug)]
+pub struct Program {
+    pub path: PathBuf,
+    pub args: String,
+}
+
+impl Program {
+    /// `source` is a C, C++ or Fortran file under `tests/programs/`.
+    pub fn new(source: &str, args: &str) -> Program {
+        Program::compiled(&format!("tests/programs/{source}"), args)
+    }
+
+    pub fn yardstick(args: &str) -> Program {
+        Program::compiled("bench/halo.c", args)
+    }
+
+    pub fn coast(args: &str) -> Program {
+        let path = built_once("examples/coast", |scratch| build_coast(Path::new("mpifort.mpich"), scratch));
+        Program { path, args: args.into() }
+    }
+
+    /// The same, built in `directory` by another MPI's compiler wrapper.
+    pub fn coast_built_by(mpifort: &Path, directory: &Path, args: &str) -> Program {
+        Program { path: build_coast(mpifort, directory), args: args.into() }
+    }
+
+    fn compiled(source: &str, args: &str) -> Program {
+        let file = repository().join(source);
+        let compiler = match file.extension().and_then(|extension| extension.to_str()) {
+            Some("c") => "mpicc.mpich",
+            Some("cpp") => "mpicxx.mpich",
+            _ => "mpifort.mpich",
+        };
+        let path = built_once(source, |scratch| {
+            let flags = ["-O2", "-pthread", "-lm", "-o", "program"];
+            succeed(Command::new(compiler).arg(&file).args(flags).current_dir(scratch));
+            scratch.join("program")
+        });
+        Program { path, args: args.into() }
+    }
+
+    /// What this printed under MPICH. It is recorded, because MPICH crawls with more ranks than cores.
+    pub fn mpich_answer(&self, ranks: usize) -> String {
+        let heading = format!("$ -n {ranks} {} {}", self.path.file_prefix().unwrap().display(), self.args);
+        let recorded = include_str!("../answers.txt").lines().skip_while(|line| *line != heading).skip(1);
+        let answer: Vec<_> = recorded.take_while(|line| !line.starts_with("$ ")).collect();
+        assert!(!answer.is_empty(), "Add `{heading}` to tests/answers.txt, and run scripts/record-answers.");
+        answer.join("\n")
+    }
+}
+
+/// Runs a command that has to work, and returns its stdout.
+pub fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?} did not start: {error}"));
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{command:?} ended with {}:\n{stdout}{stderr}", output.status);
+    stdout.into()
+}
+
+fn build_coast(mpifort: &Path, directory: &Path) -> PathBuf {
+    let settings = [format!("MPIFORT={}", mpifort.display()), format!("OUT={}", directory.display())];
+    succeed(Command::new("make").args(settings).current_dir(repository().join("examples/coast")));
+    directory.join("coast")
+}
+
+/// Keeps what `build` makes under the staged build, where it can be run by hand after a failure.
+fn built_once(source: &str, build: impl FnOnce(&Path) -> PathBuf) -> PathBuf {
+    static BUILT: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+    let path = staged_build().join("programs").join(source).with_added_extension("out");
+    let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+    if !built.contains(&path) {
+        let directory = path.parent().unwrap();
+        fs::create_dir_all(directory).unwrap();
+        let scratch = tempfile::tempdir_in(directory).unwrap();
+        let fresh = build(scratch.path());
+        // Another run of the tests may be about to restore a rank from the file that is there.
+        if fs::read(&fresh).ok() != fs::read(&path).ok() {
+            fs::rename(fresh, &path).unwrap();
+        }
+        built.insert(path.clone());
+    }
+    path
+}

@@ -1,0 +1,50 @@
+//! The documented fields of `regrow status --json`.
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    pub state: String,
+    pub can_lose: u32,
+    pub machines: Vec<Machine>,
+    pub ranks: Vec<Rank>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Machine {
+    pub name: String,
+    pub rack: Option<String>,
+    pub pid: Option<u32>,
+    pub state: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Rank {
+    pub rank: usize,
+    pub machine: Option<String>,
+    pub pid: Option<u32>,
+    pub incarnation: u64,
+    pub checkpoints: u64,
+    pub log_bytes: u64,
+    pub deliveries: u64,
+    pub receipts_saved: u64,
+}
+
+impl Status {
+    /// A machine that has been lost and has returned is listed twice. This is its latest life.
+    pub fn machine(&self, name: &str) -> Option<&Machine> {
+        self.machines
+            .iter()
+            .filter(|machine| machine.name == name)
+            .max_by_key(|machine| machine.state != "lost")
+    }
+
+    pub fn is_up(&self, name: &str) -> bool {
+        self.machine(name).is_some_and(|machine| machine.state == "up")
+    }
+
+    pub fn ranks_on(&self, name: &str) -> Vec<usize> {
+        let there = self.ranks.iter().filter(|rank| rank.machine.as_deref() == Some(name));
+        there.map(|rank| rank.rank).collect()
+    }
+}
