@@ -1,1 +1,97 @@
+//! A machine's store of checkpoint files, and their transfer between machines.
+//!
+//! A checkpoint is an opaque blob here. All work happens on the vault's own threads, and its outcome
+//! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 
+mod block;
+mod crew;
+mod message;
+mod scratch;
+mod shelf;
+mod transfer;
+mod vault;
+
+pub use vault::Vault;
+
+use regrow_protocol::{CheckpointId, MachineId};
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+
+/// The bytes of a checkpoint that is being deposited. They must not change meanwhile.
+#[expect(clippy::len_without_is_empty, reason = "nothing treats an empty checkpoint specially")]
+pub trait Source: Send + Sync {
+    fn len(&self) -> u64;
+
+    /// Fills all of `buf`.
+    fn read_at(&self, buf: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
+/// Which machine's vault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Place {
+    Here,
+    There(MachineId, SocketAddr),
+}
+
+impl Place {
+    /// `None` for this machine.
+    pub fn machine(self) -> Option<MachineId> {
+        match self {
+            Place::Here => None,
+            Place::There(machine, _) => Some(machine),
+        }
+    }
+}
+
+/// In `to` and `from`, `None` is this machine.
+#[derive(Debug)]
+pub enum Event {
+    /// This machine now holds the checkpoint: its bytes and its name are synced. A repeated deposit
+    /// replaces the copy, and arrives again.
+    Arrived(CheckpointId),
+    /// A deposit or forward from this machine failed. If only the last word was lost, it has arrived.
+    DepositFailed {
+        id: CheckpointId,
+        to: Option<MachineId>,
+        reason: String,
+    },
+    /// This machine's copy was missing or wrong when read, and it no longer holds one.
+    Damaged(CheckpointId),
+    /// `file` holds exactly the checkpoint, verified. Nothing that the vault does later affects it.
+    /// It is only for reading.
+    Fetched {
+        id: CheckpointId,
+        file: File,
+    },
+    FetchFailed {
+        id: CheckpointId,
+        from: Option<MachineId>,
+        reason: String,
+    },
+}
+
+/// Why a transfer ended early. Its text is an event's `reason`.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("cannot read the checkpoint: {0}")]
+    Read(io::Error),
+    #[error("cannot write to the store: {0}")]
+    Write(io::Error),
+    #[error("the vault does not hold that checkpoint")]
+    NotHeld,
+    #[error("the vault's copy was damaged ({0}), and has been deleted")]
+    Damaged(io::Error),
+    #[error("the checkpoint was damaged on its way")]
+    Garbled,
+    #[error("the other vault sent something unexpected")]
+    Unexpected,
+    #[error("the transfer was abandoned")]
+    Abandoned,
+    #[error("cannot start a thread: {0}")]
+    NoThread(io::Error),
+    #[error("{0}")]
+    Reported(String),
+    #[error(transparent)]
+    Wire(#[from] regrow_wire::Error),
+}

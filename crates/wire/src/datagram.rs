@@ -9,7 +9,7 @@
 
 use crate::Credentials;
 use crate::credentials::random;
-use chacha20poly1305::{AeadInPlace, KeyInit, XChaCha20Poly1305};
+use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305};
 
 const NONCE: usize = 24;
 const TAG: usize = 16;
@@ -23,7 +23,7 @@ pub fn seal(credentials: &Credentials, payload: &[u8]) -> Vec<u8> {
     let mut packet = Vec::with_capacity(payload.len() + DATAGRAM_OVERHEAD);
     packet.extend(nonce.iter().chain(payload));
     let (clear, secret) = divide(credentials, &mut packet[NONCE..]);
-    let tag = cipher(credentials).encrypt_in_place_detached(&nonce.into(), clear, secret);
+    let tag = cipher(credentials).encrypt_inout_detached(&nonce.into(), clear, secret.into());
     packet.extend(tag.expect("a datagram is far below the cipher's limit"));
     packet
 }
@@ -34,7 +34,7 @@ pub fn open(credentials: &Credentials, packet: &[u8]) -> Option<Vec<u8>> {
     let (payload, tag) = rest.split_last_chunk::<TAG>()?;
     let mut payload = payload.to_vec();
     let (clear, secret) = divide(credentials, &mut payload);
-    cipher(credentials).decrypt_in_place_detached(nonce.into(), clear, secret, tag.into()).ok()?;
+    cipher(credentials).decrypt_inout_detached(nonce.into(), clear, secret.into(), tag.into()).ok()?;
     Some(payload)
 }
 

@@ -1,0 +1,97 @@
+//! A bounded set of threads for one kind of work, which exist only while there is some.
+//!
+//! Jobs queue by the machine that they depend on, and each machine's may occupy only a few threads.
+//! So one that hangs holds up nobody else's.
+
+use regrow_protocol::MachineId;
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::{io, thread};
+
+const MAX_THREADS: usize = 64;
+
+/// About a third of a rank's share of a contended core. Much less, and busy ranks would starve
+/// the checkpoints that free their own logs.
+const BACKGROUND_NICENESS: i32 = 5;
+
+/// `None` is this machine.
+type Party = Option<MachineId>;
+
+/// It is given an error, and must return at once, if no thread could be started for it.
+type Job = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    Background,
+    /// For what a recovering rank, and so the whole job, is waiting for.
+    Normal,
+}
+
+pub struct Crew {
+    name: &'static str,
+    priority: Priority,
+    threads_per_party: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    threads: usize,
+    busy: HashMap<Party, usize>,
+    waiting: VecDeque<(Party, Job)>,
+}
+
+impl Crew {
+    pub fn new(name: &'static str, priority: Priority, threads_per_party: usize) -> Arc<Crew> {
+        Arc::new(Crew { name, priority, threads_per_party, state: Mutex::default() })
+    }
+
+    pub fn submit(self: &Arc<Self>, party: Party, job: impl FnOnce(io::Result<()>) + Send + 'static) {
+        let mut state = self.state.lock().unwrap();
+        state.waiting.push_back((party, Box::new(job)));
+        if state.threads == MAX_THREADS || !self.has_room(&state, party) {
+            return;
+        }
+        let crew = Arc::clone(self);
+        match thread::Builder::new().name(self.name.into()).spawn(move || crew.work()) {
+            Ok(_) => state.threads += 1,
+            Err(error) => {
+                let (_, job) = state.waiting.pop_back().expect("it was pushed under this lock");
+                drop(state);
+                job(Err(error));
+            }
+        }
+    }
+
+    fn has_room(&self, state: &State, party: Party) -> bool {
+        state.busy.get(&party).is_none_or(|&busy| busy < self.threads_per_party)
+    }
+
+    fn work(&self) {
+        if self.priority == Priority::Background {
+            // On Linux this affects the calling thread alone. Failing to give way harms nothing else.
+            let _ = rustix::process::nice(BACKGROUND_NICENESS);
+        }
+        let mut finished = None;
+        while let Some((party, job)) = self.next(finished) {
+            job(Ok(()));
+            finished = Some(party);
+        }
+    }
+
+    /// A thread that gets `None` is no longer counted.
+    fn next(&self, finished: Option<Party>) -> Option<(Party, Job)> {
+        let mut state = self.state.lock().unwrap();
+        if let Some(party) = finished {
+            state.busy.entry(party).and_modify(|busy| *busy -= 1);
+            state.busy.retain(|_, busy| *busy > 0);
+        }
+        let position = state.waiting.iter().position(|&(party, _)| self.has_room(&state, party));
+        let next = position.and_then(|position| state.waiting.remove(position));
+        match &next {
+            Some((party, _)) => *state.busy.entry(*party).or_default() += 1,
+            None => state.threads -= 1,
+        }
+        next
+    }
+}

@@ -1,0 +1,110 @@
+//! What two vaults say to each other. Each transfer has a connection of its own.
+//!
+//! ```text
+//! Deposit ->  <- Ready    blocks ->    <- Stored
+//! Fetch ->    <- Sending  <- blocks
+//! ```
+//!
+//! The called vault may say `Failed` in place of anything.
+
+use crate::Failure;
+use crate::block::{Block, Blocks};
+use regrow_protocol::CheckpointId;
+use regrow_wire::Connection;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message<'a> {
+    Deposit {
+        id: CheckpointId,
+        length: u64,
+    },
+    Ready,
+    Stored,
+    Fetch {
+        id: CheckpointId,
+    },
+    Sending {
+        length: u64,
+    },
+    Block {
+        checksum: u32,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    Failed {
+        reason: &'a str,
+    },
+}
+
+/// A connection on which every step must finish within `patience`.
+pub struct Channel {
+    connection: Connection,
+    pub patience: Duration,
+}
+
+impl Channel {
+    pub fn new(connection: Connection, patience: Duration) -> Channel {
+        Channel { connection, patience }
+    }
+
+    pub fn send(&mut self, message: &Message<'_>) -> Result<(), Failure> {
+        self.connection.queue(|frame| {
+            postcard::to_io(message, frame).expect("writing to a vector cannot fail");
+        });
+        let Err(error) = self.connection.flush_timeout(self.patience) else { return Ok(()) };
+        // A vault that hangs up says why first, and that is more use than "connection reset".
+        match self.connection.try_recv().ok().flatten().map(decode) {
+            Some(Err(reported @ Failure::Reported(_))) => Err(reported),
+            _ => Err(error.into()),
+        }
+    }
+
+    pub fn send_block(&mut self, Block { checksum, bytes, .. }: Block<'_>) -> Result<(), Failure> {
+        self.send(&Message::Block { checksum, bytes })
+    }
+
+    pub fn receive(&mut self) -> Result<Message<'_>, Failure> {
+        decode(self.connection.recv_timeout(self.patience)?)
+    }
+
+    pub fn expect(&mut self, expected: &Message<'_>) -> Result<(), Failure> {
+        if self.receive()? == *expected { Ok(()) } else { Err(Failure::Unexpected) }
+    }
+
+    /// Tells the other vault why its transfer ended, if it can still hear.
+    pub fn conclude(mut self, outcome: Result<(), Failure>) {
+        match outcome {
+            Ok(()) | Err(Failure::Wire(_)) => {}
+            Err(failure) => drop(self.send(&Message::Failed { reason: &failure.to_string() })),
+        }
+    }
+}
+
+fn decode(frame: &[u8]) -> Result<Message<'_>, Failure> {
+    match postcard::from_bytes(frame).map_err(|_| Failure::Unexpected)? {
+        Message::Failed { reason } => Err(Failure::Reported(reason.into())),
+        message => Ok(message),
+    }
+}
+
+/// A checkpoint that is coming over a channel.
+pub struct Arriving<'a> {
+    pub channel: &'a mut Channel,
+    pub length: u64,
+}
+
+impl Blocks for Arriving<'_> {
+    fn length(&self) -> u64 {
+        self.length
+    }
+
+    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
+        let Message::Block { checksum, bytes } = self.channel.receive()? else {
+            return Err(Failure::Unexpected);
+        };
+        let block = Block::new(offset, bytes);
+        if bytes.len() == size && block.checksum == checksum { Ok(block) } else { Err(Failure::Garbled) }
+    }
+}

@@ -1,0 +1,162 @@
+//! Each transfer from start to end. Everything here blocks, and runs on a crew's thread.
+
+use crate::block::{Block, Blocks};
+use crate::message::{Arriving, Channel, Message};
+use crate::scratch::Scratch;
+use crate::shelf::{Reading, Shelf, Synced};
+use crate::{Event, Failure, Place, Source};
+use regrow_protocol::{CheckpointId, MachineId};
+use regrow_wire::{Credentials, Lane, dial};
+use std::collections::HashMap;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// What the threads share. No lock is held while waiting for a disk, a peer or `on_event`.
+pub struct Store {
+    pub shelf: Shelf,
+    pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
+    pub credentials: Credentials,
+    pub patience: Duration,
+    pub on_event: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+impl Store {
+    pub fn emit(&self, event: Event) {
+        if !self.shelf.is_closed() {
+            (self.on_event)(event);
+        }
+    }
+
+    /// Gives the new copy if it is on this machine, for the caller to [`hold`](Self::hold).
+    pub fn deposit(
+        &self,
+        id: CheckpointId,
+        mut blocks: impl Blocks,
+        to: Place,
+    ) -> Result<Option<Synced>, Failure> {
+        let length = blocks.length();
+        let Place::There(machine, address) = to else {
+            return self.shelf.begin(id, length)?.fill(blocks).map(Some);
+        };
+        let mut channel = self.call(machine, address, self.patience)?;
+        channel.send(&Message::Deposit { id, length })?;
+        channel.expect(&Message::Ready)?;
+        blocks.pour(|block| self.while_open().and_then(|()| channel.send_block(block)))?;
+        // Its source need not wait for the other machine's disk, which has many blocks to go.
+        drop(blocks);
+        channel.patience *= 4;
+        channel.expect(&Message::Stored).map(|()| None)
+    }
+
+    pub fn take_deposit(&self, id: CheckpointId, length: u64, channel: &mut Channel) -> Result<(), Failure> {
+        let partial = self.shelf.begin(id, length)?;
+        channel.send(&Message::Ready)?;
+        self.hold(id, partial.fill(Arriving { channel, length })?);
+        channel.send(&Message::Stored)
+    }
+
+    pub fn fetch(&self, id: CheckpointId, from: Place) -> Result<File, Failure> {
+        let Place::There(machine, address) = from else { return self.read(id, Reading::into_verified_file) };
+        // The job is stalled meanwhile, and there are other copies to try.
+        let mut channel = self.call(machine, address, self.patience / 4)?;
+        channel.send(&Message::Fetch { id })?;
+        let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
+        let mut scratch = Scratch::create(&self.shelf, id, length).map_err(Failure::Write)?;
+        Arriving { channel: &mut channel, length }
+            .pour(|block| self.while_open().and_then(|()| scratch.write(block).map_err(Failure::Write)))?;
+        Ok(scratch.into_file())
+    }
+
+    pub fn serve_fetch(&self, id: CheckpointId, channel: &mut Channel) -> Result<(), Failure> {
+        self.read(id, |mut copy| {
+            channel.send(&Message::Sending { length: copy.length() })?;
+            copy.pour(|block| self.while_open().and_then(|()| channel.send_block(block)))
+        })
+    }
+
+    pub fn hold(&self, id: CheckpointId, copy: Synced) {
+        let replaced = self.held.lock().unwrap().insert(id, Arc::new(copy));
+        self.emit(Event::Arrived(id));
+        drop(replaced);
+    }
+
+    /// Lends this vault's copy to `reader`, and gives it up if it proves damaged.
+    pub fn read<T>(
+        &self,
+        id: CheckpointId,
+        reader: impl FnOnce(Reading) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let copy = self.held.lock().unwrap().get(&id).cloned().ok_or(Failure::NotHeld)?;
+        let outcome = Reading::open(Arc::clone(&copy)).and_then(reader);
+        if let Err(Failure::Damaged(_)) = outcome {
+            let mut held = self.held.lock().unwrap();
+            // A good copy may have replaced it meanwhile, or another reader may have been first.
+            if held.get(&id).is_some_and(|current| Arc::ptr_eq(current, &copy)) {
+                held.remove(&id);
+                drop((held, copy));
+                self.emit(Event::Damaged(id));
+            }
+        }
+        outcome
+    }
+
+    fn call(&self, machine: MachineId, address: SocketAddr, patience: Duration) -> Result<Channel, Failure> {
+        self.while_open()?;
+        Ok(Channel::new(dial(address, &self.credentials, Lane::Bulk, Some(machine), patience)?, patience))
+    }
+
+    fn while_open(&self) -> Result<(), Failure> {
+        if self.shelf.is_closed() { Err(Failure::Abandoned) } else { Ok(()) }
+    }
+}
+
+/// A source that can be taken back at any moment, whatever its transfer is stuck in.
+#[derive(Default)]
+pub struct Loan(Mutex<Option<Arc<dyn Source>>>);
+
+impl Loan {
+    pub fn of(source: Arc<dyn Source>) -> Loan {
+        Loan(Mutex::new(Some(source)))
+    }
+
+    pub fn take_back(&self) -> Option<Arc<dyn Source>> {
+        self.0.lock().unwrap().take()
+    }
+
+    pub fn blocks(&self) -> Result<Borrowed<'_>, Failure> {
+        Ok(Borrowed { loan: self, length: self.source()?.len(), buffer: Vec::new() })
+    }
+
+    fn source(&self) -> Result<Arc<dyn Source>, Failure> {
+        self.0.lock().unwrap().clone().ok_or(Failure::Abandoned)
+    }
+}
+
+/// Holds its source only while reading a block, and ends the loan when dropped.
+pub struct Borrowed<'a> {
+    loan: &'a Loan,
+    length: u64,
+    buffer: Vec<u8>,
+}
+
+impl Blocks for Borrowed<'_> {
+    fn length(&self) -> u64 {
+        self.length
+    }
+
+    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
+        self.buffer.resize(size, 0);
+        self.loan.source()?.read_at(&mut self.buffer, offset).map_err(Failure::Read)?;
+        // Its owner may have begun to reuse the bytes as soon as it cancelled.
+        self.loan.source()?;
+        Ok(Block::new(offset, &self.buffer))
+    }
+}
+
+impl Drop for Borrowed<'_> {
+    fn drop(&mut self) {
+        self.loan.take_back();
+    }
+}

@@ -1,0 +1,204 @@
+//! The vault as its daemon sees it: each request goes to a crew, and each outcome becomes an event.
+
+use crate::crew::{Crew, Priority};
+use crate::message::{Channel, Message};
+use crate::shelf::Shelf;
+use crate::transfer::{Loan, Store};
+use crate::{Event, Failure, Place, Source};
+use regrow_protocol::{CheckpointId, MachineId, Rank};
+use regrow_wire::{Connection, Credentials};
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// How long a deposit may take over one block.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Transfers of one kind to or from one machine at a time. More would only share the same disk.
+const STREAMS: usize = 4;
+
+/// Only [`open`](Self::open) and [`close`](Self::close) ever wait for a disk or a peer.
+#[derive(Clone)]
+pub struct Vault(Arc<Inner>);
+
+/// Each kind of work has its own crew, so that no two vaults can wait for each other's threads.
+struct Inner {
+    store: Store,
+    outgoing: Mutex<HashMap<(CheckpointId, Option<MachineId>), Outgoing>>,
+    depositors: Arc<Crew>,
+    fetchers: Arc<Crew>,
+    /// Hears what callers want, and serves fetches.
+    answerers: Arc<Crew>,
+    /// Takes callers' deposits.
+    receivers: Arc<Crew>,
+    deleters: Arc<Crew>,
+    /// Drops cancelled sources. Freeing a large one takes a while, but must not wait for a disk.
+    releasers: Arc<Crew>,
+}
+
+struct Outgoing {
+    /// Also tells this transfer from a later one of the same name. A forward's is empty.
+    loan: Arc<Loan>,
+    is_forward: bool,
+}
+
+impl Vault {
+    /// Creates `dir` if need be, and deletes what earlier vaults left in it, and nothing else.
+    /// `on_event` is called from many threads.
+    pub fn open(
+        dir: impl AsRef<Path>,
+        credentials: Credentials,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> io::Result<Vault> {
+        Vault::open_with_patience(dir, credentials, PATIENCE, on_event)
+    }
+
+    /// A deposit fails if one block takes `patience`, and a fetch if one takes a quarter of it.
+    pub fn open_with_patience(
+        dir: impl AsRef<Path>,
+        credentials: Credentials,
+        patience: Duration,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> io::Result<Vault> {
+        let dir = dir.as_ref();
+        let shelf = Shelf::open(dir).map_err(|error| {
+            let advice = "Choose another directory with --store";
+            io::Error::new(
+                error.kind(),
+                format!("cannot keep checkpoints in {}: {error}. {advice}", dir.display()),
+            )
+        })?;
+        Ok(Vault(Arc::new(Inner {
+            store: Store {
+                shelf,
+                held: Mutex::default(),
+                credentials,
+                patience,
+                on_event: Box::new(on_event),
+            },
+            outgoing: Mutex::default(),
+            depositors: Crew::new("vault-deposit", Priority::Background, STREAMS),
+            fetchers: Crew::new("vault-fetch", Priority::Normal, STREAMS),
+            answerers: Crew::new("vault-answer", Priority::Normal, 2 * STREAMS),
+            receivers: Crew::new("vault-receive", Priority::Background, 2 * STREAMS),
+            deleters: Crew::new("vault-delete", Priority::Background, 1),
+            releasers: Crew::new("vault-release", Priority::Normal, 1),
+        })))
+    }
+
+    /// Serves a connection that was accepted on [`Lane::Bulk`](regrow_wire::Lane::Bulk).
+    pub fn adopt(&self, connection: Connection) {
+        let peer = Some(connection.peer());
+        let mut channel = Channel::new(connection, self.0.store.patience);
+        let inner = Arc::clone(&self.0);
+        // Without a thread the connection is dropped, and its caller reports that.
+        self.0.answerers.submit(peer, move |thread| match thread.map(|()| channel.receive()) {
+            Ok(Ok(Message::Fetch { id })) => {
+                let outcome = inner.store.serve_fetch(id, &mut channel);
+                channel.conclude(outcome);
+            }
+            Ok(Ok(Message::Deposit { id, length })) => {
+                Arc::clone(&inner.receivers).submit(peer, move |thread| {
+                    let outcome =
+                        started(thread).and_then(|()| inner.store.take_deposit(id, length, &mut channel));
+                    channel.conclude(outcome);
+                })
+            }
+            _ => {}
+        });
+    }
+
+    /// Stores `source` at `to`, unless `id` is on its way there already. The source is dropped as
+    /// soon as it has been read.
+    pub fn deposit(&self, id: CheckpointId, source: Arc<dyn Source>, to: Place) {
+        self.send(id, to, Outgoing { loan: Arc::new(Loan::of(source)), is_forward: false });
+    }
+
+    /// Stores this vault's copy at `to`, unless `id` is on its way there already.
+    pub fn forward(&self, id: CheckpointId, to: Place) {
+        self.send(id, to, Outgoing { loan: Arc::default(), is_forward: true });
+    }
+
+    /// Abandons the deposits of `rank`, without an event, and drops their sources. One that has been
+    /// read to its end may still arrive. Forwards go on: they need nothing of the rank.
+    pub fn cancel(&self, rank: Rank) {
+        self.abandon(|id, outgoing| id.rank == rank && !outgoing.is_forward);
+    }
+
+    /// Ends in one [`Event::Fetched`] or one [`Event::FetchFailed`].
+    pub fn fetch(&self, id: CheckpointId, from: Place) {
+        let inner = Arc::clone(&self.0);
+        self.0.fetchers.submit(from.machine(), move |thread| {
+            inner.store.emit(match started(thread).and_then(|()| inner.store.fetch(id, from)) {
+                Ok(file) => Event::Fetched { id, file },
+                Err(failure) => Event::FetchFailed { id, from: from.machine(), reason: failure.to_string() },
+            });
+        });
+    }
+
+    /// Gives up this vault's copy, if it has one. Those who are reading it finish first, and a
+    /// deposit that is under way still arrives.
+    pub fn remove(&self, id: CheckpointId) {
+        let copy = self.0.store.held.lock().unwrap().remove(&id);
+        if let Some(copy) = copy {
+            self.0.deleters.submit(None, move |_| drop(copy));
+        }
+    }
+
+    /// Abandons every transfer, and deletes the vault's files before it returns. Events stop.
+    pub fn close(&self) {
+        self.0.store.shelf.close();
+        self.abandon(|_, _| true);
+        let held = std::mem::take(&mut *self.0.store.held.lock().unwrap());
+        drop(held);
+    }
+
+    fn abandon(&self, which: impl Fn(CheckpointId, &Outgoing) -> bool) {
+        let mut outgoing = self.0.outgoing.lock().unwrap();
+        let abandoned = outgoing.extract_if(|&(id, _), outgoing| which(id, outgoing));
+        let sources: Vec<_> = abandoned.filter_map(|(_, outgoing)| outgoing.loan.take_back()).collect();
+        drop(outgoing);
+        if !sources.is_empty() {
+            self.0.releasers.submit(None, move |_| drop(sources));
+        }
+    }
+
+    fn send(&self, id: CheckpointId, to: Place, new: Outgoing) {
+        let (name, loan, is_forward) = ((id, to.machine()), Arc::clone(&new.loan), new.is_forward);
+        let mut outgoing = self.0.outgoing.lock().unwrap();
+        if outgoing.contains_key(&name) {
+            return;
+        }
+        outgoing.insert(name, new);
+        drop(outgoing);
+
+        let inner = Arc::clone(&self.0);
+        self.0.depositors.submit(to.machine(), move |thread| {
+            let store = &inner.store;
+            let outcome = started(thread).and_then(|()| match is_forward {
+                true => store.read(id, |copy| store.deposit(id, copy, to)),
+                false => store.deposit(id, loan.blocks()?, to),
+            });
+            // It is over before its event is out, so that whoever hears the event can try again.
+            let mut outgoing = inner.outgoing.lock().unwrap();
+            let wanted = outgoing.get(&name).is_some_and(|current| Arc::ptr_eq(&current.loan, &loan));
+            if wanted {
+                outgoing.remove(&name);
+            }
+            drop(outgoing);
+            match outcome {
+                Ok(Some(copy)) => store.hold(id, copy),
+                Err(failure) if wanted => {
+                    store.emit(Event::DepositFailed { id, to: to.machine(), reason: failure.to_string() });
+                }
+                _ => {}
+            }
+        });
+    }
+}
+
+fn started(thread: io::Result<()>) -> Result<(), Failure> {
+    thread.map_err(Failure::NoThread)
+}
