@@ -1,8 +1,15 @@
 //! Regrow's protocol, free of clocks, sockets, threads and randomness.
+//!
+//! It has two halves. [`rank`] runs inside each rank, and matches messages, makes receipts and
+//! replays them. [`machine`] runs in each daemon, and saves receipts, ships payloads, stores
+//! checkpoints and recovers ranks. The library, the daemon and the simulator drive the same code.
 #![forbid(unsafe_code)]
 
 mod ids;
+pub mod machine;
 pub mod message;
+pub mod rank;
+pub mod receipt;
 pub mod roster;
 
 pub use ids::*;

@@ -9,28 +9,65 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     /// The body is the stream's bytes from `at`.
-    Payload { from: Life, to: Destination, at: u64 },
+    Payload {
+        from: Life,
+        to: Destination,
+        at: u64,
+    },
     Offer(Offer),
     Want(Want),
 
     /// The body is the writer's receipts from `at`. It may be empty, to ask what the logger has.
-    Receipts { writer: Writer, span: ReceiptSpan, at: u64, sent: Time },
+    Receipts {
+        writer: Writer,
+        span: ReceiptSpan,
+        at: u64,
+        sent: Time,
+    },
     /// The logger has the writer's receipts up to `end`. `sent` is echoed. If `gap`, it had to drop some.
-    Saved { writer: Writer, end: u64, sent: Time, gap: bool },
+    Saved {
+        writer: Writer,
+        end: u64,
+        sent: Time,
+        gap: bool,
+    },
 
     /// Asks what the vault holds, and lets it delete whatever is older than `durable`.
-    Inquire { writer: Writer, durable: Option<CheckpointId> },
-    Holding { writer: Writer, checkpoints: Vec<CheckpointId> },
+    Inquire {
+        writer: Writer,
+        durable: Option<CheckpointId>,
+    },
+    Holding {
+        writer: Writer,
+        checkpoints: Vec<CheckpointId>,
+    },
     /// Asks a vault to send its copy to another.
-    Forward { checkpoint: CheckpointId, to: MachineId },
+    Forward {
+        checkpoint: CheckpointId,
+        to: MachineId,
+    },
 
     /// Makes a logger and vault refuse all earlier incarnations, and then say what they hold.
-    Seal { by: Life },
-    Sealed { by: Life, receipts: Option<ReceiptLog>, checkpoint: Option<CheckpointId> },
+    Seal {
+        by: Life,
+    },
+    Sealed {
+        by: Life,
+        receipts: Option<ReceiptLog>,
+        checkpoint: Option<CheckpointId>,
+    },
     /// Asks a sealed logger for some of the receipts that `writer` left, from `at`.
-    Read { by: Life, writer: Incarnation, at: u64 },
+    Read {
+        by: Life,
+        writer: Incarnation,
+        at: u64,
+    },
     /// The body is the receipts asked for.
-    Excerpt { by: Life, writer: Incarnation, at: u64 },
+    Excerpt {
+        by: Life,
+        writer: Incarnation,
+        at: u64,
+    },
 }
 
 /// From a sender: the state of its stream. Always answered with a [`Want`].

@@ -1,0 +1,452 @@
+//! One incarnation of a rank on this machine, from its start to the end of the job.
+//!
+//! All that leaves the rank passes through one queue, in the order in which the rank did it, and
+//! waits there until the receipts before it are saved. That queue is the first promise.
+
+use super::incoming::Incoming;
+use super::recovery::Inheritance;
+use super::saving::Saving;
+use super::sender_log::{DivergedAt, SenderLog};
+use super::storing::Storing;
+use super::{Context, Exit, Manifest, Peer, RankStatus, World};
+use crate::message::{Message, Pressure};
+use crate::rank::{Capture, Report};
+use crate::receipt::Receipt;
+use crate::roster::Proposal;
+use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How long an exited rank waits for a console, before leaving its output in the job's directory.
+const CONSOLE_PATIENCE: Duration = Duration::from_secs(2);
+/// Ranks usually exit together. One that does not takes a last checkpoint after this long.
+const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
+/// How long the others get to follow a rank that exited without `MPI_Finalize`: failing, and not.
+const DESERTION_GRACE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Held {
+    Bytes {
+        to: Destination,
+        end: u64,
+    },
+    Checkpoint,
+    /// For the count of saved deliveries.
+    Deliveries(u64),
+    /// Something that the rank is waiting to do to the world outside.
+    Effect,
+    Exit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    Running,
+    /// The process has ended, but its exit is held.
+    Exiting(Exit),
+    /// Waiting for its output to be collected.
+    Released {
+        exit: Exit,
+        at: Time,
+    },
+    Reported {
+        exit: Exit,
+        at: Time,
+        deserted: bool,
+    },
+    /// It cannot go on, and the consensus group has been told. Nothing more is released.
+    Halted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Host {
+    life: Life,
+    stage: Stage,
+    /// Each with the position up to which receipts must be saved first.
+    held: VecDeque<(u64, Held)>,
+    log: SenderLog,
+    incoming: Incoming,
+    saving: Saving,
+    storing: Storing,
+    set: u64,
+    /// The roster lists older sets, and has not yet been asked to drop them.
+    unsettled: bool,
+    replaying: bool,
+    capturing: bool,
+    /// The multiple of the checkpoint interval in which the latest checkpoint was asked for.
+    period: u128,
+    deliveries: u64,
+    deliveries_saved: u64,
+    /// Set while the rank waits for a lease: when the loggers were last asked for one, or zero.
+    effect: Option<Time>,
+    /// When every lease of an earlier incarnation has run out, with slack for clocks that drift.
+    sole_from: Time,
+}
+
+impl Host {
+    pub fn start(life: Life, inheritance: Inheritance, cx: &mut Context<impl World>) -> Host {
+        let Inheritance { checkpoint, base, receipts } = inheritance;
+        let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
+        // What recovery found may be on fewer than k machines, so it is stored again before it counts.
+        let adopted =
+            checkpoint.map(|(id, manifest)| (CheckpointId { incarnation: life.incarnation, ..id }, manifest));
+        let manifest = adopted.as_ref().map(|(_, manifest)| manifest);
+        let script = &receipts[(manifest.map_or(ORIGIN, |manifest| manifest.receipts) - base) as usize..];
+        cx.world.start(life, adopted.as_ref().map(|&(id, _)| id), script);
+
+        let to_replay =
+            Receipt::all(script).filter(|(receipt, _)| matches!(receipt, Receipt::Delivery { .. }));
+        let deliveries = manifest.map_or(0, |manifest| manifest.deliveries) + to_replay.count() as u64;
+        let exit = manifest.and_then(|manifest| manifest.exit);
+        let mut host = Host {
+            life,
+            stage: Stage::Running,
+            held: VecDeque::new(),
+            log: SenderLog::new(life, manifest.map_or(&[], |manifest| &manifest.tails), cx),
+            incoming: Incoming::new(life, manifest.map_or(&[], |manifest| &manifest.taken), cx),
+            saving: Saving::new(life, base, receipts),
+            storing: Storing::new(life, number),
+            set: 0,
+            unsettled: false,
+            replaying: life.incarnation > 0,
+            capturing: false,
+            period: period(cx),
+            deliveries,
+            deliveries_saved: 0,
+            effect: None,
+            sole_from: if life.incarnation == 0 { Time::ZERO } else { cx.now + super::LEASE * 5 / 4 },
+        };
+        host.handle_roster(cx);
+        host.hold(Held::Deliveries(deliveries));
+        if let Some((id, manifest)) = adopted {
+            host.storing.hold(id, manifest);
+            host.hold(Held::Checkpoint);
+        }
+        if life.incarnation > 0 {
+            cx.world.propose(Proposal::Restored { life, checkpoint: number });
+        }
+        if let Some(exit) = exit {
+            host.handle_exit(exit, cx);
+        }
+        host
+    }
+
+    pub fn status(&self) -> RankStatus {
+        RankStatus {
+            life: self.life,
+            checkpoints: self.storing.count(),
+            deliveries: self.deliveries,
+            receipts_saved: self.deliveries_saved,
+        }
+    }
+
+    /// Whether the rank has run so far ahead of its loggers that it has to wait.
+    pub fn is_congested(&self, unsaved: u64) -> bool {
+        self.saving.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64 > unsaved
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.held.is_empty() || self.effect.is_some()
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.stage != Stage::Halted && self.log.uncollected().next().is_some()
+    }
+
+    pub fn leave_output(&self, cx: &mut Context<impl World>) {
+        if self.stage != Stage::Halted {
+            self.log.leave_output(cx);
+        }
+    }
+
+    pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
+        let sets = &cx.roster.placement(self.life.rank).expect("a hosted rank is placed").sets;
+        if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
+            self.set = set.version;
+            self.unsettled = sets.len() > 1;
+            self.saving.move_to(set);
+            self.storing.move_to(set);
+        }
+        self.log.handle_roster(cx);
+        self.incoming.handle_roster(cx);
+    }
+
+    pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {
+        self.log.handle_new_console(cx);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        peer: Peer,
+        message: &Message,
+        body: &[u8],
+        cx: &mut Context<impl World>,
+    ) {
+        match (message, peer) {
+            (&Message::Payload { from, at, .. }, _) => self.incoming.handle_payload(peer, from, at, body, cx),
+            (Message::Offer(offer), _) => {
+                let is_needed = self.incoming.handle_offer(peer, offer, cx);
+                if is_needed {
+                    self.checkpoint(cx);
+                }
+            }
+            (Message::Want(want), _) if want.of == self.life => {
+                let checked = self.log.handle_want(peer, want, cx);
+                self.halt_if(checked.err(), cx);
+            }
+            (&Message::Saved { writer, end, sent, gap }, Peer::Machine(from)) => {
+                self.saving.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
+            }
+            (Message::Holding { writer, checkpoints }, Peer::Machine(from)) => {
+                if let Some(durable) = self.storing.handle_holding(from, *writer, checkpoints, cx) {
+                    self.saving.trim(&durable);
+                    self.incoming.cover(&durable, cx);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
+        match report {
+            Report::Receipt(receipt) => {
+                self.deliveries += u64::from(matches!(receipt, Receipt::Delivery { .. }));
+                if cx.config.protected {
+                    self.saving.append(&receipt);
+                    // Receipts in a row share one place in the queue.
+                    self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
+                    self.hold(Held::Deliveries(self.deliveries));
+                }
+            }
+            Report::Throttle(source) => self.incoming.throttle(source, true, cx),
+            Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
+            Report::CaughtUp => self.caught_up(cx),
+        }
+    }
+
+    pub fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
+        match self.log.append(to, len, cx) {
+            Ok(end) => self.hold(Held::Bytes { to, end }),
+            Err(diverged) => self.halt_if(Some(diverged), cx),
+        }
+    }
+
+    pub fn handle_effect(&mut self) {
+        self.hold(Held::Effect);
+    }
+
+    pub fn handle_inbox_room(&mut self, cx: &mut Context<impl World>) {
+        self.incoming.handle_inbox_room(cx);
+    }
+
+    pub fn handle_pressure(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
+        self.log.set_pressure(pressure, cx);
+    }
+
+    pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
+        let Capture { taken, unreplayed, deliveries } = capture;
+        let receipts = self.saving.end() - unreplayed;
+        self.capturing = false;
+        self.store(
+            Manifest { receipts, deliveries, taken, tails: self.log.tails(), image_len, exit: None },
+            cx,
+        );
+    }
+
+    pub fn handle_deposit_failure(
+        &mut self,
+        id: CheckpointId,
+        to: MachineId,
+        reason: &str,
+        cx: &mut Context<impl World>,
+    ) {
+        self.storing.handle_failure(id, to, reason, cx);
+    }
+
+    pub fn handle_exit(&mut self, exit: Exit, cx: &mut Context<impl World>) {
+        if self.stage == Stage::Running {
+            self.stage = Stage::Exiting(exit);
+            self.capturing = false;
+            self.incoming.close(cx);
+            self.hold(Held::Exit);
+            self.caught_up(cx);
+        }
+    }
+
+    pub fn halt(&mut self, reason: String, cx: &mut Context<impl World>) {
+        if std::mem::replace(&mut self.stage, Stage::Halted) != Stage::Halted {
+            cx.world.propose(Proposal::Halt { life: self.life, reason });
+        }
+    }
+
+    /// Releases what has become safe, and sends what is due.
+    pub fn flush(&mut self, cx: &mut Context<impl World>) {
+        if !matches!(self.stage, Stage::Running | Stage::Halted) {
+            self.halt_if(self.log.shortfall(), cx);
+        }
+        if self.stage == Stage::Halted {
+            return;
+        }
+        self.saving.flush(cx);
+        while let Some(&(needed, held)) = self.held.front()
+            && needed <= self.saving.saved()
+            && self.release(held, cx)
+        {
+            self.held.pop_front();
+        }
+        self.log.ship(cx);
+        self.permit_effect(cx);
+        self.report_exit(cx);
+        let k = cx.config.replicas;
+        if self.unsettled && self.saving.is_settled(k) && self.storing.is_settled(k) {
+            self.unsettled = false;
+            cx.world.propose(Proposal::Settled { life: self.life, set: self.set });
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<impl World>) {
+        if self.stage == Stage::Halted {
+            return;
+        }
+        self.log.remind(cx);
+        self.storing.tick(cx);
+        if self.checkpoint_is_due(cx) {
+            self.checkpoint(cx);
+        }
+        if let Some(reason) = self.storing.hopeless(cx.now, 2 * cx.config.wait_for_machines) {
+            self.halt(
+                format!("its checkpoint cannot be stored on {} machines ({reason})", cx.config.replicas),
+                cx,
+            );
+        }
+    }
+
+    fn hold(&mut self, held: Held) {
+        self.held.push_back((self.saving.end(), held));
+    }
+
+    fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
+        match (held, self.stage) {
+            (Held::Bytes { to, end }, _) => return self.log.release(to, end),
+            (Held::Checkpoint, _) => self.storing.release(cx),
+            (Held::Deliveries(count), _) => self.deliveries_saved = count,
+            (Held::Effect, _) => self.effect = Some(Time::ZERO),
+            (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
+            (Held::Exit, _) => unreachable!("an exit is held once"),
+        }
+        true
+    }
+
+    /// Lets the rank affect the world outside, once its loggers have shown that it has no successor.
+    fn permit_effect(&mut self, cx: &mut Context<impl World>) {
+        let Some(pinged) = self.effect.filter(|_| cx.now >= self.sole_from) else { return };
+        let unsealed =
+            if cx.config.protected { self.saving.unsealed_at(cx.config.replicas) } else { Some(cx.now) };
+        match unsealed.filter(|&at| cx.now < at + super::LEASE / 2) {
+            Some(at) => {
+                self.effect = None;
+                cx.world.permit_effect(self.life.rank, at + super::LEASE);
+            }
+            None if pinged == Time::ZERO || cx.now >= pinged + super::LEASE / 8 => {
+                self.effect = Some(cx.now);
+                self.saving.ping(cx);
+            }
+            None => {}
+        }
+    }
+
+    fn report_exit(&mut self, cx: &mut Context<impl World>) {
+        let life = self.life;
+        match self.stage {
+            Stage::Released { exit, at } => {
+                if self.has_output() {
+                    if cx.now < at + CONSOLE_PATIENCE {
+                        return;
+                    }
+                    if !self.log.leave_output(cx) {
+                        self.stage = Stage::Released { exit, at: cx.now };
+                        return;
+                    }
+                }
+                self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
+                cx.world.propose(match exit {
+                    Exit::Orderly(code) | Exit::Early(code) => Proposal::Exited { life, code },
+                    Exit::Abort(code) => Proposal::Abort { life, code },
+                });
+            }
+            Stage::Reported { exit: exit @ Exit::Early(code), at, deserted: false }
+                if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)] =>
+            {
+                self.stage = Stage::Reported { exit, at, deserted: true };
+                cx.world.propose(Proposal::Deserted { life });
+            }
+            _ => {}
+        }
+    }
+
+    fn checkpoint_is_due(&self, cx: &Context<impl World>) -> bool {
+        let latest = self.storing.latest().map(|(_, manifest)| manifest);
+        let receipts = self.saving.end() - latest.map_or(ORIGIN, |manifest| manifest.receipts);
+        self.storing.needs_fresh()
+            || match self.stage {
+                Stage::Running => {
+                    period(cx) > self.period
+                        || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
+                }
+                Stage::Reported { at, .. } => {
+                    cx.now >= at + LAST_CHECKPOINT_AFTER
+                        && latest.is_none_or(|manifest| manifest.exit.is_none())
+                }
+                _ => false,
+            }
+    }
+
+    /// Starts a checkpoint, unless one is under way.
+    fn checkpoint(&mut self, cx: &mut Context<impl World>) {
+        if !cx.config.protected || cx.roster.end.is_some() || self.capturing || self.storing.is_busy() {
+            return;
+        }
+        self.period = period(cx);
+        match self.stage {
+            Stage::Running => {
+                self.capturing = true;
+                cx.world.request_capture(self.life.rank);
+            }
+            // With this a rank that has exited never runs again, and its senders can free everything.
+            Stage::Released { exit, .. } | Stage::Reported { exit, .. } => {
+                let (receipts, deliveries) = (self.saving.end(), self.deliveries);
+                let (taken, tails) = (self.incoming.received(), self.log.tails());
+                self.store(
+                    Manifest { receipts, deliveries, taken, tails, image_len: 0, exit: Some(exit) },
+                    cx,
+                );
+            }
+            Stage::Exiting(_) | Stage::Halted => {}
+        }
+    }
+
+    fn store(&mut self, manifest: Manifest, cx: &mut Context<impl World>) {
+        let id = self.storing.next_id();
+        cx.world.pin(id, &manifest);
+        self.storing.hold(id, manifest);
+        self.hold(Held::Checkpoint);
+    }
+
+    fn caught_up(&mut self, cx: &mut Context<impl World>) {
+        if std::mem::take(&mut self.replaying) {
+            cx.world.propose(Proposal::CaughtUp { life: self.life });
+        }
+    }
+
+    fn halt_if(&mut self, diverged: Option<DivergedAt>, cx: &mut Context<impl World>) {
+        let what = match diverged {
+            None => return,
+            Some(DivergedAt(Destination::Rank(rank))) => format!("sent to rank {rank}"),
+            Some(DivergedAt(_)) => "printed".to_string(),
+        };
+        self.halt(super::diverged(&format!("what it {what} differs from the first time")), cx);
+    }
+}
+
+fn period(cx: &Context<impl World>) -> u128 {
+    cx.now.as_nanos() / cx.config.checkpoint_every.as_nanos().max(1)
+}

@@ -1,0 +1,227 @@
+//! The streams that arrive for one rank: drops what is repeated, notices what is lost, and sets the pace.
+
+use super::storing::DurableCheckpoint;
+use super::{Context, Peer, World};
+use crate::message::{Message, Offer, Pressure, Want};
+use crate::{Destination, Incarnation, Life, Mark, Rank, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A rank that leaves a throttled source untouched for this long may be waiting for something that
+/// the source will do only once its log has room. It then has to take more.
+const STALEMATE: Duration = Duration::from_millis(500);
+
+/// A checkpoint is worth asking for if it would free this fraction of what the sender keeps for us.
+const WORTHWHILE: u64 = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Stream {
+    /// Payloads from earlier incarnations of the sender are refused.
+    incarnation: Incarnation,
+    sender: Option<Peer>,
+    received: Mark,
+    /// How far it has gone into the inbox.
+    delivered: u64,
+    covered: Mark,
+    limit: u64,
+    window: u64,
+    throttled: Option<Time>,
+    /// Where a gap was last reported.
+    gap: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Incoming {
+    life: Life,
+    streams: BTreeMap<Rank, Stream>,
+    /// Pieces for which the inbox had no room. The windows bound it.
+    waiting: VecDeque<(Rank, Vec<u8>, Mark)>,
+    /// How many streams have asked for more than their first window.
+    busy: u64,
+    /// The rank has exited, and whatever arrives is dropped.
+    closed: bool,
+}
+
+impl Incoming {
+    pub fn new(life: Life, taken: &[(Rank, Mark)], cx: &mut Context<impl World>) -> Incoming {
+        let mut incoming =
+            Incoming { life, streams: BTreeMap::new(), waiting: VecDeque::new(), busy: 0, closed: false };
+        for &(source, mark) in taken {
+            incoming.streams.insert(source, Stream::new(mark, cx));
+        }
+        incoming.handle_roster(cx);
+        incoming
+    }
+
+    /// Tells each sender that is new to us what we have, so that it can check its replay against that.
+    pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
+        for (&source, stream) in &mut self.streams {
+            let Some(placement) = cx.roster.placement(source) else { continue };
+            if stream.sender.is_none() || placement.incarnation > stream.incarnation {
+                stream.admit(placement.incarnation, Peer::Machine(placement.machine));
+                stream.want(self.life, source, false, cx);
+            }
+        }
+    }
+
+    pub fn handle_payload(
+        &mut self,
+        peer: Peer,
+        from: Life,
+        at: u64,
+        body: &[u8],
+        cx: &mut Context<impl World>,
+    ) {
+        let Some(stream) = self.streams.get_mut(&from.rank) else { return };
+        if !stream.admit(from.incarnation, peer) {
+            return;
+        }
+        let Some(repeated) = stream.received.position.checked_sub(at) else {
+            if stream.gap != stream.received.position {
+                stream.gap = stream.received.position;
+                stream.want(self.life, from.rank, true, cx);
+            }
+            return;
+        };
+        let Some(fresh) = body.get(repeated as usize..).filter(|fresh| !fresh.is_empty()) else { return };
+        stream.received = stream.received.after(fresh);
+        let end = stream.received;
+        if self.closed || self.waiting.is_empty() && cx.world.deliver(self.life.rank, from.rank, fresh, end) {
+            self.delivered(from.rank, end, cx);
+        } else {
+            self.waiting.push_back((from.rank, fresh.to_vec(), end));
+        }
+    }
+
+    /// Answers an offer. Says whether the sender needs a checkpoint that would do it good.
+    pub fn handle_offer(&mut self, peer: Peer, offer: &Offer, cx: &mut Context<impl World>) -> bool {
+        let source = offer.from.rank;
+        let stream = self.streams.entry(source).or_insert_with(|| Stream::new(Mark::START, cx));
+        if !stream.admit(offer.from.incarnation, peer) {
+            return false;
+        }
+        if offer.released > stream.limit
+            && stream.limit > stream.covered.position
+            && stream.throttled.is_none()
+        {
+            self.busy += u64::from(stream.window == first_window(cx));
+            stream.window = (stream.window * 4).min(cx.config.limits.window.end);
+        }
+        let stalemate =
+            offer.pressure == Pressure::Full && stream.throttled.is_some_and(|t| cx.now >= t + STALEMATE);
+        if stream.throttled.is_none() || stalemate {
+            stream.limit = stream.limit.max(stream.delivered + stream.allowance(self.busy, cx));
+        }
+        stream.want(self.life, source, offer.sent > stream.received.position, cx);
+
+        let covered = stream.covered.position;
+        let (coverable, kept) = (stream.delivered - covered, offer.released.saturating_sub(covered));
+        let has_heard = offer.base.position >= covered;
+        offer.pressure > Pressure::None && has_heard && coverable > 0 && coverable >= kept / WORTHWHILE
+    }
+
+    pub fn handle_inbox_room(&mut self, cx: &mut Context<impl World>) {
+        while let Some(&(source, ref bytes, end)) = self.waiting.front() {
+            if !self.closed && !cx.world.deliver(self.life.rank, source, bytes, end) {
+                break;
+            }
+            self.waiting.pop_front();
+            self.delivered(source, end, cx);
+        }
+    }
+
+    pub fn throttle(&mut self, source: Rank, throttled: bool, cx: &mut Context<impl World>) {
+        if let Some(stream) = self.streams.get_mut(&source) {
+            stream.throttled = throttled.then_some(cx.now);
+            stream.widen(self.life, source, self.busy, cx);
+        }
+    }
+
+    /// The rank has exited.
+    pub fn close(&mut self, cx: &mut Context<impl World>) {
+        self.closed = true;
+        self.streams.values_mut().for_each(|stream| stream.throttled = None);
+        self.handle_inbox_room(cx);
+    }
+
+    pub fn received(&self) -> Vec<(Rank, Mark)> {
+        self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
+    }
+
+    /// Lets senders free what `checkpoint` contains. With protection on, nothing else lets them.
+    pub fn cover(&mut self, checkpoint: &DurableCheckpoint, cx: &mut Context<impl World>) {
+        for &(source, mark) in checkpoint.taken() {
+            let stream = self.streams.get_mut(&source).expect("what a rank took came through here");
+            if mark.position > stream.covered.position {
+                stream.covered = mark;
+                stream.want(self.life, source, false, cx);
+            }
+        }
+    }
+
+    fn delivered(&mut self, source: Rank, end: Mark, cx: &mut Context<impl World>) {
+        let stream = self.streams.get_mut(&source).expect("a piece has its stream");
+        stream.delivered = end.position;
+        if !cx.config.protected {
+            stream.covered = end;
+        }
+        stream.widen(self.life, source, self.busy, cx);
+    }
+}
+
+impl Stream {
+    fn new(received: Mark, cx: &Context<impl World>) -> Stream {
+        Stream {
+            incarnation: 0,
+            sender: None,
+            received,
+            delivered: received.position,
+            covered: Mark::START,
+            limit: received.position,
+            window: first_window(cx),
+            throttled: None,
+            gap: 0,
+        }
+    }
+
+    /// Whether to listen to this incarnation. Hearing from one shuts out all before it.
+    fn admit(&mut self, incarnation: Incarnation, peer: Peer) -> bool {
+        if incarnation >= self.incarnation {
+            (self.incarnation, self.sender) = (incarnation, Some(peer));
+        }
+        incarnation == self.incarnation
+    }
+
+    fn allowance(&self, busy: u64, cx: &Context<impl World>) -> u64 {
+        self.window.min(cx.config.limits.windows / busy.max(1)).max(first_window(cx))
+    }
+
+    /// Raises the limit, once that is worth a message.
+    fn widen(&mut self, life: Life, source: Rank, busy: u64, cx: &mut Context<impl World>) {
+        let allowance = self.allowance(busy, cx);
+        if self.throttled.is_none() && self.delivered + allowance / 2 >= self.limit {
+            self.limit = self.delivered + allowance;
+            self.want(life, source, false, cx);
+        }
+    }
+
+    fn want(&self, life: Life, source: Rank, rewind: bool, cx: &mut Context<impl World>) {
+        let Some(sender) = self.sender else { return };
+        let want = Want {
+            of: Life { rank: source, incarnation: self.incarnation },
+            by: Destination::Rank(life.rank),
+            incarnation: life.incarnation,
+            received: self.received,
+            limit: self.limit,
+            covered: self.covered,
+            rewind,
+        };
+        cx.world.send(sender, &Message::Want(want), &[]);
+    }
+}
+
+/// Small enough that every rank may send to one at once.
+fn first_window(cx: &Context<impl World>) -> u64 {
+    let limits = &cx.config.limits;
+    (limits.windows / cx.roster.ranks.len().max(32) as u64).clamp(limits.window.start, limits.window.end)
+}

@@ -1,0 +1,43 @@
+//! What a checkpoint holds besides the rank's memory.
+
+use crate::{Destination, Mark, Rank};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Replay starts at this position in the rank's receipts.
+    pub receipts: u64,
+    pub deliveries: u64,
+    /// How much of each source's stream the checkpoint contains.
+    pub taken: Vec<(Rank, Mark)>,
+    pub tails: Vec<Tail>,
+    /// The size of the process image.
+    pub image_len: u64,
+    /// Set if the rank had exited. There is then no image.
+    pub exit: Option<Exit>,
+}
+
+/// What a rank had sent and its receiver might still need. Replay would not produce it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tail {
+    pub stream: Destination,
+    pub base: Mark,
+    pub end: u64,
+}
+
+/// How a rank's program ended of its own accord.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Exit {
+    /// After `MPI_Finalize`, or without ever calling `MPI_Init`.
+    Orderly(i32),
+    /// Without `MPI_Finalize`. Other ranks may be waiting for it.
+    Early(i32),
+    Abort(i32),
+}
+
+impl Manifest {
+    /// The size of the image and the tails.
+    pub fn bytes(&self) -> u64 {
+        self.image_len + self.tails.iter().map(|tail| tail.end - tail.base.position).sum::<u64>()
+    }
+}

@@ -1,0 +1,337 @@
+//! The half of the protocol that lives in a daemon.
+//!
+//! A [`Machine`] hosts the ranks that the roster places on it, and is a replica for its partners'.
+//! Its driver calls `handle` for whatever happens, `flush` after each round of that, and `tick` as
+//! time passes. It acts through a [`World`].
+
+mod host;
+mod incoming;
+mod manifest;
+mod outgoing;
+mod recovery;
+mod replica;
+mod saving;
+mod sender_log;
+mod storing;
+mod world;
+
+pub use manifest::{Exit, Manifest, Tail};
+pub use world::{Config, Limits, Peer, World};
+
+use crate::message::{Message, Pressure};
+use crate::rank::{Capture, Report};
+use crate::roster::{Proposal, Roster};
+use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
+use host::Host;
+use recovery::{Inheritance, Progress, Recovery};
+use replica::{Batch, Replica};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often `tick` should be called.
+pub const TICK: Duration = Duration::from_millis(25);
+
+/// For this long after it was last known to have no successor, a rank may change files. A
+/// successor waits longer than this after sealing, before it touches any.
+pub const LEASE: Duration = Duration::from_secs(2);
+
+/// What a hosted rank did, or what happened to it. These must be passed on in the order they happened.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RankEvent {
+    Report(Report),
+    /// This many bytes were added to a stream of its sender log.
+    Appended {
+        to: Destination,
+        len: u64,
+    },
+    /// It is about to affect the world outside, and waits for [`World::permit_effect`].
+    Effect,
+    /// It answered [`World::request_capture`].
+    Captured {
+        capture: Capture,
+        image_len: u64,
+    },
+    InboxHasRoom,
+    Pressure(Pressure),
+    Exited(Exit),
+    /// It cannot go on to a right answer.
+    Halt(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum VaultEvent {
+    /// A copy has been written and synced on this machine.
+    Arrived(CheckpointId),
+    /// This machine's copy has turned out to be unreadable.
+    Damaged(CheckpointId),
+    DepositFailed {
+        id: CheckpointId,
+        to: MachineId,
+        reason: String,
+    },
+    FetchFailed {
+        id: CheckpointId,
+        from: MachineId,
+        reason: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RankStatus {
+    pub life: Life,
+    pub checkpoints: u64,
+    pub deliveries: u64,
+    pub receipts_saved: u64,
+}
+
+/// The reason to halt with, when replay does not repeat the first execution.
+pub fn diverged(how: &str) -> String {
+    format!("its replay diverged: {how}. The program depends on something that Regrow does not record")
+}
+
+/// What every part needs while it handles one thing.
+struct Context<'a, W> {
+    now: Time,
+    config: &'a Config,
+    roster: &'a Roster,
+    world: &'a mut W,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Tenant {
+    Recovering(Box<Recovery>),
+    Hosted(Box<Host>),
+    /// Recovery has failed, and the consensus group has been told.
+    Abandoned,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Machine {
+    config: Config,
+    roster: Arc<Roster>,
+    tenants: BTreeMap<Rank, (Life, Tenant)>,
+    replicas: BTreeMap<Rank, Replica>,
+}
+
+/// Borrows a machine's settings as a [`Context`], leaving its other fields free.
+macro_rules! context {
+    ($machine:ident, $now:ident, $world:ident) => {
+        &mut Context { now: $now, config: &$machine.config, roster: &$machine.roster, world: &mut *$world }
+    };
+}
+
+impl Machine {
+    pub fn new(config: Config) -> Machine {
+        Machine { config, roster: Arc::default(), tenants: BTreeMap::new(), replicas: BTreeMap::new() }
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = RankStatus> {
+        self.hosts().map(Host::status)
+    }
+
+    /// Whether the driver should leave the rank's events where they are, until its loggers catch up.
+    pub fn is_congested(&self, rank: Rank) -> bool {
+        matches!(self.tenants.get(&rank), Some((_, Tenant::Hosted(host))) if host.is_congested(self.config.limits.unsaved))
+    }
+
+    /// Whether anything waits for a logger. `flush` should then be called every few milliseconds.
+    pub fn is_waiting(&self) -> bool {
+        self.hosts().any(Host::is_waiting)
+    }
+
+    /// Whether a rank has output that no console has taken over.
+    pub fn has_output(&self) -> bool {
+        self.hosts().any(Host::has_output)
+    }
+
+    /// Leaves such output with the job, as the daemon's last act.
+    pub fn leave_output(&self, now: Time, world: &mut impl World) {
+        self.hosts().for_each(|host| host.leave_output(context!(self, now, world)));
+    }
+
+    pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Time, world: &mut impl World) {
+        if roster.version <= self.roster.version {
+            return;
+        }
+        self.roster = roster;
+        let cx = context!(self, now, world);
+        for (rank, _) in self.tenants.extract_if(.., |_, (life, _)| cx.roster.has_replaced(*life)) {
+            cx.world.stop(rank);
+        }
+        self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
+        for (rank, placement) in
+            (0..).zip(&cx.roster.ranks).filter(|(_, placement)| placement.machine == cx.config.me)
+        {
+            let life = Life { rank, incarnation: placement.incarnation };
+            match self.tenants.get_mut(&rank) {
+                Some((_, Tenant::Hosted(host))) => host.handle_roster(cx),
+                Some(_) => {}
+                None if cx.roster.end.is_some() => {}
+                None if life.incarnation == 0 => {
+                    let nothing = Inheritance { checkpoint: None, base: ORIGIN, receipts: Vec::new() };
+                    self.tenants
+                        .insert(rank, (life, Tenant::Hosted(Box::new(Host::start(life, nothing, cx)))));
+                }
+                None => {
+                    let recovery = Recovery::new(life, &placement.sets);
+                    self.tenants.insert(rank, (life, Tenant::Recovering(Box::new(recovery))));
+                }
+            }
+        }
+    }
+
+    /// A console has connected, and knows nothing of what was offered to earlier ones.
+    pub fn handle_new_console(&mut self, now: Time, world: &mut impl World) {
+        let cx = context!(self, now, world);
+        hosts_mut(&mut self.tenants).for_each(|host| host.handle_new_console(cx));
+    }
+
+    pub fn handle_message(
+        &mut self,
+        peer: Peer,
+        message: &Message,
+        body: &[u8],
+        now: Time,
+        world: &mut impl World,
+    ) {
+        let cx = context!(self, now, world);
+        let rank = match *message {
+            Message::Receipts { writer, span, at, sent } => {
+                let batch = Batch { span, at, sent, body };
+                return self
+                    .replicas
+                    .entry(writer.life.rank)
+                    .or_default()
+                    .handle_receipts(peer, writer, batch, cx);
+            }
+            Message::Inquire { writer, durable } => {
+                return self
+                    .replicas
+                    .entry(writer.life.rank)
+                    .or_default()
+                    .handle_inquiry(peer, writer, durable, cx);
+            }
+            Message::Seal { by } => {
+                return self.replicas.entry(by.rank).or_default().handle_seal(peer, by, cx);
+            }
+            Message::Read { by, writer, at } => {
+                return self.replicas.entry(by.rank).or_default().handle_read(peer, by, writer, at, cx);
+            }
+            Message::Forward { checkpoint, to } => {
+                if self.replicas.get(&checkpoint.rank).is_some_and(|replica| replica.has(checkpoint)) {
+                    cx.world.forward(checkpoint, to);
+                }
+                return;
+            }
+            Message::Payload { to: Destination::Rank(rank), .. } => rank,
+            Message::Offer(ref offer) => match offer.to {
+                Destination::Rank(rank) if cx.roster.placement(offer.from.rank).is_some() => rank,
+                _ => return,
+            },
+            Message::Payload { .. } => return,
+            Message::Want(ref want) => want.of.rank,
+            Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.life.rank,
+            Message::Sealed { by, .. } | Message::Excerpt { by, .. } => by.rank,
+        };
+        match (self.tenants.get_mut(&rank), message, peer) {
+            (Some((_, Tenant::Hosted(host))), ..) => host.handle_message(peer, message, body, cx),
+            (Some((life, Tenant::Recovering(recovery))), message, Peer::Machine(from)) => match *message {
+                Message::Sealed { by, receipts, checkpoint } if by == *life => {
+                    recovery.handle_sealed(from, receipts, checkpoint);
+                }
+                Message::Excerpt { by, writer, at } if by == *life => {
+                    recovery.handle_excerpt(from, writer, at, body, cx)
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub fn handle_rank(&mut self, rank: Rank, event: RankEvent, now: Time, world: &mut impl World) {
+        let cx = context!(self, now, world);
+        let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&rank) else { return };
+        match event {
+            RankEvent::Report(report) => host.handle_report(report, cx),
+            RankEvent::Appended { to, len } => host.handle_append(to, len, cx),
+            RankEvent::Effect => host.handle_effect(),
+            RankEvent::Captured { capture, image_len } => host.handle_capture(capture, image_len, cx),
+            RankEvent::InboxHasRoom => host.handle_inbox_room(cx),
+            RankEvent::Pressure(pressure) => host.handle_pressure(pressure, cx),
+            RankEvent::Exited(exit) => host.handle_exit(exit, cx),
+            RankEvent::Halt(reason) => host.halt(reason, cx),
+        }
+    }
+
+    pub fn handle_vault(&mut self, event: VaultEvent, now: Time, world: &mut impl World) {
+        let cx = context!(self, now, world);
+        match event {
+            VaultEvent::Arrived(id) => self.replicas.entry(id.rank).or_default().handle_arrival(id, cx),
+            VaultEvent::Damaged(id) => self.replicas.entry(id.rank).or_default().handle_damage(id, cx),
+            VaultEvent::DepositFailed { id, to, reason } => {
+                if let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&id.rank) {
+                    host.handle_deposit_failure(id, to, &reason, cx);
+                }
+            }
+            VaultEvent::FetchFailed { id, from, reason } => {
+                if let Some((_, Tenant::Recovering(recovery))) = self.tenants.get_mut(&id.rank) {
+                    recovery.handle_fetch_failure(id, from, &reason, now);
+                }
+            }
+        }
+    }
+
+    /// A checkpoint has been fetched. Says whether the driver must keep it for [`World::start`].
+    pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
+        match self.tenants.get_mut(&id.rank) {
+            Some((_, Tenant::Recovering(recovery))) => recovery.handle_fetched(id, manifest),
+            _ => false,
+        }
+    }
+
+    pub fn flush(&mut self, now: Time, world: &mut impl World) {
+        let cx = context!(self, now, world);
+        for &mut (life, ref mut tenant) in self.tenants.values_mut() {
+            if let Tenant::Recovering(recovery) = tenant
+                && cx.roster.end.is_none()
+            {
+                match recovery.advance(cx) {
+                    Progress::Working => {}
+                    Progress::Done(inheritance) => {
+                        *tenant = Tenant::Hosted(Box::new(Host::start(life, inheritance, cx)))
+                    }
+                    Progress::Hopeless(reason) => {
+                        cx.world.propose(Proposal::Halt { life, reason });
+                        *tenant = Tenant::Abandoned;
+                    }
+                }
+            }
+            if let Tenant::Hosted(host) = tenant {
+                host.flush(cx);
+            }
+        }
+    }
+
+    /// Does what time alone brings on: reminders, retries and checkpoints.
+    pub fn tick(&mut self, now: Time, world: &mut impl World) {
+        let cx = context!(self, now, world);
+        hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = &Host> {
+        self.tenants
+            .values()
+            .filter_map(|(_, tenant)| if let Tenant::Hosted(host) = tenant { Some(&**host) } else { None })
+    }
+}
+
+fn hosts_mut(tenants: &mut BTreeMap<Rank, (Life, Tenant)>) -> impl Iterator<Item = &mut Host> {
+    tenants
+        .values_mut()
+        .filter_map(|(_, tenant)| if let Tenant::Hosted(host) = tenant { Some(&mut **host) } else { None })
+}

@@ -1,0 +1,229 @@
+//! One stream of a sender log, as positions. The bytes are the [`World`]'s.
+//!
+//! ```text
+//!   freed      |  kept for the receiver's recovery  |  on its way  |  may go  |  held
+//! ------------base------------------------------confirmed--------sent-----released----written
+//! ```
+//!
+//! A restarted sender writes again what its receiver already has. Then `sent` is ahead of `written`,
+//! and nothing is transmitted until replay has caught up and the two digests have agreed.
+
+use super::{Context, Peer, Tail, World};
+use crate::message::{Message, Offer, Pressure, Want};
+use crate::{Destination, Incarnation, Life, Mark, Time};
+use std::ops::Range;
+use std::time::Duration;
+
+const FIRST_REMINDER: Duration = Duration::from_millis(50);
+const LAST_REMINDER: Duration = Duration::from_millis(1600);
+
+/// A restarted sender did not repeat what it sent the first time.
+pub struct Diverged;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outgoing {
+    from: Life,
+    to: Destination,
+    base: Mark,
+    confirmed: u64,
+    sent: u64,
+    released: u64,
+    written: u64,
+    limit: u64,
+    covered: Mark,
+    /// Who last answered an offer, unless that one has been replaced since.
+    receiver: Option<Peer>,
+    /// Wants from earlier incarnations of the receiver are stale.
+    receiver_incarnation: Incarnation,
+    answered: bool,
+    /// The furthest position that this incarnation has transmitted, or has been told to check.
+    accounted: u64,
+    /// What an earlier incarnation delivered, and replay has still to match.
+    expected: Option<Mark>,
+    checked: Mark,
+    /// The limit that the receiver has been told is too low.
+    starved_at: u64,
+    offered: Option<Time>,
+    reminder: Duration,
+}
+
+impl Outgoing {
+    pub fn new(from: Life, tail: Tail) -> Outgoing {
+        let base = tail.base.position;
+        Outgoing {
+            from,
+            to: tail.stream,
+            base: tail.base,
+            confirmed: base,
+            sent: base,
+            released: tail.end,
+            written: tail.end,
+            limit: base,
+            covered: tail.base,
+            receiver: None,
+            receiver_incarnation: 0,
+            answered: false,
+            accounted: base,
+            expected: None,
+            checked: tail.base,
+            starved_at: 0,
+            offered: None,
+            reminder: FIRST_REMINDER,
+        }
+    }
+
+    pub fn tail(&self) -> Tail {
+        Tail { stream: self.to, base: self.base, end: self.written }
+    }
+
+    /// The bytes in the log.
+    pub fn backlog(&self) -> u64 {
+        self.written - self.base.position
+    }
+
+    pub fn released_range(&self) -> Range<u64> {
+        self.base.position..self.released
+    }
+
+    /// Whether any incarnation of the receiver has said what it has.
+    pub fn has_been_answered(&self) -> bool {
+        self.answered
+    }
+
+    /// Lets the next reminder go at once.
+    pub fn hurry(&mut self) {
+        (self.offered, self.reminder) = (None, FIRST_REMINDER);
+    }
+
+    /// Whether the receiver has more than replay has produced so far.
+    pub fn is_behind(&self) -> bool {
+        self.expected.is_some()
+    }
+
+    /// Returns the stream's new end.
+    pub fn append(&mut self, len: u64, cx: &mut Context<impl World>) -> Result<u64, Diverged> {
+        self.written += len;
+        if self.receiver.is_none() && self.offered.is_none() {
+            self.offer(Pressure::None, cx);
+        }
+        self.check_and_trim(cx)?;
+        Ok(self.written)
+    }
+
+    pub fn release(&mut self, end: u64) {
+        self.released = end;
+    }
+
+    pub fn handle_want(
+        &mut self,
+        peer: Peer,
+        want: &Want,
+        cx: &mut Context<impl World>,
+    ) -> Result<(), Diverged> {
+        if want.incarnation < self.receiver_incarnation {
+            return Ok(());
+        }
+        self.answered = true;
+        let received = want.received.position;
+        if self.receiver.is_none() || want.incarnation > self.receiver_incarnation {
+            // What is before `base` is in a durable checkpoint, and a receiver never starts earlier.
+            let start = received.max(self.base.position);
+            (self.confirmed, self.sent, self.limit) = (start, start, start);
+            (self.receiver, self.receiver_incarnation) = (Some(peer), want.incarnation);
+            self.reminder = FIRST_REMINDER;
+        }
+        if received > self.confirmed || want.limit > self.limit {
+            self.reminder = FIRST_REMINDER;
+        }
+        self.confirmed = self.confirmed.max(received);
+        self.sent = if want.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
+        self.limit = self.limit.max(want.limit);
+        if received > self.accounted {
+            self.accounted = received;
+            self.expected = Some(want.received);
+        }
+        if want.covered.position > self.covered.position {
+            self.covered = want.covered;
+        }
+        self.check_and_trim(cx)
+    }
+
+    /// Notes the receiver's incarnation in the roster, and starts afresh if that is a new one.
+    pub fn receiver_is(&mut self, incarnation: Incarnation, cx: &mut Context<impl World>) {
+        if incarnation > self.receiver_incarnation {
+            self.receiver_incarnation = incarnation;
+            self.start_afresh(cx);
+        }
+    }
+
+    pub fn start_afresh(&mut self, cx: &mut Context<impl World>) {
+        self.receiver = None;
+        self.reminder = FIRST_REMINDER;
+        self.offer(Pressure::None, cx);
+    }
+
+    /// Transmits what has been released, as far as the receiver allows.
+    pub fn ship(&mut self, cx: &mut Context<impl World>) {
+        let Some(receiver) = self.receiver else { return };
+        self.sent = self.sent.max(self.base.position);
+        while self.sent < self.released.min(self.limit) {
+            let end = self.released.min(self.limit).min(self.sent + cx.config.limits.piece);
+            cx.world.ship(receiver, self.from, self.to, self.sent..end);
+            self.sent = end;
+            self.accounted = self.accounted.max(end);
+        }
+        if self.released > self.limit && self.starved_at != self.limit {
+            self.starved_at = self.limit;
+            self.offer(Pressure::None, cx);
+        }
+    }
+
+    /// Repeats the offer while anything is unsettled. This repairs every kind of lost message.
+    pub fn remind(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
+        let unsettled = self.receiver.is_none()
+            || self.confirmed < self.released
+            || self.backlog() > 0 && (pressure > Pressure::None || !matches!(self.to, Destination::Rank(_)));
+        if unsettled && self.offered.is_none_or(|offered| cx.now >= offered + self.reminder) {
+            self.reminder = LAST_REMINDER.min(self.reminder * 2);
+            self.offer(pressure, cx);
+        }
+    }
+
+    pub fn offer(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
+        self.offered = Some(cx.now);
+        let peer = self.receiver.or_else(|| match self.to {
+            Destination::Rank(rank) => Some(Peer::Machine(cx.roster.placement(rank)?.machine)),
+            Destination::Stdout | Destination::Stderr => Some(Peer::Console),
+        });
+        let sent = if self.receiver.is_some() { self.sent } else { self.base.position };
+        let offer =
+            Offer { from: self.from, to: self.to, base: self.base, sent, released: self.released, pressure };
+        if let Some(peer) = peer {
+            cx.world.send(peer, &Message::Offer(offer), &[]);
+        }
+    }
+
+    /// Compares what replay has written with what the receiver got, and then frees what is covered.
+    fn check_and_trim(&mut self, cx: &mut Context<impl World>) -> Result<(), Diverged> {
+        if let Some(expected) = self.expected {
+            let end = expected.position.min(self.written);
+            self.checked = cx.world.digest(self.from.rank, self.to, self.checked, end);
+            if end == expected.position {
+                self.expected = None;
+                // What a program says on stderr about its own crash, it will not say again.
+                if self.checked != expected && self.to != Destination::Stderr {
+                    return Err(Diverged);
+                }
+            }
+        }
+        let base = if self.covered.position <= self.written { self.covered } else { self.checked };
+        if base.position > self.base.position {
+            self.base = base;
+            if self.checked.position < base.position {
+                self.checked = base;
+            }
+            cx.world.free(self.from.rank, self.to, base.position);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,263 @@
+//! Finds what a restarted rank's predecessors left: seal, fetch the checkpoint, read the receipts.
+//!
+//! Any k members of a replica set may have acknowledged something. So recovery needs answers from
+//! all but k-1 members of every set, and takes the greatest that any of them has. A member that
+//! cannot deliver what it claimed counts as one that never answered.
+
+use super::{Context, Manifest, Peer, World};
+use crate::message::{Message, ReceiptLog};
+use crate::receipt::Receipt;
+use crate::roster::ReplicaSet;
+use crate::{CheckpointId, Incarnation, Life, MachineId, ORIGIN, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const RETRY: Duration = Duration::from_millis(200);
+/// How long a logger may leave a read unanswered.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a fetch runs before another holder is asked as well.
+const FETCH_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a member that let us down is passed over.
+const PASSED_OVER: Duration = Duration::from_secs(3);
+
+/// All that the new incarnation starts from.
+pub struct Inheritance {
+    pub checkpoint: Option<(CheckpointId, Manifest)>,
+    pub base: u64,
+    /// The receipts from `base`, which is at or before the checkpoint.
+    pub receipts: Vec<u8>,
+}
+
+pub enum Progress {
+    Working,
+    Done(Inheritance),
+    Hopeless(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Answer {
+    receipts: Option<ReceiptLog>,
+    checkpoint: Option<CheckpointId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Reading {
+    log: ReceiptLog,
+    from: MachineId,
+    bytes: Vec<u8>,
+    heard: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    life: Life,
+    sets: Vec<ReplicaSet>,
+    answers: BTreeMap<MachineId, Answer>,
+    asked: Option<Time>,
+    /// Members that did not deliver, when, and why.
+    failed: BTreeMap<MachineId, (Time, String)>,
+    /// When a member first did not deliver.
+    troubled: Option<Time>,
+    fetching: BTreeMap<MachineId, (CheckpointId, Time)>,
+    /// `Some(None)` once it is known that there is no checkpoint.
+    checkpoint: Option<Option<(CheckpointId, Manifest)>>,
+    reading: Option<Reading>,
+}
+
+impl Recovery {
+    pub fn new(life: Life, sets: &[ReplicaSet]) -> Recovery {
+        Recovery {
+            life,
+            sets: sets.iter().filter(|set| set.writer < life.incarnation).cloned().collect(),
+            answers: BTreeMap::new(),
+            asked: None,
+            failed: BTreeMap::new(),
+            troubled: None,
+            fetching: BTreeMap::new(),
+            checkpoint: None,
+            reading: None,
+        }
+    }
+
+    pub fn handle_sealed(
+        &mut self,
+        from: MachineId,
+        receipts: Option<ReceiptLog>,
+        checkpoint: Option<CheckpointId>,
+    ) {
+        self.answers.entry(from).or_insert(Answer { receipts, checkpoint });
+    }
+
+    /// Says whether this is the checkpoint to start from.
+    pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
+        let wanted = self.checkpoint.is_none() && self.fetching.values().any(|&(asked, _)| asked == id);
+        if wanted {
+            self.checkpoint = Some(Some((id, manifest.clone())));
+            (self.failed, self.troubled) = (BTreeMap::new(), None);
+        }
+        wanted
+    }
+
+    pub fn handle_fetch_failure(&mut self, id: CheckpointId, from: MachineId, reason: &str, now: Time) {
+        if self.checkpoint.is_none() && self.fetching.get(&from).is_some_and(|&(asked, _)| asked == id) {
+            self.fetching.remove(&from);
+            self.fail(from, reason, now);
+        }
+    }
+
+    pub fn handle_excerpt(
+        &mut self,
+        from: MachineId,
+        writer: Incarnation,
+        at: u64,
+        body: &[u8],
+        cx: &mut Context<impl World>,
+    ) {
+        if let Some(reading) = &mut self.reading
+            && (from, writer, at) == (reading.from, reading.log.writer, reading.position())
+        {
+            reading.bytes.extend_from_slice(body);
+            reading.heard = cx.now;
+            reading.ask(self.life, cx);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context<impl World>) -> Progress {
+        let retry = self.asked.is_none_or(|asked| cx.now >= asked + RETRY);
+        if retry {
+            self.asked = Some(cx.now);
+            self.seal(cx);
+        }
+        if self.checkpoint.is_none() {
+            self.fetch(cx);
+        }
+        if self.checkpoint.is_some()
+            && let Some((base, receipts)) = self.read(retry, cx)
+        {
+            return self.finish(base, receipts);
+        }
+        match self.troubled {
+            Some(since) if cx.now >= since + cx.config.wait_for_machines + PASSED_OVER && self.is_idle() => {
+                let what = if self.checkpoint.is_none() { "checkpoint" } else { "receipts" };
+                let failures =
+                    self.failed.iter().map(|(&from, (_, why))| format!("{}: {why}", cx.roster.name(from)));
+                let failures = failures.collect::<Vec<_>>().join("; ");
+                Progress::Hopeless(format!("no copy of its {what} can be read ({failures})"))
+            }
+            _ => Progress::Working,
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        if self.checkpoint.is_none() { self.fetching.is_empty() } else { self.reading.is_none() }
+    }
+
+    fn seal(&self, cx: &mut Context<impl World>) {
+        let mut members: Vec<MachineId> =
+            self.sets.iter().flat_map(|set| set.members.iter().copied()).collect();
+        members.sort();
+        members.dedup();
+        for member in members {
+            if !self.answers.contains_key(&member) && !cx.roster.is_lost(member) {
+                cx.world.send(Peer::Machine(member), &Message::Seal { by: self.life }, &[]);
+            }
+        }
+    }
+
+    fn fetch(&mut self, cx: &mut Context<impl World>) {
+        self.fetching.retain(|&from, _| !cx.roster.is_lost(from));
+        if self.fetching.values().any(|&(_, since)| cx.now < since + FETCH_PATIENCE) {
+            return;
+        }
+        match self.choose(|answer| answer.checkpoint, cx) {
+            None => {}
+            Some((None, _)) => self.checkpoint = Some(None),
+            Some((Some(id), holders)) => {
+                if let Some(from) = holders.into_iter().find(|holder| !self.fetching.contains_key(holder)) {
+                    self.fetching.insert(from, (id, cx.now));
+                    cx.world.fetch(id, from);
+                }
+            }
+        }
+    }
+
+    /// The receipts and their base, once they are all here.
+    fn read(&mut self, retry: bool, cx: &mut Context<impl World>) -> Option<(u64, Vec<u8>)> {
+        if let Some(silent) = self.reading.take_if(|reading| cx.now >= reading.heard + READ_PATIENCE) {
+            self.fail(silent.from, "it does not answer", cx.now);
+        }
+        match &self.reading {
+            Some(reading) if retry => reading.ask(self.life, cx),
+            Some(_) => {}
+            None => {
+                let (best, holders) =
+                    self.choose(|answer| answer.receipts.map(|log| (log.writer, log.end)), cx)?;
+                if best.is_none() {
+                    return Some((ORIGIN, Vec::new()));
+                }
+                let log = self.answers[&holders[0]].receipts.expect("a holder has a log");
+                self.reading
+                    .insert(Reading { log, from: holders[0], bytes: Vec::new(), heard: cx.now })
+                    .ask(self.life, cx);
+            }
+        }
+        self.reading
+            .take_if(|reading| reading.position() >= reading.log.end)
+            .map(|done| (done.log.base, done.bytes))
+    }
+
+    fn finish(&mut self, base: u64, mut receipts: Vec<u8>) -> Progress {
+        let checkpoint = self.checkpoint.take().flatten();
+        let start = checkpoint.as_ref().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
+        // A batch may have ended in the middle of a receipt, on which nothing can have depended.
+        receipts.truncate(Receipt::all(&receipts).last().map_or(0, |(_, end)| end));
+        if !(base..=base + receipts.len() as u64).contains(&start) {
+            return Progress::Hopeless("its saved receipts do not continue its checkpoint".to_string());
+        }
+        Progress::Done(Inheritance { checkpoint, base, receipts })
+    }
+
+    /// The greatest claim that can be had, and who makes it, this machine first. `None` while a
+    /// greater one might have been acknowledged.
+    fn choose<T: Ord + Copy>(
+        &self,
+        claim: impl Fn(&Answer) -> Option<T>,
+        cx: &Context<impl World>,
+    ) -> Option<(Option<T>, Vec<MachineId>)> {
+        let is_usable = |member: MachineId| {
+            !cx.roster.is_lost(member)
+                && self.failed.get(&member).is_none_or(|&(at, _)| cx.now >= at + PASSED_OVER)
+        };
+        let usable = || self.answers.iter().filter(|&(&member, _)| is_usable(member));
+        let best = usable().filter_map(|(_, answer)| claim(answer)).max();
+        let has_no_more = |member| self.answers.get(&member).is_some_and(|answer| claim(answer) <= best);
+        if !self.sets.iter().all(|set| set.is_readable(cx.config.replicas, has_no_more)) {
+            return None;
+        }
+        let mut holders: Vec<_> =
+            usable().filter(|(_, answer)| claim(answer) == best).map(|(&m, _)| m).collect();
+        // Each rank starts with another holder, so that the ranks of one machine share the reading out.
+        let turn = self.life.rank as usize % holders.len().max(1);
+        holders.rotate_left(turn);
+        holders.sort_by_key(|&holder| (self.failed.contains_key(&holder), holder != cx.config.me));
+        Some((best, holders))
+    }
+
+    fn fail(&mut self, member: MachineId, reason: &str, now: Time) {
+        self.failed.insert(member, (now, reason.to_string()));
+        self.troubled.get_or_insert(now);
+    }
+}
+
+impl Reading {
+    fn position(&self) -> u64 {
+        self.log.base + self.bytes.len() as u64
+    }
+
+    fn ask(&self, by: Life, cx: &mut Context<impl World>) {
+        if self.position() < self.log.end {
+            let read = Message::Read { by, writer: self.log.writer, at: self.position() };
+            cx.world.send(Peer::Machine(self.from), &read, &[]);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! What this machine keeps for one rank, as its logger and its vault.
+//!
+//! The two share one seal. Once it has answered a later incarnation, it acknowledges nothing more
+//! from an earlier one, so what recovery has read includes all that can ever count.
+
+use super::{Context, Peer, World};
+use crate::message::{Message, ReceiptLog, ReceiptSpan, Writer};
+use crate::{CheckpointId, Incarnation, Life, Rank, Time};
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Log {
+    span: ReceiptSpan,
+    bytes: VecDeque<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Copy {
+    Intact,
+    /// Gone, but still owned up to: otherwise recovery might take an older checkpoint for the newest.
+    Damaged,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Replica {
+    /// Earlier incarnations are refused.
+    sealed: Incarnation,
+    /// The writer that was last heard, and where it is.
+    writer: Option<(Writer, Peer)>,
+    logs: BTreeMap<Incarnation, Log>,
+    checkpoints: BTreeMap<CheckpointId, Copy>,
+    durable: Option<CheckpointId>,
+}
+
+impl Log {
+    fn end(&self) -> u64 {
+        self.span.base + self.bytes.len() as u64
+    }
+
+    /// Whether it has all that its writer inherited, and so all that any earlier writer had saved.
+    fn supersedes(&self) -> bool {
+        self.end() >= self.span.inherited
+    }
+}
+
+/// The fields of a [`Message::Receipts`].
+pub struct Batch<'a> {
+    pub span: ReceiptSpan,
+    pub at: u64,
+    pub sent: Time,
+    pub body: &'a [u8],
+}
+
+impl Replica {
+    pub fn handle_receipts(
+        &mut self,
+        peer: Peer,
+        writer: Writer,
+        batch: Batch,
+        cx: &mut Context<impl World>,
+    ) {
+        if !self.listen(peer, writer, cx) {
+            return;
+        }
+        let incarnation = writer.life.incarnation;
+        let log = self.logs.entry(incarnation).or_insert(Log { span: batch.span, bytes: VecDeque::new() });
+        if let Some(covered @ 1..) = batch.span.base.checked_sub(log.span.base) {
+            log.bytes.drain(..log.bytes.len().min(covered as usize));
+            log.span.base = batch.span.base;
+        }
+        let repeated = log.end().checked_sub(batch.at);
+        log.bytes
+            .extend(repeated.and_then(|repeated| batch.body.get(repeated as usize..)).unwrap_or_default());
+        let saved = Message::Saved { writer, end: log.end(), sent: batch.sent, gap: repeated.is_none() };
+        if log.supersedes() && self.logs.len() > 1 {
+            self.logs.retain(|&writer, _| writer == incarnation);
+        }
+        cx.world.send(peer, &saved, &[]);
+    }
+
+    pub fn handle_inquiry(
+        &mut self,
+        peer: Peer,
+        writer: Writer,
+        durable: Option<CheckpointId>,
+        cx: &mut Context<impl World>,
+    ) {
+        if self.listen(peer, writer, cx) {
+            self.durable = self.durable.max(durable);
+            self.remove(|id| Some(id) < durable, cx);
+            self.tell_writer(cx);
+        }
+    }
+
+    /// A copy has been written and synced here.
+    pub fn handle_arrival(&mut self, id: CheckpointId, cx: &mut Context<impl World>) {
+        let life = Life { rank: id.rank, incarnation: id.incarnation };
+        if self.checkpoints.contains_key(&id) || self.admits(life, cx) && Some(id) >= self.durable {
+            self.checkpoints.insert(id, Copy::Intact);
+            self.tell_writer(cx);
+        } else {
+            cx.world.remove(id);
+        }
+    }
+
+    pub fn handle_damage(&mut self, id: CheckpointId, cx: &mut Context<impl World>) {
+        if let Some(copy) = self.checkpoints.get_mut(&id) {
+            *copy = Copy::Damaged;
+            self.tell_writer(cx);
+        }
+    }
+
+    pub fn has(&self, id: CheckpointId) -> bool {
+        self.checkpoints.get(&id) == Some(&Copy::Intact)
+    }
+
+    pub fn handle_seal(&mut self, peer: Peer, by: Life, cx: &mut Context<impl World>) {
+        if !self.admits(by, cx) {
+            return;
+        }
+        let best = self.logs.iter().rfind(|(_, log)| log.supersedes());
+        let receipts = best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.span.base });
+        let checkpoint = self.checkpoints.keys().next_back().copied();
+        cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint }, &[]);
+    }
+
+    pub fn handle_read(
+        &mut self,
+        peer: Peer,
+        by: Life,
+        writer: Incarnation,
+        at: u64,
+        cx: &mut Context<impl World>,
+    ) {
+        let Some(log) = self.logs.get_mut(&writer).filter(|log| (log.span.base..log.end()).contains(&at))
+        else {
+            return;
+        };
+        let rest = &log.bytes.make_contiguous()[(at - log.span.base) as usize..];
+        let body = &rest[..rest.len().min(cx.config.limits.batch as usize)];
+        cx.world.send(peer, &Message::Excerpt { by, writer, at }, body);
+    }
+
+    /// Deletes everything, if the roster shows that no recovery will ask here. Says whether it did.
+    pub fn retire(&mut self, rank: Rank, cx: &mut Context<impl World>) -> bool {
+        let Some(placement) = cx.roster.placement(rank) else { return false };
+        let is_member = placement.sets.iter().any(|set| set.members.contains(&cx.config.me));
+        let has_heard_of_later = self.sealed > placement.incarnation
+            || self.writer.is_some_and(|(writer, _)| writer.set > cx.roster.version);
+        if is_member || has_heard_of_later {
+            return false;
+        }
+        self.remove(|_| true, cx);
+        true
+    }
+
+    fn remove(&mut self, unwanted: impl Fn(CheckpointId) -> bool, cx: &mut Context<impl World>) {
+        for (id, _) in self.checkpoints.extract_if(.., |&id, _| unwanted(id)) {
+            cx.world.remove(id);
+        }
+    }
+
+    /// Whether to listen to this incarnation. Hearing from one seals out all before it.
+    fn admits(&mut self, life: Life, cx: &Context<impl World>) -> bool {
+        self.sealed = self.sealed.max(life.incarnation);
+        self.sealed == life.incarnation && !cx.roster.has_replaced(life)
+    }
+
+    fn listen(&mut self, peer: Peer, writer: Writer, cx: &Context<impl World>) -> bool {
+        let admitted = self.admits(writer.life, cx);
+        if admitted && self.writer.is_none_or(|(known, _)| known.set <= writer.set) {
+            self.writer = Some((writer, peer));
+        }
+        admitted
+    }
+
+    fn tell_writer(&mut self, cx: &mut Context<impl World>) {
+        if let Some((writer, peer)) = self.writer
+            && self.admits(writer.life, cx)
+        {
+            let checkpoints = self.checkpoints.keys().copied().filter(|&id| self.has(id)).collect();
+            cx.world.send(peer, &Message::Holding { writer, checkpoints }, &[]);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Gets one rank's receipts saved: acknowledged by k loggers of its replica set.
+//!
+//! The first k loggers that answer promptly get each receipt at once. The others get them in
+//! batches, and so are never far behind when one of the first falls silent.
+
+use super::storing::DurableCheckpoint;
+use super::{Context, Peer, World};
+use crate::message::{Message, ReceiptSpan, Writer};
+use crate::receipt::Receipt;
+use crate::roster::ReplicaSet;
+use crate::{Life, MachineId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A logger that has kept us waiting this long gives its place to the next.
+const LATE: Duration = Duration::from_millis(10);
+/// How often the loggers that are not waited for are brought up to date.
+const STANDBY: Duration = Duration::from_millis(50);
+/// After this long, a batch or its acknowledgement may have been lost.
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Logger {
+    machine: MachineId,
+    sent: u64,
+    /// As a member of the current set. Zero until it has answered.
+    acknowledged: u64,
+    last_sent: Option<Time>,
+    waiting_since: Option<Time>,
+    /// When the latest batch that it acknowledged was sent.
+    heard: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Saving {
+    writer: Writer,
+    span: ReceiptSpan,
+    /// The receipts from `span.base`.
+    log: VecDeque<u8>,
+    /// Zero until even the inherited receipts are saved again, under this incarnation.
+    saved: u64,
+    loggers: Vec<Logger>,
+    scratch: Vec<u8>,
+}
+
+impl Saving {
+    pub fn new(life: Life, base: u64, inherited: Vec<u8>) -> Saving {
+        Saving {
+            writer: Writer { life, set: 0 },
+            span: ReceiptSpan { base, inherited: base + inherited.len() as u64 },
+            log: inherited.into(),
+            saved: if life.incarnation == 0 { base } else { 0 },
+            loggers: Vec::new(),
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.span.base + self.log.len() as u64
+    }
+
+    pub fn saved(&self) -> u64 {
+        self.saved
+    }
+
+    /// How many bytes of this incarnation's own receipts are not saved.
+    pub fn unsaved(&self) -> u64 {
+        self.end() - self.saved.max(self.span.inherited)
+    }
+
+    /// Whether all that has been saved is on k members of the current set.
+    pub fn is_settled(&self, k: usize) -> bool {
+        self.saved > 0 && self.acknowledged_by(k) >= self.saved
+    }
+
+    /// A time at which this incarnation had not been sealed out: k loggers took a batch sent then or later.
+    pub fn unsealed_at(&self, k: usize) -> Option<Time> {
+        kth_greatest(self.loggers.iter().map(|logger| logger.heard), k).flatten()
+    }
+
+    pub fn append(&mut self, receipt: &Receipt) {
+        self.scratch.clear();
+        receipt.encode(&mut self.scratch);
+        self.log.extend(&self.scratch);
+    }
+
+    pub fn trim(&mut self, checkpoint: &DurableCheckpoint) {
+        let covered = checkpoint.receipts() - self.span.base;
+        self.log.drain(..covered as usize);
+        self.span.base += covered;
+    }
+
+    /// From now on only this set's acknowledgements count. What is saved stays saved.
+    pub fn move_to(&mut self, set: &ReplicaSet) {
+        self.writer.set = set.version;
+        let logger = |&machine: &MachineId| {
+            let sent = self.loggers.iter().find(|old| old.machine == machine).map_or(0, |old| old.sent);
+            Logger { machine, sent, acknowledged: 0, last_sent: None, waiting_since: None, heard: None }
+        };
+        self.loggers = set.members.iter().map(logger).collect();
+    }
+
+    /// Sends what is due.
+    pub fn flush(&mut self, cx: &mut Context<impl World>) {
+        let end = self.end();
+        let is_late = |logger: &Logger| logger.waiting_since.is_some_and(|since| cx.now >= since + LATE);
+        let mut prompt = 0;
+        for index in 0..self.loggers.len() {
+            let logger = &self.loggers[index];
+            let idle_for = |time| logger.last_sent.is_none_or(|sent| cx.now >= sent + time);
+            let is_awaited = prompt < cx.config.replicas;
+            prompt += usize::from(!is_late(logger));
+            let window = logger.acknowledged.max(self.span.base) + cx.config.limits.receipts_in_flight;
+            let has_news = logger.sent.max(self.span.base) < end.min(window);
+            if has_news && (is_awaited || idle_for(STANDBY)) || logger.acknowledged < end && idle_for(RETRY) {
+                self.send(index, end.min(window), cx.now, cx.config.limits.batch, cx.world);
+            }
+        }
+    }
+
+    /// Asks every logger to answer, and so to show that this incarnation has not been sealed out.
+    pub fn ping(&mut self, cx: &mut Context<impl World>) {
+        for index in 0..self.loggers.len() {
+            self.send(index, 0, cx.now, 0, cx.world);
+        }
+    }
+
+    pub fn handle_saved(
+        &mut self,
+        from: MachineId,
+        writer: Writer,
+        end: u64,
+        sent: Time,
+        gap: bool,
+        k: usize,
+    ) {
+        let Some(logger) = self.loggers.iter_mut().find(|logger| logger.machine == from) else { return };
+        if writer != self.writer {
+            return;
+        }
+        logger.acknowledged = logger.acknowledged.max(end);
+        logger.heard = logger.heard.max(Some(sent));
+        if gap {
+            logger.sent = logger.acknowledged;
+        }
+        logger.waiting_since = (logger.acknowledged < logger.sent).then_some(sent);
+        let acknowledged = self.acknowledged_by(k);
+        if acknowledged >= self.span.inherited {
+            self.saved = self.saved.max(acknowledged);
+        }
+    }
+
+    fn acknowledged_by(&self, k: usize) -> u64 {
+        kth_greatest(self.loggers.iter().map(|logger| logger.acknowledged), k).unwrap_or(0)
+    }
+
+    /// Sends a logger what it lacks up to `end`, and at least an empty batch.
+    fn send(&mut self, index: usize, end: u64, now: Time, batch: u64, world: &mut impl World) {
+        let logger = &mut self.loggers[index];
+        logger.last_sent = Some(now);
+        logger.waiting_since.get_or_insert(now);
+        loop {
+            let at = logger.sent.max(self.span.base);
+            let offset = (at - self.span.base) as usize;
+            let (front, back) = self.log.as_slices();
+            let run = if offset < front.len() { &front[offset..] } else { &back[offset - front.len()..] };
+            let body = &run[..run.len().min(end.saturating_sub(at).min(batch) as usize)];
+            let message = Message::Receipts { writer: self.writer, span: self.span, at, sent: now };
+            world.send(Peer::Machine(logger.machine), &message, body);
+            logger.sent = at + body.len() as u64;
+            if logger.sent >= end {
+                break;
+            }
+        }
+    }
+}
+
+/// The greatest value that at least `k` of `values` reach.
+fn kth_greatest<T: Ord>(values: impl Iterator<Item = T> + Clone, k: usize) -> Option<T> {
+    values.clone().filter(|value| values.clone().filter(|other| other >= value).count() >= k).max()
+}

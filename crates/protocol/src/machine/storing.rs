@@ -1,0 +1,272 @@
+//! Makes one rank's latest checkpoint durable, and keeps it on k vaults of the current replica set.
+
+use super::{Context, Manifest, Peer, World};
+use crate::message::{Message, Writer};
+use crate::roster::ReplicaSet;
+use crate::{CheckpointId, Life, MachineId, Mark, Rank, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often vaults are asked what they hold, while copies are missing and while they are not.
+const URGENTLY: Duration = Duration::from_millis(500);
+const ROUTINELY: Duration = Duration::from_secs(5);
+/// The least time that a vault gets before another is tried as well.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// The rate that is expected of a deposit, in bytes a second, until one has been timed.
+const MODEST_RATE: u64 = 8 << 20;
+const RETRY: Duration = Duration::from_secs(1);
+/// How long a vault that was slow or failed stays at the back of the queue.
+const DISGRACE: Duration = Duration::from_secs(60);
+
+/// Proof that a checkpoint is written and synced on k machines. Only [`Storing`] can make one.
+pub struct DurableCheckpoint(Arc<Manifest>);
+
+impl DurableCheckpoint {
+    pub fn taken(&self) -> &[(Rank, Mark)] {
+        &self.0.taken
+    }
+
+    pub fn receipts(&self) -> u64 {
+        self.0.receipts
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// It depends on receipts that are not saved, so it may not leave this machine.
+    Held,
+    Depositing {
+        since: Time,
+    },
+    Durable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Attempt {
+    at: Time,
+    failed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Latest {
+    id: CheckpointId,
+    manifest: Arc<Manifest>,
+    stage: Stage,
+    /// The members of the current set that have it.
+    holders: BTreeSet<MachineId>,
+    /// The members of the current set that have said whether they have it.
+    answered: BTreeSet<MachineId>,
+    attempts: BTreeMap<MachineId, Attempt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Storing {
+    writer: Writer,
+    members: Arc<[MachineId]>,
+    latest: Option<Latest>,
+    durable: Option<CheckpointId>,
+    /// The number of the checkpoint that this incarnation started from.
+    inherited: u64,
+    inquired: Option<Time>,
+    turn: usize,
+    /// How long the last checkpoint took to become durable.
+    took: Option<Duration>,
+    disgraced: BTreeMap<MachineId, Time>,
+    /// When a deposit first failed, and why the last did, since a checkpoint last became durable.
+    trouble: Option<(Time, String)>,
+}
+
+impl Storing {
+    pub fn new(life: Life, inherited: u64) -> Storing {
+        Storing {
+            writer: Writer { life, set: 0 },
+            members: Arc::new([]),
+            latest: None,
+            durable: None,
+            inherited,
+            inquired: None,
+            turn: 0,
+            took: None,
+            disgraced: BTreeMap::new(),
+            trouble: None,
+        }
+    }
+
+    pub fn latest(&self) -> Option<(CheckpointId, &Manifest)> {
+        self.latest.as_ref().map(|latest| (latest.id, &*latest.manifest))
+    }
+
+    /// How many of the rank's checkpoints have become durable.
+    pub fn count(&self) -> u64 {
+        self.durable.map_or(self.inherited, |id| id.number)
+    }
+
+    /// Whether a checkpoint is pinned, so that no other can be taken.
+    pub fn is_busy(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| latest.stage != Stage::Durable)
+    }
+
+    pub fn is_settled(&self, k: usize) -> bool {
+        self.latest.as_ref().is_none_or(|latest| latest.holders.len() >= k)
+    }
+
+    /// Whether no member of the current set has a copy to make others from.
+    pub fn needs_fresh(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| {
+            latest.stage == Stage::Durable
+                && latest.holders.is_empty()
+                && latest.answered.len() == self.members.len()
+        })
+    }
+
+    /// Why checkpoints have been failing for longer than `patience`, if they have.
+    pub fn hopeless(&self, now: Time, patience: Duration) -> Option<&str> {
+        self.trouble.as_ref().filter(|(since, _)| now >= *since + patience).map(|(_, reason)| reason.as_str())
+    }
+
+    /// The id for a checkpoint that is about to be pinned.
+    pub fn next_id(&self) -> CheckpointId {
+        let Life { rank, incarnation } = self.writer.life;
+        CheckpointId {
+            rank,
+            incarnation,
+            number: self.latest.as_ref().map_or(0, |latest| latest.id.number) + 1,
+        }
+    }
+
+    /// Takes charge of a pinned checkpoint. It stays here until `release`.
+    pub fn hold(&mut self, id: CheckpointId, manifest: Manifest) {
+        assert!(!self.is_busy(), "two checkpoints at once");
+        self.latest = Some(Latest {
+            id,
+            manifest: Arc::new(manifest),
+            stage: Stage::Held,
+            holders: BTreeSet::new(),
+            answered: self.members.iter().copied().collect(),
+            attempts: BTreeMap::new(),
+        });
+    }
+
+    pub fn release(&mut self, cx: &mut Context<impl World>) {
+        self.latest.as_mut().expect("a checkpoint is held").stage = Stage::Depositing { since: cx.now };
+        self.inquired = None;
+        self.tick(cx);
+    }
+
+    pub fn move_to(&mut self, set: &ReplicaSet) {
+        self.writer.set = set.version;
+        self.members = set.members.clone();
+        self.inquired = None;
+        if let Some(latest) = &mut self.latest {
+            latest.holders.clear();
+            latest.answered.clear();
+            latest.attempts.retain(|machine, _| set.members.contains(machine));
+        }
+    }
+
+    pub fn handle_holding(
+        &mut self,
+        from: MachineId,
+        writer: Writer,
+        checkpoints: &[CheckpointId],
+        cx: &mut Context<impl World>,
+    ) -> Option<DurableCheckpoint> {
+        let latest =
+            self.latest.as_mut().filter(|_| writer == self.writer && self.members.contains(&from))?;
+        latest.answered.insert(from);
+        if checkpoints.contains(&latest.id) {
+            latest.holders.insert(from);
+            latest.attempts.remove(&from);
+        } else {
+            latest.holders.remove(&from);
+        }
+        let Stage::Depositing { since } = latest.stage else { return None };
+        if latest.holders.len() < cx.config.replicas {
+            return None;
+        }
+        self.disgraced.extend(latest.attempts.keys().map(|&slow| (slow, cx.now)));
+        latest.attempts.clear();
+        latest.stage = Stage::Durable;
+        let proof = DurableCheckpoint(latest.manifest.clone());
+        (self.durable, self.took, self.trouble) = (Some(latest.id), Some(cx.now - since), None);
+        cx.world.unpin(writer.life.rank);
+        self.inquire(cx);
+        Some(proof)
+    }
+
+    pub fn handle_failure(
+        &mut self,
+        id: CheckpointId,
+        to: MachineId,
+        reason: &str,
+        cx: &mut Context<impl World>,
+    ) {
+        let Some(latest) = self.latest.as_mut().filter(|latest| latest.id == id) else { return };
+        let Some(attempt) = latest.attempts.get_mut(&to) else { return };
+        *attempt = Attempt { at: cx.now, failed: true };
+        if latest.stage != Stage::Durable {
+            let since = self.trouble.as_ref().map_or(cx.now, |&(since, _)| since);
+            self.trouble = Some((since, format!("{}: {reason}", cx.roster.name(to))));
+        }
+        self.tick(cx);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<impl World>) {
+        let Some(latest) = self.latest.as_ref().filter(|latest| latest.stage != Stage::Held) else { return };
+        let missing = cx.config.replicas.saturating_sub(latest.holders.len());
+        let interval = if missing > 0 { URGENTLY } else { ROUTINELY };
+        if self.inquired.is_none_or(|inquired| cx.now >= inquired + interval) {
+            self.inquire(cx);
+        }
+        if missing > 0 {
+            self.make_copies(missing, cx);
+        }
+    }
+
+    fn inquire(&mut self, cx: &mut Context<impl World>) {
+        self.inquired = Some(cx.now);
+        for &member in self.members.iter() {
+            cx.world.send(
+                Peer::Machine(member),
+                &Message::Inquire { writer: self.writer, durable: self.durable },
+                &[],
+            );
+        }
+    }
+
+    /// Keeps `missing` copies under way, to the members that are most likely to finish.
+    fn make_copies(&mut self, missing: usize, cx: &mut Context<impl World>) {
+        let latest = self.latest.as_mut().expect("copies are of something");
+        let untimed = Duration::from_secs(latest.manifest.bytes() / MODEST_RATE);
+        let patience = PATIENCE + self.took.map_or(untimed, |took| took * 2);
+        let is_fresh =
+            |attempt: &Attempt| cx.now < attempt.at + if attempt.failed { RETRY } else { patience };
+        let under_way =
+            latest.attempts.values().filter(|attempt| !attempt.failed && is_fresh(attempt)).count();
+        self.disgraced.retain(|_, &mut since| cx.now < since + DISGRACE);
+
+        let mut candidates: Vec<MachineId> = self.members.to_vec();
+        candidates.retain(|member| {
+            latest.answered.contains(member)
+                && !latest.holders.contains(member)
+                && !latest.attempts.get(member).is_some_and(is_fresh)
+        });
+        candidates.sort_by_key(|member| {
+            (latest.attempts.get(member).map(|a| a.at), self.disgraced.contains_key(member))
+        });
+        for to in candidates.into_iter().take(missing.saturating_sub(under_way)) {
+            if latest.stage == Stage::Durable {
+                // Taking turns gets past a holder that is slow, and spreads the reading.
+                self.turn += 1;
+                let Some(&holder) = latest.holders.iter().cycle().nth(self.turn % self.members.len()) else {
+                    return;
+                };
+                cx.world.send(Peer::Machine(holder), &Message::Forward { checkpoint: latest.id, to }, &[]);
+            } else {
+                cx.world.deposit(latest.id, to);
+            }
+            latest.attempts.insert(to, Attempt { at: cx.now, failed: false });
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What a [`Machine`](super::Machine) asks of its surroundings, and the settings that it runs with.
+
+use super::Manifest;
+use crate::message::Message;
+use crate::roster::Proposal;
+use crate::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
+use std::ops::Range;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// Possibly this machine itself.
+    Machine(MachineId),
+    Console,
+}
+
+/// No method blocks, and none calls back: what takes time is answered later, by a `handle_` call.
+pub trait World {
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]);
+
+    /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
+    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>);
+
+    /// The mark at `end` of a stream in the sender log, given an earlier one.
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Mark;
+
+    /// Frees a stream in the sender log up to `end`.
+    fn free(&mut self, rank: Rank, stream: Destination, end: u64);
+
+    /// Keeps output of an exited rank where a later console will look for it. Says whether it could.
+    fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool;
+
+    /// Puts a piece of a stream in a rank's inbox. After a refusal, report `RankEvent::InboxHasRoom`.
+    fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool;
+
+    /// Starts a rank, with the receipts that it must replay. With a checkpoint, which has been
+    /// fetched, its tail becomes the sender log, and it is pinned under the new id. If that
+    /// checkpoint was taken after the rank's exit, there is no process to start.
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]);
+
+    /// Kills a rank, if it runs, and drops its sender log and whatever is pinned or fetched for it.
+    fn stop(&mut self, rank: Rank);
+
+    /// Answers `RankEvent::Effect`: the rank's receipts are saved, and no successor acts before `until`.
+    fn permit_effect(&mut self, rank: Rank, until: Time);
+
+    /// Asks a rank to capture itself. Answered by `RankEvent::Captured`.
+    fn request_capture(&mut self, rank: Rank);
+
+    /// Keeps the latest capture, and the tails that `manifest` names, even if they are freed.
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest);
+
+    /// Lets go of the rank's pinned checkpoint, and abandons its deposits.
+    fn unpin(&mut self, rank: Rank);
+
+    /// Sends the pinned checkpoint to a vault. Answered there by `VaultEvent::Arrived`, or here by
+    /// `VaultEvent::DepositFailed`.
+    fn deposit(&mut self, id: CheckpointId, to: MachineId);
+
+    /// Sends this vault's copy to another.
+    fn forward(&mut self, id: CheckpointId, to: MachineId);
+
+    /// Answered by `handle_fetched` or `VaultEvent::FetchFailed`.
+    fn fetch(&mut self, id: CheckpointId, from: MachineId);
+
+    /// Deletes this vault's copy.
+    fn remove(&mut self, id: CheckpointId);
+
+    /// Asks the consensus group for a change, until it is decided or void.
+    fn propose(&mut self, proposal: Proposal);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Config {
+    pub me: MachineId,
+    /// k.
+    pub replicas: usize,
+    /// Without protection nothing is saved or stored, and a payload is freed once it has arrived.
+    pub protected: bool,
+    /// Checkpoints fall due at multiples of this. Machines whose clocks share a zero pause together.
+    pub checkpoint_every: Duration,
+    pub wait_for_machines: Duration,
+    pub limits: Limits,
+}
+
+/// Sizes in bytes. The simulator shrinks them, to reach every bound with little data.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Limits {
+    /// The largest body of a payload frame, and so the largest piece in an inbox.
+    pub piece: u64,
+    /// The largest body of a frame of receipts.
+    pub batch: u64,
+    /// The least and the most that one source may send ahead of what its receiver has taken.
+    pub window: Range<u64>,
+    /// What all of a receiver's windows should add up to.
+    pub windows: u64,
+    /// Receipts that may be on their way to one logger.
+    pub receipts_in_flight: u64,
+    /// Unsaved receipts and held sends, beyond which a rank has to wait.
+    pub unsaved: u64,
+    /// Receipts since the last checkpoint that bring on the next.
+    pub receipts_per_checkpoint: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            piece: 64 << 10,
+            batch: 256 << 10,
+            window: 4 << 10..4 << 20,
+            windows: 8 << 20,
+            receipts_in_flight: 2 << 20,
+            unsaved: 4 << 20,
+            receipts_per_checkpoint: 32 << 20,
+        }
+    }
+}

@@ -1,0 +1,411 @@
+//! Matching: turns the streams from other ranks into messages, and pairs them with receives.
+//!
+//! While the rank runs live, a message takes the first receive that accepts it, and each match makes
+//! a receipt. During replay nothing is matched except by [`Mailbox::replay_delivery`].
+
+use super::envelope::{self, Envelope, Header};
+use super::requests::{Requests, State};
+use super::{Buffer, Pattern, Request, Stall, Status};
+use crate::receipt::Receipt;
+use crate::{Mark, ORIGIN, Rank};
+use std::collections::{BTreeSet, VecDeque};
+
+/// What an unmatched message costs beyond its payload, so that empty ones count too.
+const OVERHEAD: usize = size_of::<Unmatched>();
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Unmatched {
+    sequence: u64,
+    /// A wildcard takes the earliest arrival.
+    arrival: i64,
+    envelope: Envelope,
+    payload: Vec<u8>,
+}
+
+/// Where in a stream the next byte belongs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Cursor {
+    Header {
+        bytes: [u8; envelope::SIZE],
+        filled: usize,
+    },
+    /// In a payload, which goes to a receive, or else to the last unmatched message.
+    Payload {
+        receive: Option<Request>,
+        filled: u64,
+        len: u64,
+    },
+}
+
+const AT_HEADER: Cursor = Cursor::Header { bytes: [0; envelope::SIZE], filled: 0 };
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Peer {
+    taken: Mark,
+    cursor: Cursor,
+    next_arriving: u64,
+    next_leaving: u64,
+    /// Receives that name this peer, in the order of posting.
+    posted: VecDeque<Request>,
+    unmatched: VecDeque<Unmatched>,
+    /// Synchronous sends to this peer, by sequence number.
+    unacknowledged: VecDeque<(u64, Request)>,
+    /// Acknowledgements of sends that replay has not reached yet.
+    early: BTreeSet<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Mailbox<B> {
+    peers: Vec<Option<Box<Peer>>>,
+    /// Receives from any source, in the order of posting.
+    wildcards: VecDeque<Request>,
+    with_unmatched: BTreeSet<Rank>,
+    next_receive: u64,
+    arrivals: i64,
+    pub requests: Requests<B>,
+    pub live: bool,
+    pub unmatched_bytes: usize,
+    pub deliveries: u64,
+    /// Receipts for the engine to pass on.
+    pub receipts: Vec<Receipt>,
+    /// Synchronous sends that have been matched here, and not yet acknowledged.
+    pub owed: Vec<(Rank, u64)>,
+    /// The source of the latest unmatched message that found its receive.
+    pub drawn_from: Option<Rank>,
+}
+
+/// Why a recorded delivery cannot be made yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    Receive,
+    Message,
+}
+
+impl<B: Buffer> Mailbox<B> {
+    pub fn new(ranks: u32) -> Self {
+        Mailbox {
+            peers: vec![None; ranks as usize],
+            wildcards: VecDeque::new(),
+            with_unmatched: BTreeSet::new(),
+            next_receive: ORIGIN,
+            arrivals: 0,
+            requests: Requests::new(),
+            live: true,
+            unmatched_bytes: 0,
+            deliveries: 0,
+            receipts: Vec::new(),
+            owed: Vec::new(),
+            drawn_from: None,
+        }
+    }
+
+    /// How much of each stream is now part of this rank's memory, matched or not.
+    pub fn taken(&self) -> Vec<(Rank, Mark)> {
+        (0..)
+            .zip(&self.peers)
+            .filter_map(|(rank, peer)| Some((rank, peer.as_ref()?.taken)))
+            .filter(|&(_, mark)| mark != Mark::START)
+            .collect()
+    }
+
+    /// Numbers a message to `to`. A synchronous one gets a request that awaits its acknowledgement.
+    pub fn number_send(&mut self, to: Rank, synchronous: bool) -> Option<Request> {
+        let peer = peer(&mut self.peers, to);
+        let sequence = peer.next_leaving;
+        peer.next_leaving += 1;
+        let request = synchronous.then(|| self.requests.insert(State::Unacknowledged))?;
+        if peer.early.remove(&sequence) {
+            self.requests.complete(request, Status::default(), None);
+        } else {
+            peer.unacknowledged.push_back((sequence, request));
+        }
+        Some(request)
+    }
+
+    pub fn post(&mut self, pattern: Pattern, buffer: B) -> Request {
+        let request = self.requests.insert(State::Posted { number: self.next_receive, pattern, buffer });
+        self.next_receive += 1;
+        match self.live.then(|| self.find(pattern)).flatten() {
+            Some((source, index)) => self.match_unmatched(request, source, index),
+            None => self.queue(pattern).push_back(request),
+        }
+        request
+    }
+
+    /// Cancels a receive, unless it has been matched.
+    pub fn cancel(&mut self, request: Request) -> bool {
+        let Some((_, pattern)) = self.requests.posted(request) else { return false };
+        self.unqueue(request, pattern);
+        self.requests.complete(request, Status { cancelled: true, ..Status::default() }, None);
+        true
+    }
+
+    /// The source and sequence number of the message that a receive would match now.
+    pub fn probe(&mut self, pattern: Pattern) -> Option<(Rank, u64)> {
+        let (source, index) = self.find(pattern)?;
+        Some((source, peer(&mut self.peers, source).unmatched[index].sequence))
+    }
+
+    /// Describes a probed message, once it is here.
+    pub fn probed(&mut self, source: Rank, sequence: u64) -> Option<Status> {
+        let unmatched = &mut peer(&mut self.peers, source).unmatched;
+        let index = unmatched.binary_search_by_key(&sequence, |message| message.sequence).ok()?;
+        if !self.live {
+            // Programs expect a wildcard receive to get what a wildcard probe has just seen, even
+            // if replay ends in between and messages have arrived in another order this time.
+            self.arrivals += 1;
+            unmatched[index].arrival = -self.arrivals;
+        }
+        Some(status(source, unmatched[index].envelope))
+    }
+
+    /// Whether something that the program has asked for needs more of this source's stream.
+    pub fn awaits(&self, source: Rank) -> bool {
+        let Some(peer) = &self.peers[source as usize] else { return true };
+        matches!(peer.cursor, Cursor::Payload { receive: Some(_), .. })
+            || !peer.unacknowledged.is_empty()
+            || self.live && !(peer.posted.is_empty() && self.wildcards.is_empty())
+    }
+
+    pub fn has_arrived(&self, source: Rank, sequence: u64) -> bool {
+        self.peers[source as usize].as_ref().is_some_and(|peer| sequence < peer.next_arriving)
+    }
+
+    pub fn replay_delivery(
+        &mut self,
+        source: Rank,
+        sequence: u64,
+        receive: u64,
+    ) -> Result<Option<Missing>, Stall> {
+        if receive >= self.next_receive {
+            return Ok(Some(Missing::Receive));
+        }
+        if !self.has_arrived(source, sequence) {
+            return Ok(Some(Missing::Message));
+        }
+        let peer = peer(&mut self.peers, source);
+        let numbered = |queue: &VecDeque<Request>| {
+            let number = |&request: &Request| self.requests.posted(request).map(|(number, _)| number);
+            let request = queue[queue.binary_search_by_key(&Some(receive), number).ok()?];
+            Some((request, self.requests.posted(request)?.1))
+        };
+        let posted = numbered(&peer.posted).or_else(|| numbered(&self.wildcards));
+        let index = peer.unmatched.binary_search_by_key(&sequence, |message| message.sequence);
+        match (posted, index) {
+            (Some((request, pattern)), Ok(index)) if accepts(pattern, peer.unmatched[index].envelope) => {
+                self.unqueue(request, pattern);
+                self.match_unmatched(request, source, index);
+                Ok(None)
+            }
+            _ => Err(Stall::Diverged("a receive does not fit the message that it got the first time")),
+        }
+    }
+
+    /// Ends replay: receives that the receipts left without a message may now take any.
+    pub fn go_live(&mut self) {
+        self.live = true;
+        for request in self.requests.all_posted() {
+            let (_, pattern) = self.requests.posted(request).expect("only this loop matches it");
+            if let Some((source, index)) = self.find(pattern) {
+                self.unqueue(request, pattern);
+                self.match_unmatched(request, source, index);
+            }
+        }
+    }
+
+    /// Takes in the next bytes of a stream, which end at `end`.
+    pub fn ingest(&mut self, source: Rank, mut bytes: &[u8], end: Mark) -> Result<(), Stall> {
+        let taken = &mut peer(&mut self.peers, source).taken;
+        assert_eq!(taken.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
+        *taken = end;
+        while !bytes.is_empty() {
+            let peer = peer(&mut self.peers, source);
+            match &mut peer.cursor {
+                Cursor::Header { bytes: header, filled } => {
+                    let part = split_off(&mut bytes, (envelope::SIZE - *filled) as u64);
+                    header[*filled..][..part.len()].copy_from_slice(part);
+                    *filled += part.len();
+                    if *filled == envelope::SIZE {
+                        let header = Header::decode(header);
+                        peer.cursor = AT_HEADER;
+                        self.arrive(source, header)?;
+                    }
+                }
+                Cursor::Payload { receive, filled, len } => {
+                    let part = split_off(&mut bytes, *len - *filled);
+                    match receive.map(|request| self.requests.get_mut(request)) {
+                        Some(State::Filling { buffer, .. }) => buffer.write(*filled, part),
+                        Some(_) => unreachable!("a payload's receive is filling"),
+                        None => {
+                            let message = peer.unmatched.back_mut().expect("a payload has a message");
+                            message.payload.extend_from_slice(part);
+                            self.unmatched_bytes += part.len();
+                        }
+                    }
+                    *filled += part.len() as u64;
+                    self.finish_payload(source);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
+        let peer = peer(&mut self.peers, source);
+        let envelope = match header {
+            Some(Header::Message(envelope)) => envelope,
+            Some(Header::Acknowledgement(sequence)) => {
+                self.acknowledged(source, sequence);
+                return Ok(());
+            }
+            None => return Err(Stall::Diverged("a sender's replay did not continue its messages")),
+        };
+        let sequence = peer.next_arriving;
+        peer.next_arriving += 1;
+        let first = |queue: &VecDeque<Request>| {
+            queue.iter().find_map(|&request| {
+                let (number, pattern) = self.requests.posted(request)?;
+                accepts(pattern, envelope).then_some((number, request, pattern))
+            })
+        };
+        let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
+        let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
+        peer.cursor =
+            Cursor::Payload { receive: chosen.map(|(_, request, _)| request), filled: 0, len: envelope.len };
+        if let Some((_, request, pattern)) = chosen {
+            self.unqueue(request, pattern);
+            self.bind(request, source, sequence, envelope, &[]);
+        } else {
+            self.arrivals += 1;
+            peer.unmatched.push_back(Unmatched {
+                sequence,
+                arrival: self.arrivals,
+                envelope,
+                payload: Vec::new(),
+            });
+            self.unmatched_bytes += OVERHEAD;
+            self.with_unmatched.insert(source);
+        }
+        self.finish_payload(source);
+        Ok(())
+    }
+
+    fn acknowledged(&mut self, source: Rank, sequence: u64) {
+        let peer = peer(&mut self.peers, source);
+        match peer.unacknowledged.iter().position(|&(sent, _)| sent == sequence) {
+            Some(index) => {
+                let (_, request) = peer.unacknowledged.remove(index).expect("just found");
+                self.requests.complete(request, Status::default(), None);
+            }
+            None => {
+                peer.early.insert(sequence);
+            }
+        }
+    }
+
+    /// Moves on to the next header, if the current payload is whole.
+    fn finish_payload(&mut self, source: Rank) {
+        let peer = peer(&mut self.peers, source);
+        if let Cursor::Payload { receive, filled, len } = peer.cursor
+            && filled == len
+        {
+            peer.cursor = AT_HEADER;
+            if let Some(request) = receive {
+                self.finish_receive(request);
+            }
+        }
+    }
+
+    fn finish_receive(&mut self, request: Request) {
+        let State::Filling { status, buffer } = self.requests.take(request) else { unreachable!() };
+        self.requests.complete(request, status, Some(buffer));
+    }
+
+    fn match_unmatched(&mut self, request: Request, source: Rank, index: usize) {
+        let peer = peer(&mut self.peers, source);
+        let message = peer.unmatched.remove(index).expect("the caller found it");
+        let whole = message.payload.len() as u64 == message.envelope.len;
+        if !whole && let Cursor::Payload { receive, .. } = &mut peer.cursor {
+            *receive = Some(request);
+        }
+        if peer.unmatched.is_empty() {
+            self.with_unmatched.remove(&source);
+        }
+        self.unmatched_bytes -= OVERHEAD + message.payload.len();
+        self.drawn_from = Some(source);
+        self.bind(request, source, message.sequence, message.envelope, &message.payload);
+        if whole {
+            self.finish_receive(request);
+        }
+    }
+
+    /// The one place where a message and a receive are paired.
+    fn bind(&mut self, request: Request, source: Rank, sequence: u64, envelope: Envelope, so_far: &[u8]) {
+        let State::Posted { number, mut buffer, .. } = self.requests.take(request) else { unreachable!() };
+        buffer.write(0, so_far);
+        *self.requests.get_mut(request) = State::Filling { status: status(source, envelope), buffer };
+        self.deliveries += 1;
+        if self.live {
+            self.receipts.push(Receipt::Delivery { source, sequence, receive: number });
+        }
+        if envelope.synchronous {
+            self.owed.push((source, sequence));
+        }
+    }
+
+    /// The earliest unmatched message that `pattern` accepts, as its source and its place there.
+    fn find(&self, pattern: Pattern) -> Option<(Rank, usize)> {
+        let first = |source: Rank| {
+            let unmatched = &self.peers[source as usize].as_ref()?.unmatched;
+            let index = unmatched.iter().position(|message| accepts(pattern, message.envelope))?;
+            Some((unmatched[index].arrival, source, index))
+        };
+        let (_, source, index) = match pattern.source {
+            Some(source) => first(source),
+            None => self.with_unmatched.iter().copied().filter_map(first).min(),
+        }?;
+        Some((source, index))
+    }
+
+    fn queue(&mut self, pattern: Pattern) -> &mut VecDeque<Request> {
+        match pattern.source {
+            Some(source) => &mut peer(&mut self.peers, source).posted,
+            None => &mut self.wildcards,
+        }
+    }
+
+    fn unqueue(&mut self, request: Request, pattern: Pattern) {
+        let queue = self.queue(pattern);
+        let index = queue.iter().position(|&queued| queued == request).expect("a posted receive is queued");
+        queue.remove(index);
+    }
+}
+
+fn peer(peers: &mut [Option<Box<Peer>>], rank: Rank) -> &mut Peer {
+    peers[rank as usize].get_or_insert_with(|| {
+        Box::new(Peer {
+            taken: Mark::START,
+            cursor: AT_HEADER,
+            next_arriving: ORIGIN,
+            next_leaving: ORIGIN,
+            posted: VecDeque::new(),
+            unmatched: VecDeque::new(),
+            unacknowledged: VecDeque::new(),
+            early: BTreeSet::new(),
+        })
+    })
+}
+
+fn accepts(pattern: Pattern, envelope: Envelope) -> bool {
+    pattern.context == envelope.context && pattern.tag.is_none_or(|tag| tag == envelope.tag)
+}
+
+fn status(source: Rank, envelope: Envelope) -> Status {
+    Status { source, tag: envelope.tag, len: envelope.len, cancelled: false }
+}
+
+fn split_off<'a>(bytes: &mut &'a [u8], most: u64) -> &'a [u8] {
+    let (part, rest) = bytes.split_at(most.min(bytes.len() as u64) as usize);
+    *bytes = rest;
+    part
+}

@@ -1,0 +1,126 @@
+//! The half of the protocol that lives in a rank: matching, making receipts, and replaying them.
+//!
+//! [`Engine`] is plain data, so a checkpoint of the process is a checkpoint of the engine. It never
+//! blocks. A call that cannot finish returns [`Stall::Pending`], and its driver may then sleep or take
+//! a checkpoint before making the same call again.
+
+mod engine;
+mod envelope;
+mod mailbox;
+mod requests;
+mod script;
+
+pub use engine::{Engine, Sending};
+
+use crate::receipt::{Call, Receipt};
+use crate::{Mark, Rank};
+use serde::{Deserialize, Serialize};
+
+/// Which messages a receive or a probe accepts. `None` is a wildcard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Pattern {
+    pub source: Option<Rank>,
+    pub context: u64,
+    pub tag: Option<i32>,
+}
+
+/// Where a message goes, and what it is matched by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Address {
+    pub to: Rank,
+    pub context: u64,
+    pub tag: i32,
+}
+
+/// A receive or a synchronous send in progress. Only waiting for it, or forgetting it, uses it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Request(u32);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Status {
+    pub source: Rank,
+    pub tag: i32,
+    /// The message's full length. What did not fit in the buffer was dropped.
+    pub len: u64,
+    pub cancelled: bool,
+}
+
+/// Where a receive puts its payload.
+pub trait Buffer {
+    /// Stores `bytes` at `offset`, dropping what does not fit.
+    fn write(&mut self, offset: u64, bytes: &[u8]);
+}
+
+/// A question whose answer depends on timing.
+#[derive(Clone, Copy, Debug)]
+pub struct Query<'a> {
+    pub requests: &'a [Request],
+    pub how_many: HowMany,
+    /// Also answer if a message fits this.
+    pub probe: Option<Pattern>,
+    /// Wait for an answer, rather than miss.
+    pub blocking: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum HowMany {
+    One,
+    Several,
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Answer {
+    /// An index into the query's requests.
+    One(u32),
+    Several(Vec<u32>),
+    All,
+    Probed(Status),
+    Missed,
+}
+
+/// Why a call did not finish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stall {
+    /// It needs more to arrive, or room in the sender log.
+    Pending,
+    /// The program is not doing what it did the first time. The job must halt.
+    Diverged(&'static str),
+}
+
+/// What a rank tells its daemon, in order with what it appends to the sender log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Report {
+    /// Everything appended after this is held until it is saved.
+    Receipt(Receipt),
+    /// Enough of this source's messages lie unmatched. Repeated whenever one of them is used.
+    Throttle(Rank),
+    Unthrottle(Rank),
+    /// Replay is over.
+    CaughtUp,
+}
+
+/// What the protocol needs to know of a rank's memory when it is captured.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Capture {
+    /// How much of each source's stream it contains.
+    pub taken: Vec<(Rank, Mark)>,
+    /// How many bytes of receipts it has still to replay.
+    pub unreplayed: u64,
+    pub deliveries: u64,
+}
+
+/// A rank's link to its daemon.
+pub trait Port {
+    /// Passes the next piece of some source's stream, and the mark at its end, to `consume`.
+    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T>;
+
+    /// Appends as much of `parts` to the sender log as there is room for, and says how much.
+    fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize;
+
+    fn report(&mut self, report: Report);
+
+    /// Notes a missed poll, overwriting the last note. The program may print something that depends
+    /// on it without calling again, so the daemon makes the receipt itself when it reads output.
+    fn missed(&mut self, call: Call);
+}

@@ -1,0 +1,111 @@
+//! The receives and synchronous sends that are in progress.
+
+use super::{Pattern, Request, Status};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum State<B> {
+    /// A receive with no message yet. Receives are numbered in the order of posting.
+    Posted {
+        number: u64,
+        pattern: Pattern,
+        buffer: B,
+    },
+    /// A receive whose message is still arriving.
+    Filling {
+        status: Status,
+        buffer: B,
+    },
+    /// A synchronous send that its receiver has not acknowledged.
+    Unacknowledged,
+    Complete {
+        status: Status,
+        buffer: Option<B>,
+    },
+    Vacant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Slot<B> {
+    state: State<B>,
+    forgotten: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Requests<B> {
+    slots: Vec<Slot<B>>,
+    vacant: Vec<Request>,
+}
+
+impl<B> Requests<B> {
+    pub fn new() -> Self {
+        Requests { slots: Vec::new(), vacant: Vec::new() }
+    }
+
+    pub fn insert(&mut self, state: State<B>) -> Request {
+        let request = self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(Slot { state: State::Vacant, forgotten: false });
+            Request(self.slots.len() as u32 - 1)
+        });
+        *self.slot(request) = Slot { state, forgotten: false };
+        request
+    }
+
+    pub fn get(&self, request: Request) -> &State<B> {
+        &self.slots[request.0 as usize].state
+    }
+
+    pub fn get_mut(&mut self, request: Request) -> &mut State<B> {
+        &mut self.slot(request).state
+    }
+
+    /// Moves a request's state out, for the caller to put its successor in.
+    pub fn take(&mut self, request: Request) -> State<B> {
+        std::mem::replace(self.get_mut(request), State::Vacant)
+    }
+
+    pub fn is_complete(&self, request: Request) -> bool {
+        matches!(self.get(request), State::Complete { .. })
+    }
+
+    /// The number and pattern of a receive that has no message yet.
+    pub fn posted(&self, request: Request) -> Option<(u64, Pattern)> {
+        match *self.get(request) {
+            State::Posted { number, pattern, .. } => Some((number, pattern)),
+            _ => None,
+        }
+    }
+
+    /// Every receive that has no message yet, in the order of posting.
+    pub fn all_posted(&self) -> Vec<Request> {
+        let mut all: Vec<_> = (0..self.slots.len() as u32).map(Request).collect();
+        all.retain(|&request| self.posted(request).is_some());
+        all.sort_by_key(|&request| self.posted(request).map(|(number, _)| number));
+        all
+    }
+
+    pub fn complete(&mut self, request: Request, status: Status, buffer: Option<B>) {
+        *self.get_mut(request) = State::Complete { status, buffer };
+        if self.slot(request).forgotten {
+            self.collect(request);
+        }
+    }
+
+    /// Uses up a request, if it is complete.
+    pub fn collect(&mut self, request: Request) -> Option<(Status, Option<B>)> {
+        if !self.is_complete(request) {
+            return None;
+        }
+        let State::Complete { status, buffer } = self.take(request) else { unreachable!() };
+        self.vacant.push(request);
+        Some((status, buffer))
+    }
+
+    pub fn forget(&mut self, request: Request) {
+        self.slot(request).forgotten = true;
+        self.collect(request);
+    }
+
+    fn slot(&mut self, request: Request) -> &mut Slot<B> {
+        &mut self.slots[request.0 as usize]
+    }
+}

@@ -1,0 +1,53 @@
+//! The receipts that a restarted rank has yet to replay.
+
+use crate::receipt::{Call, Receipt};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Script {
+    bytes: Vec<u8>,
+    /// Where the next receipt to replay starts.
+    head: usize,
+    /// No receipt between `head` and here concerns the current call or a later one.
+    scout: usize,
+}
+
+impl Script {
+    pub fn new(bytes: Vec<u8>) -> Script {
+        Script { bytes, head: 0, scout: 0 }
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.bytes.len() - self.head
+    }
+
+    pub fn head(&self) -> Option<Receipt> {
+        self.at(self.head).map(|(receipt, _)| receipt)
+    }
+
+    pub fn pop(&mut self) {
+        (_, self.head) = self.at(self.head).expect("only a receipt that was seen is popped");
+        if self.remaining() == 0 {
+            *self = Script::default();
+        }
+    }
+
+    /// The first receipt that is tied to a call, leaving out misses from before `call`.
+    ///
+    /// Deliveries may be replayed in an earlier or later call than the one that made them, since the
+    /// program cannot tell. Any other receipt binds its call to replay all that comes before it.
+    pub fn next_bound(&mut self, call: Call) -> Option<Receipt> {
+        self.scout = self.scout.max(self.head);
+        loop {
+            match self.at(self.scout)? {
+                (Receipt::Delivery { .. }, next) => self.scout = next,
+                (Receipt::Missed { through }, next) if through < call => self.scout = next,
+                (receipt, _) => return Some(receipt),
+            }
+        }
+    }
+
+    fn at(&self, position: usize) -> Option<(Receipt, usize)> {
+        let (receipt, rest) = Receipt::decode(&self.bytes[position..])?;
+        Some((receipt, self.bytes.len() - rest.len()))
+    }
+}

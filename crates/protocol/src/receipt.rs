@@ -1,0 +1,64 @@
+//! Receipts: the record of everything that timing decided for a rank, in the order it was decided.
+
+use crate::Rank;
+use serde::{Deserialize, Serialize};
+
+/// Counts the calls in which a rank waited, polled or read a clock.
+pub type Call = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Receipt {
+    /// The receive that was posted as number `receive` matched this message.
+    Delivery {
+        source: Rank,
+        sequence: u64,
+        receive: u64,
+    },
+    /// Every poll up to this call that has no receipt of its own found nothing.
+    Missed {
+        through: Call,
+    },
+    /// In this call the rank acknowledged the synchronous sends that it had matched.
+    Acknowledged {
+        call: Call,
+    },
+    Decided {
+        call: Call,
+        outcome: Outcome,
+    },
+}
+
+/// What a call answered, where it could have answered otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The request at this index was complete.
+    One(u32),
+    Several(Vec<u32>),
+    All,
+    Probed {
+        source: Rank,
+        sequence: u64,
+    },
+    Cancelled,
+    /// A reading of the world outside the process, such as a clock.
+    Number(u64),
+    Bytes(Vec<u8>),
+}
+
+impl Receipt {
+    pub fn encode(&self, log: &mut Vec<u8>) {
+        postcard::to_io(self, log).expect("a Vec accepts every write");
+    }
+
+    /// The first receipt in `log`, and the bytes after it.
+    pub fn decode(log: &[u8]) -> Option<(Receipt, &[u8])> {
+        postcard::take_from_bytes(log).ok()
+    }
+
+    /// Each whole receipt in `log`, with the offset at which it ends.
+    pub fn all(log: &[u8]) -> impl Iterator<Item = (Receipt, usize)> {
+        let first = Receipt::decode(log);
+        let all = std::iter::successors(first, |(_, rest)| Receipt::decode(rest));
+        all.map(|(receipt, rest)| (receipt, log.len() - rest.len()))
+    }
+}
