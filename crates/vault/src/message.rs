@@ -108,3 +108,19 @@ impl Blocks for Arriving<'_> {
         if bytes.len() == size && block.checksum == checksum { Ok(block) } else { Err(Failure::Garbled) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn whatever_decodes_is_a_message_that_could_be_sent(variant in 0..9u8, garbage: Vec<u8>) {
+            if let Ok(message) = decode(&[&[variant], &garbage[..]].concat()) {
+                let again = postcard::to_stdvec(&message).unwrap();
+                prop_assert_eq!(decode(&again).unwrap(), message);
+            }
+        }
+    }
+}

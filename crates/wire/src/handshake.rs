@@ -189,3 +189,59 @@ fn session(peer: MachineId, lane: Lane, encrypt: bool, secrets: [[u8; 32]; 2], p
 fn id(bytes: &[u8]) -> MachineId {
     MachineId(u64::from_le_bytes(*bytes.first_chunk().expect("messages have fixed sizes")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    /// Whether the listener accepts a call whose bytes, counted across all three messages, pass
+    /// through `meddle`.
+    fn accepted(mut meddle: impl FnMut(usize, &mut u8)) -> bool {
+        let key = Key::generate();
+        let [dialler, listener] = [(); 2].map(|()| Credentials::fresh(key.clone(), false));
+        let mut position = 0..;
+        let mut carry =
+            |bytes: &mut [u8]| bytes.iter_mut().zip(&mut position).for_each(|(b, at)| meddle(at, b));
+
+        let (mut dialler, mut greeting) = Dialler::greet(&dialler, Lane::Data, Some(listener.me));
+        carry(&mut greeting);
+        let (mut reply, answerer) = Answerer::reply(&listener, &greeting);
+        carry(&mut reply);
+        let Ok(mut session) = dialler.finish(&reply) else { return false };
+        let mut proof = [0; PROOF];
+        assert!(session.outbox.write_to(&mut proof[..]).unwrap());
+        carry(&mut proof);
+        answerer.and_then(|answerer| answerer.finish(&proof)).is_some()
+    }
+
+    #[test]
+    fn an_untouched_handshake_is_accepted() {
+        assert!(accepted(|_, _| {}));
+    }
+
+    #[test]
+    fn lanes_are_numbered_as_they_are_listed() {
+        assert!(Lane::ALL.into_iter().enumerate().all(|(number, lane)| lane as usize == number));
+    }
+
+    proptest! {
+        #[test]
+        fn every_byte_of_a_handshake_counts(at: Index, change in 1..=u8::MAX) {
+            let target = at.index(GREETING + REPLY + PROOF);
+            let accepted = accepted(|at, byte| *byte ^= if at == target { change } else { 0 });
+            prop_assert!(!accepted);
+        }
+
+        #[test]
+        fn garbage_behind_a_good_preamble_is_refused(mut greeting: [u8; GREETING], mut reply: [u8; REPLY]) {
+            let credentials = Credentials::fresh(Key::generate(), false);
+            greeting[..PREAMBLE].copy_from_slice(&blank::<PREAMBLE>());
+            reply[..PREAMBLE].copy_from_slice(&blank::<PREAMBLE>());
+            prop_assert!(matches!(Answerer::reply(&credentials, &greeting), (reply, None) if reply == blank()));
+            prop_assert!(Dialler::greet(&credentials, Lane::Data, None).0.finish(&reply).is_err());
+        }
+    }
+}

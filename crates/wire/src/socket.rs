@@ -42,6 +42,10 @@ pub(crate) fn connect(address: SocketAddr, source: Option<IpAddr>, lane: Lane) -
     tune(&socket, lane)?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        // Calling a dead local port can draw that same port, and TCP would join the socket to itself.
+        _ if socket.local_addr()?.as_socket() == Some(address) => {
+            Err(io::ErrorKind::ConnectionRefused.into())
+        }
         _ => Ok(TcpStream::from_std(socket.into())),
     }
 }

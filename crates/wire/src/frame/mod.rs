@@ -275,3 +275,6 @@ impl Inbox {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

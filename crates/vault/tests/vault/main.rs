@@ -1,0 +1,143 @@
+//! Vaults on real disks and loopback sockets.
+
+mod damage;
+mod full_disk;
+mod keeping;
+mod peers;
+
+use regrow_protocol::CheckpointId;
+use regrow_vault::{Event, Place, Source, Vault};
+use regrow_wire::{Credentials, Key, Listener, Serving};
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, channel};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+use tempfile::TempDir;
+
+/// Only a test that has failed waits this long.
+const FOREVER: Duration = Duration::from_secs(120);
+
+/// So long that nothing passes a test by timing out.
+const ENDLESS: Duration = Duration::from_secs(3600);
+
+const MIB: usize = 1 << 20;
+const ID: CheckpointId = id(3, 1);
+
+const fn id(rank: u32, number: u64) -> CheckpointId {
+    CheckpointId { rank, incarnation: 0, number }
+}
+
+fn credentials() -> Credentials {
+    static KEY: LazyLock<Key> = LazyLock::new(Key::generate);
+    Credentials::fresh(KEY.clone(), false)
+}
+
+fn any_port() -> SocketAddr {
+    "127.0.0.1:0".parse().unwrap()
+}
+
+struct Blob(Vec<u8>);
+
+impl Source for Blob {
+    fn len(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    fn read_at(&self, buf: &mut [u8], offset: u64) -> io::Result<()> {
+        buf.copy_from_slice(&self.0[offset as usize..][..buf.len()]);
+        Ok(())
+    }
+}
+
+/// No two of its blocks are alike.
+fn blob(size: usize) -> Arc<Blob> {
+    Arc::new(Blob((0..size).map(|at| ((at + size) % 251) as u8).collect()))
+}
+
+struct Machine {
+    vault: Vault,
+    place: Place,
+    events: Receiver<Event>,
+    _serving: Serving,
+    dir: TempDir,
+}
+
+impl Machine {
+    fn new() -> Machine {
+        Machine::on(env!("CARGO_TARGET_TMPDIR"), ENDLESS)
+    }
+
+    fn on(disk: impl AsRef<Path>, patience: Duration) -> Machine {
+        let (dir, credentials, (sender, events)) = (TempDir::new_in(disk).unwrap(), credentials(), channel());
+        let on_event = move |event| drop(sender.send(event));
+        let vault = Vault::open_with_patience(&dir, credentials.clone(), patience, on_event).unwrap();
+        let (listener, adopter) = (Listener::bind(any_port()).unwrap(), vault.clone());
+        let place = Place::There(credentials.me, listener.local_addr());
+        let serving = listener.serve(credentials, move |connection| adopter.adopt(connection)).unwrap();
+        Machine { vault, place, events, _serving: serving, dir }
+    }
+
+    fn holding(blob: &Arc<Blob>) -> Machine {
+        let machine = Machine::new();
+        machine.vault.deposit(ID, blob.clone(), Place::Here);
+        assert_eq!(machine.arrival(), ID);
+        machine
+    }
+
+    fn event(&self) -> Event {
+        self.events.recv_timeout(FOREVER).expect("an event")
+    }
+
+    #[track_caller]
+    fn arrival(&self) -> CheckpointId {
+        match self.event() {
+            Event::Arrived(id) => id,
+            other => panic!("expected an arrival, not {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn deposit_failure(&self, place: Place) -> String {
+        match self.event() {
+            Event::DepositFailed { id: ID, to, reason } if to == place.machine() => reason,
+            other => panic!("expected a failed deposit, not {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn fetch(&self, wanted: CheckpointId, place: Place) -> Result<Vec<u8>, String> {
+        self.vault.fetch(wanted, place);
+        match self.event() {
+            Event::Fetched { id, file } if id == wanted => Ok(contents(file)),
+            Event::FetchFailed { id, from, reason } if id == wanted && from == place.machine() => Err(reason),
+            other => panic!("expected the end of a fetch, not {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn assert_fetches(&self, id: CheckpointId, place: Place, blob: &Blob) {
+        assert!(self.fetch(id, place).unwrap() == blob.0);
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+fn contents(mut file: fs::File) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+#[track_caller]
+fn eventually(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + FOREVER;
+    while !condition() {
+        assert!(Instant::now() < deadline, "it never happened");
+        thread::sleep(Duration::from_millis(2));
+    }
+}

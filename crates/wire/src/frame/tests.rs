@@ -1,0 +1,111 @@
+use super::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+const LIMIT: usize = 20_000;
+
+fn ends(encrypt: bool) -> (Outbox, Inbox) {
+    let protection = || Protection::new(encrypt, &[7; 32]);
+    (Outbox::new(protection(), LIMIT, &[]), Inbox::new(protection(), LIMIT))
+}
+
+fn encode(outbox: &mut Outbox, frames: &[Vec<u8>]) -> Vec<u8> {
+    let mut stream = Vec::new();
+    frames.iter().for_each(|frame| outbox.queue(|buffer| buffer.extend(frame)));
+    assert!(outbox.write_to(&mut stream).unwrap());
+    stream
+}
+
+/// The frames before the first error, with `stream` arriving `step` bytes at a time.
+fn decode(inbox: &mut Inbox, stream: &[u8], step: usize) -> Vec<Vec<u8>> {
+    let mut frames = Vec::new();
+    for mut piece in stream.chunks(step) {
+        while !piece.is_empty() && inbox.read_from(&mut piece).is_ok() {
+            while let Ok(Some(frame)) = inbox.next_frame() {
+                frames.push(frame.to_vec());
+            }
+            inbox.shrink();
+        }
+    }
+    frames
+}
+
+fn frames() -> impl Strategy<Value = Vec<Vec<u8>>> {
+    vec(prop_oneof![8 => vec(any::<u8>(), 0..40), 1 => (0..=LIMIT).prop_map(|size| vec![0xa5; size])], 1..12)
+}
+
+proptest! {
+    #[test]
+    fn frames_survive_any_fragmentation(encrypt: bool, frames in frames(), step in 1..30_000usize) {
+        let (mut outbox, mut inbox) = ends(encrypt);
+        prop_assert_eq!(decode(&mut inbox, &encode(&mut outbox, &frames), step), frames);
+    }
+
+    #[test]
+    fn nothing_is_returned_from_a_flipped_bit_on(encrypt: bool, frames in frames(), at: Index, bit in 0..8) {
+        let (mut outbox, mut inbox) = ends(encrypt);
+        let mut stream = encode(&mut outbox, &frames);
+        *at.get_mut(&mut stream) ^= 1u8 << bit;
+        let decoded = decode(&mut inbox, &stream, 1000);
+        prop_assert!(decoded.len() < frames.len() && frames.starts_with(&decoded));
+    }
+
+    #[test]
+    fn garbage_is_no_frame(encrypt: bool, length in 0..300u32, garbage in vec(any::<u8>(), 0..600)) {
+        let stream = [&length.to_le_bytes()[..], &garbage].concat();
+        prop_assert!(decode(&mut ends(encrypt).1, &stream, 100).is_empty());
+        prop_assert!(decode(&mut ends(encrypt).1, &garbage, 100).is_empty());
+    }
+
+    #[test]
+    fn waiting_frames_come_back_as_they_were(frames in frames()) {
+        let mut waiting = Waiting::default();
+        frames.iter().for_each(|frame| waiting.queue(LIMIT, |buffer| buffer.extend(frame)));
+        prop_assert!(waiting.frames().eq(&frames));
+    }
+}
+
+#[test]
+fn an_oversized_frame_is_refused_before_room_is_made_for_it() {
+    let mut inbox = ends(false).1;
+    inbox.read_from(&u32::MAX.to_le_bytes()[..]).unwrap();
+    assert!(matches!(inbox.next_frame(), Err(Error::Oversized { .. })));
+    assert!(matches!(inbox.read_from(&[0][..]), Err(Error::Oversized { .. })));
+    assert_eq!(inbox.buffer.len(), SMALL);
+}
+
+#[test]
+fn encrypted_frames_cannot_be_repeated_or_dropped() {
+    let mut outbox = ends(true).0;
+    let [first, second] = [1, 2].map(|byte| encode(&mut outbox, &[vec![byte]]));
+    assert_eq!(decode(&mut ends(true).1, &[&first[..], &first].concat(), 100), [[1]]);
+    assert!(decode(&mut ends(true).1, &second, 100).is_empty());
+}
+
+#[test]
+fn both_ends_change_keys_at_the_same_frame() {
+    let (mut outbox, mut inbox) = ends(true);
+    for protection in [&mut outbox.protection, &mut inbox.protection] {
+        let Protection::Cipher(cipher) = protection else { unreachable!() };
+        cipher.bytes = BYTES_PER_KEY - 250;
+    }
+    let frames = vec![vec![1; 100]; 5];
+    assert_eq!(decode(&mut inbox, &encode(&mut outbox, &frames), 64), frames);
+    assert!(matches!(inbox.protection, Protection::Cipher(cipher) if cipher.frames == 2));
+}
+
+#[test]
+fn idle_buffers_shrink() {
+    let (mut outbox, mut inbox) = ends(false);
+    let mut stream = &encode(&mut outbox, &vec![vec![0; LIMIT]; 100])[..];
+    while inbox.read_from(&mut stream).is_ok() {
+        while inbox.next_frame().unwrap().is_some() {}
+    }
+    assert_eq!(inbox.buffer.len(), TURN);
+    for _ in 0..2 {
+        outbox.shrink();
+        inbox.shrink();
+    }
+    assert!(outbox.buffer.capacity() <= SMALL && inbox.buffer.capacity() <= SMALL);
+}

@@ -1,0 +1,295 @@
+use crate::*;
+use mio::{Events, Poll};
+use regrow_protocol::MachineId;
+use regrow_wire::{Failure, MAX_FRAME, MAX_QUEUED, Mesh};
+use socket2::{SockFilter, SockRef};
+use std::os::fd::AsFd;
+use std::thread;
+use std::time::Instant;
+
+/// A daemon and its event loop, which the test turns by hand.
+struct Node {
+    daemon: Daemon,
+    poll: Poll,
+    mesh: Mesh,
+    heard: Vec<(MachineId, Vec<u8>)>,
+    failures: Vec<Failure>,
+    /// Leaves accepted connections waiting, as a busy loop would.
+    adopting: bool,
+}
+
+impl Node {
+    fn new(daemon: Daemon) -> Node {
+        let poll = Poll::new().unwrap();
+        let registry = poll.registry().try_clone().unwrap();
+        let mesh = Mesh::new(daemon.credentials.clone(), Lane::Data, registry, 100..200);
+        Node { daemon, poll, mesh, heard: Vec::new(), failures: Vec::new(), adopting: true }
+    }
+
+    fn colleague(&self) -> Node {
+        Node::new(Daemon::at(ANY_PORT.parse().unwrap(), self.daemon.colleague()))
+    }
+
+    fn id(&self) -> MachineId {
+        self.daemon.credentials.me
+    }
+
+    fn contact(&self) -> (MachineId, SocketAddr) {
+        (self.id(), self.daemon.address)
+    }
+
+    fn send(&mut self, (to, address): (MachineId, SocketAddr), frame: &[u8]) -> bool {
+        self.mesh.send(to, address, |buffer| buffer.extend(frame))
+    }
+
+    fn wait(&mut self) {
+        let mut events = Events::with_capacity(64);
+        let timeout = Duration::from_millis(u64::from(!self.mesh.has_backlog()));
+        let _ = self.poll.poll(&mut events, Some(timeout));
+        events.iter().for_each(|event| assert!(self.mesh.ready(event)));
+        while let Some(Ok(connection)) = self.adopting.then(|| self.daemon.accepted.try_recv()) {
+            self.mesh.adopt(connection);
+        }
+    }
+
+    fn turn(&mut self) {
+        self.wait();
+        self.mesh.receive(|_, peer, frame| self.heard.push((peer, frame.to_vec())));
+        self.mesh.tick(Instant::now());
+        self.mesh.flush();
+        self.failures.extend(self.mesh.drain_failures());
+    }
+
+    /// A plain connection to this node, which it has adopted.
+    fn client(&mut self) -> (MachineId, Connection) {
+        let credentials = self.daemon.colleague();
+        let connection = self.daemon.dial_as(&credentials).unwrap();
+        self.mesh.adopt(self.daemon.accept());
+        (credentials.me, connection)
+    }
+}
+
+fn node() -> Node {
+    Node::new(Daemon::start(false))
+}
+
+#[track_caller]
+fn run_until<const N: usize>(mut nodes: [&mut Node; N], mut done: impl FnMut(&mut [&mut Node; N]) -> bool) {
+    let deadline = Instant::now() + FOREVER;
+    while !done(&mut nodes) {
+        assert!(Instant::now() < deadline, "it never happened");
+        nodes.iter_mut().for_each(|node| node.turn());
+    }
+}
+
+/// Sends each number as a frame of its own size, and says whether `count` have come in order.
+fn count_to(count: usize, sent: &mut usize, [a, b]: &mut [&mut Node; 2]) -> bool {
+    let frame = |number: usize| vec![number as u8; number * 7919 % 30_000];
+    for number in *sent..count.min(*sent + 10) {
+        assert!(a.send(b.contact(), &frame(number)) && b.send(a.contact(), &frame(number)));
+        *sent += 1;
+    }
+    assert!(a.failures.is_empty() && b.failures.is_empty(), "{:?} {:?}", a.failures, b.failures);
+    let done = a.heard.len() >= count && b.heard.len() >= count;
+    for node in [a, b].iter().filter(|_| done) {
+        assert!(node.heard.iter().map(|(_, frame)| frame.clone()).eq((0..count).map(frame)));
+    }
+    done
+}
+
+#[test]
+fn simultaneous_calls_lose_and_reorder_nothing() {
+    // Each end sees the other's call before, while or long after its own gets through.
+    for (a_late, b_late) in [0, 1, 2, 3, 20].into_iter().flat_map(|a| [0, 1, 2, 3, 20].map(|b| (a, b))) {
+        let mut a = Node::new(Daemon::start((a_late + b_late) % 2 == 1));
+        let (mut b, mut sent, mut turns) = (a.colleague(), 0, 0);
+        run_until([&mut a, &mut b], |nodes| {
+            (nodes[0].adopting, nodes[1].adopting) = (turns >= a_late, turns >= b_late);
+            turns += 1;
+            count_to(400, &mut sent, nodes)
+        });
+    }
+}
+
+#[test]
+fn simultaneous_calls_leave_one_connection() {
+    let sockets = |node: &Node| {
+        let epoll = std::os::fd::AsRawFd::as_raw_fd(&node.poll);
+        std::fs::read_to_string(format!("/proc/self/fdinfo/{epoll}")).unwrap().matches("tfd:").count()
+    };
+    let mut a = node();
+    let mut b = a.colleague();
+    (a.adopting, b.adopting) = (false, false);
+    assert!(a.send(b.contact(), b"to b") && b.send(a.contact(), b"to a"));
+    run_until([&mut a, &mut b], |[a, b]| a.mesh.is_connected(b.id()) && b.mesh.is_connected(a.id()));
+    (a.adopting, b.adopting) = (true, true);
+    run_until([&mut a, &mut b], |nodes| nodes.iter().all(|node| node.heard.len() == 1 && sockets(node) == 1));
+    assert!(a.failures.is_empty() && b.failures.is_empty());
+}
+
+#[test]
+fn a_machine_can_send_to_itself() {
+    let mut a = node();
+    a.send(a.contact(), b"me");
+    run_until([&mut a], |[a]| a.heard == [(a.id(), b"me".to_vec())]);
+}
+
+#[test]
+fn a_joiner_needs_only_an_address_and_is_answered_from_the_handler() {
+    let mut founder = node();
+    let mut joiner = founder.colleague();
+    for round in 1..=2 {
+        joiner.mesh.send_to_address(founder.daemon.address, |frame| frame.extend(b"join"));
+        run_until([&mut joiner], |[joiner]| {
+            founder.wait();
+            founder.mesh.receive(|mesh, peer, frame| assert!(mesh.reply(peer, |out| out.extend(frame))));
+            founder.mesh.flush();
+            joiner.heard.len() == round
+        });
+    }
+    assert_eq!(joiner.heard, vec![(founder.id(), b"join".to_vec()); 2]);
+}
+
+#[test]
+fn an_address_that_turns_out_to_be_a_connected_peer_shares_its_connection() {
+    let mut a = node();
+    let mut b = a.colleague();
+    a.send(b.contact(), b"by id");
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 1);
+    a.mesh.send_to_address(b.daemon.address, |frame| frame.extend(b"by address"));
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 2);
+    assert!(a.failures.is_empty() && b.failures.is_empty());
+}
+
+#[test]
+fn a_dead_peer_is_reported_and_its_successor_hears_nothing_meant_for_it() {
+    let mut a = node();
+    let mut b = a.colleague();
+    let contact = b.contact();
+    a.send(contact, b"alive");
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 1);
+
+    drop(b);
+    run_until([&mut a], |[a]| a.send(contact, b"dead") && a.failures.len() >= 3);
+    let mut successor = Node::new(Daemon::at(contact.1, a.daemon.colleague()));
+    run_until([&mut a, &mut successor], |[a, _]| {
+        a.send(contact, b"replaced");
+        a.failures.iter().any(|failure| matches!(failure.error, Error::Replaced { .. }))
+    });
+    assert!(a.failures.iter().all(|failure| failure.peer == Some(contact.0) && failure.error.is_refusal()));
+    assert!(successor.heard.is_empty() && !successor.mesh.is_connected(a.id()));
+}
+
+#[test]
+fn a_frame_sent_while_backing_off_goes_out_by_itself() {
+    let mut a = node();
+    let b = a.colleague();
+    let (contact, credentials) = (b.contact(), b.daemon.credentials.clone());
+    drop(b);
+    a.send(contact, b"too early");
+    run_until([&mut a], |[a]| !a.failures.is_empty());
+    let mut b = Node::new(Daemon::at(contact.1, credentials));
+    a.send(contact, b"in time");
+    run_until([&mut a, &mut b], |[a, b]| b.heard == [(a.id(), b"in time".to_vec())]);
+}
+
+#[test]
+fn a_peer_that_never_answers_times_out_and_holds_bounded_memory() {
+    let mut a = node();
+    let hung = Listener::bind(ANY_PORT.parse().unwrap()).unwrap();
+    let contact = (MachineId(7), hung.local_addr());
+    while a.send(contact, &[0; 1 << 16]) {
+        assert!(a.mesh.queued(contact.0) <= MAX_QUEUED);
+    }
+    a.mesh.tick(Instant::now() + FOREVER);
+    assert!(matches!(a.mesh.drain_failures().next(), Some(Failure { error: Error::TimedOut, .. })));
+    assert_eq!(a.mesh.queued(contact.0), 0);
+}
+
+#[test]
+fn a_peer_that_falls_behind_loses_only_the_frames_that_were_refused() {
+    let mut a = node();
+    let (id, mut client) = a.client();
+    let mut sent = 0;
+    while a.mesh.reply(id, |frame| frame.extend(&[sent; 1 << 20])) {
+        sent += 1;
+        a.turn();
+        assert!(a.mesh.queued(id) < MAX_QUEUED + MAX_FRAME);
+    }
+    let reader = thread::spawn(move || (0..sent).all(|byte| client.recv().unwrap() == [byte; 1 << 20]));
+    run_until([&mut a], |_| reader.is_finished());
+    assert!(reader.join().unwrap());
+}
+
+#[test]
+fn a_flood_from_one_peer_does_not_starve_another() {
+    let mut a = node();
+    let ((_, mut loud), (quiet_id, mut quiet)) = (a.client(), a.client());
+    let flood = thread::spawn(move || {
+        while loud.flush_timeout(FOREVER).is_ok() {
+            (0..1000).for_each(|_| loud.queue(|frame| frame.extend([0; 1000])));
+        }
+    });
+    run_until([&mut a], |[a]| a.heard.len() > 5000);
+    a.heard.clear();
+    quiet.send(b"me too").unwrap();
+    run_until([&mut a], |[a]| {
+        let heard = std::mem::take(&mut a.heard);
+        assert!(heard.len() < 300, "one peer had more than its turn");
+        heard.iter().any(|&(peer, _)| peer == quiet_id)
+    });
+    drop(a);
+    flood.join().unwrap();
+}
+
+#[test]
+fn last_words_arrive_before_the_failure() {
+    let mut a = node();
+    let (id, mut client) = a.client();
+    a.turn();
+    (0..50).for_each(|_| client.send(&[1; 500]).unwrap());
+    drop(client);
+    run_until([&mut a], |[a]| !a.failures.is_empty());
+    assert_eq!(a.heard.len(), 50);
+    assert!(!a.mesh.is_connected(id) && !a.mesh.reply(id, |_| unreachable!()));
+}
+
+#[test]
+fn a_peer_can_be_forgotten_in_the_middle_of_its_frames() {
+    let mut a = node();
+    let (id, mut client) = a.client();
+    (0..10).for_each(|_| client.queue(|frame| frame.push(1)));
+    client.flush_timeout(FOREVER).unwrap();
+    let (other, mut heard) = (a.colleague(), 0);
+    while heard == 0 {
+        a.wait();
+        a.mesh.receive(|mesh, peer, _| {
+            heard += 1;
+            mesh.forget(peer);
+            // This takes the slot that was just freed.
+            mesh.send(other.id(), other.daemon.address, |_| {});
+        });
+    }
+    run_until([&mut a], |[a]| a.mesh.is_connected(other.id()));
+    assert!(heard == 1 && a.heard.is_empty() && a.failures.is_empty() && !a.mesh.is_connected(id));
+    assert!(client.recv().unwrap_err().is_refusal());
+}
+
+#[test]
+fn a_link_that_goes_silent_is_noticed_and_made_again() {
+    let mut a = node();
+    let mut b = a.colleague();
+    b.adopting = false;
+    a.send(b.contact(), b"before");
+    run_until([&mut a], |[a]| a.mesh.is_connected(b.id()));
+    let accepted = b.daemon.accept();
+    let socket = accepted.as_fd().try_clone_to_owned().unwrap();
+    b.mesh.adopt(accepted);
+    b.adopting = true;
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 1);
+
+    let drop_every_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    SockRef::from(&socket).attach_filter(&[drop_every_packet]).unwrap();
+    run_until([&mut a, &mut b], |[a, b]| a.send(b.contact(), b"after") && b.heard.len() > 1);
+    assert!(!a.failures.is_empty());
+}
