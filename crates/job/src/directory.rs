@@ -1,6 +1,7 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
 use crate::{Description, Error, FORMAT, files};
+use regrow_wire::{Credentials, Key};
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
@@ -19,7 +20,7 @@ const ADDRESSES: &str = "addresses";
 pub struct JobDir {
     path: PathBuf,
     description: Arc<Description>,
-    key: [u8; 32],
+    key: Key,
 }
 
 impl JobDir {
@@ -40,12 +41,11 @@ impl JobDir {
             outcome => outcome.map_err(Error::io("write in", &path))?,
         }
 
-        let mut key = [0; 32];
-        getrandom::fill(&mut key).map_err(|cause| Error::io("draw a key for", &path)(cause.into()))?;
+        let key = Key::generate();
         let json = serde_json::to_vec_pretty(&description)
             .map_err(|cause| Error::io("describe the job in", &path)(cause.into()))?;
         // The description goes last, so that whoever sees it finds the key too.
-        files::publish(&path, KEY, &key).map_err(Error::io("write in", &path))?;
+        files::publish(&path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", &path))?;
         files::publish(&path, DESCRIPTION, &json).map_err(Error::io("write in", &path))?;
         Ok(JobDir { path, description: Arc::new(description), key })
     }
@@ -73,8 +73,9 @@ impl JobDir {
         let description = serde_json::from_slice(&json).map_err(damaged)?;
 
         let file = path.join(KEY);
-        let key = fs::read(&file).map_err(Error::io("read", &file))?;
-        let key = key.try_into().map_err(|_| Error::Damaged { path: file, reason: "wrong length".into() })?;
+        let key = fs::read_to_string(&file).map_err(Error::io("read", &file))?;
+        let key =
+            Key::from_hex(&key).map_err(|_| Error::Damaged { path: file, reason: "not a key".into() })?;
         Ok(JobDir { path, description: Arc::new(description), key })
     }
 
@@ -88,8 +89,13 @@ impl JobDir {
     }
 
     /// The secret that authenticates the job's machines and consoles to each other.
-    pub fn key(&self) -> [u8; 32] {
-        self.key
+    pub fn key(&self) -> Key {
+        self.key.clone()
+    }
+
+    /// Credentials for this job under a new random identity.
+    pub fn credentials(&self) -> Credentials {
+        Credentials::fresh(self.key(), self.description.encrypt)
     }
 
     /// True only the first time that a daemon starts under `name`.

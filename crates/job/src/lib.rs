@@ -6,7 +6,7 @@
 //! ```text
 //! JOB/                 mode 0700
 //!   job.json           the Description
-//!   key                32 secret bytes
+//!   key                the secret, in hexadecimal
 //!   started/NAME       a daemon has run under this name
 //!   addresses/ADDRESS  a daemon has listened here
 //!   farewells/ views/  how each daemon left

@@ -56,7 +56,7 @@ fn a_job_is_private_and_opens_as_it_was_written() {
     let mode = |name| fs::metadata(job.path().join(name)).unwrap().permissions().mode() & 0o777;
     assert_eq!((mode("."), mode("key"), mode("job.json")), (0o700, 0o600, 0o600));
     let opened = JobDir::open(job.path()).unwrap();
-    assert_eq!((opened.description(), opened.key()), (job.description(), job.key()));
+    assert_eq!((opened.description(), opened.key().to_hex()), (job.description(), job.key().to_hex()));
 }
 
 #[test]
