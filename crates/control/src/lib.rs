@@ -1,10 +1,34 @@
 //! Membership, placement and incarnations, free of clocks, sockets, threads and hidden randomness.
+//!
+//! A [`Ledger`] holds the roster and the rules that change it, and can be used alone. A [`Control`] is
+//! one machine's part in agreeing on the ledger: gossip suspects, and consensus decides.
+//!
+//! ```text
+//!  SWIM, watchers, hints --reports--> voters' inquests --verdict--+
+//!  the data path ---------proposals-------------------------------+--> Raft --> tree --> every ledger
+//!  new daemons -----------hellos----------------------------------+
+//! ```
 #![forbid(unsafe_code)]
 
 mod config;
+mod consensus;
+mod control;
+mod electing;
 mod event;
+mod founding;
+mod history;
+mod inquest;
+mod message;
+mod pace;
+mod pulse;
+mod rules;
+mod swim;
 mod view;
+mod watch;
 
 pub use config::{Config, Founder, deal_ranks};
+pub use control::Control;
 pub use event::{Event, What};
+pub use message::{MAX_DATAGRAM, Output};
+pub use rules::{Berth, Command, Ledger, Silence};
 pub use view::{JobState, Standing, View};

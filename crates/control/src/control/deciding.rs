@@ -1,0 +1,199 @@
+//! From a proposal to a decision: finding the leader, batching, and running Raft.
+
+use super::Control;
+use crate::consensus::{Consensus, RaftMessage};
+use crate::history::Batch;
+use crate::message::{Body, Peer};
+use crate::pulse::Pulse;
+use crate::rules::VoterId;
+use crate::{Command, electing, pace};
+use rand::seq::IndexedRandom;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{MachineId, Time};
+use std::collections::HashSet;
+use std::time::Duration;
+
+/// Every machine pays for each decision, so a large job makes fewer and larger ones.
+const PAUSE_PER_MACHINE: Duration = Duration::from_micros(20);
+/// What the leader drops is submitted again.
+const MAX_QUEUED: usize = 1 << 15;
+
+#[derive(Default)]
+pub(super) struct Agenda {
+    /// This machine's proposals, oldest first, until they are void.
+    own: Vec<Command>,
+    /// Whether `own` should be submitted again.
+    is_due: bool,
+    submitted_to: Option<MachineId>,
+    /// Ticks since `own` was last empty.
+    age: u64,
+
+    /// What the leader has been asked, and has not proposed yet.
+    queue: Vec<Command>,
+    next_batch: Time,
+    /// The latest term in which this machine led.
+    led_term: u64,
+    /// Only the pause between batches keeps the queue waiting.
+    is_held: bool,
+    /// The inquests have aged since the leader last looked.
+    review_silence: bool,
+    pub review_voters: bool,
+}
+
+impl Agenda {
+    pub fn held_until(&self) -> Option<Time> {
+        self.is_held.then_some(self.next_batch)
+    }
+}
+
+impl Control {
+    /// Repeats `proposal` to whoever leads, until it has been decided or is void.
+    pub fn propose(&mut self, now: Time, proposal: Proposal) {
+        self.now = now;
+        self.unsettled = true;
+        let command = Command::Propose(proposal);
+        if !self.agenda.own.contains(&command) {
+            self.agenda.own.push(command);
+            self.agenda.is_due = true;
+        }
+    }
+
+    pub(super) fn tick_deciding(&mut self) {
+        if let Some(group) = &mut self.consensus {
+            group.tick();
+            if group.is_leader() {
+                self.contact.hear(Pulse {
+                    term: group.term(),
+                    count: self.tick,
+                    leader: Some(self.config.id),
+                });
+            }
+        }
+        let agenda = &mut self.agenda;
+        agenda.age = if agenda.own.is_empty() { 0 } else { agenda.age + 1 };
+        agenda.is_due |= agenda.age % pace::RETRY == pace::RETRY - 1;
+        (agenda.review_silence, agenda.review_voters) = (true, true);
+    }
+
+    pub(super) fn take_raft(&mut self, from: MachineId, bytes: &[u8]) {
+        let Some(message) = RaftMessage::decode(bytes) else { return };
+        let holder = |voter| self.voter(voter).map(|peer| peer.id);
+        if holder(message.from()) == Some(from) && holder(message.to()) == Some(self.config.id) {
+            self.consensus.get_or_insert_with(|| Consensus::recruit(message.to())).step(message);
+        }
+    }
+
+    fn voter(&self, voter: VoterId) -> Option<Peer> {
+        match &self.founding {
+            Some(founding) => founding.holder(voter),
+            None => self.member(self.ledger().voters().machine(voter)?),
+        }
+    }
+
+    pub(super) fn take_submission(&mut self, commands: Vec<Command>, passed_on: bool) {
+        if self.is_leader() {
+            let room = MAX_QUEUED.saturating_sub(self.agenda.queue.len());
+            self.agenda.queue.extend(commands.into_iter().take(room));
+        } else if let Some(leader) = self.contact.pulse.leader.filter(|_| !passed_on) {
+            self.send_to_member(leader, &Body::Submit { commands, passed_on: true });
+        }
+    }
+
+    pub(super) fn decide(&mut self) {
+        self.advance_raft();
+        self.submit_own();
+        self.agenda.is_held = false;
+        // A group of one commits at once, and may then have more to propose.
+        while self.lead() {
+            self.advance_raft();
+        }
+    }
+
+    fn submit_own(&mut self) {
+        if self.founding.is_some() || self.agenda.own.is_empty() {
+            return;
+        }
+        let leader = self.contact.pulse.leader;
+        let has_new_leader = std::mem::replace(&mut self.agenda.submitted_to, leader) != leader;
+        self.agenda.own.retain(|command| !self.history.ledger.is_void(command));
+        if !(std::mem::take(&mut self.agenda.is_due) || has_new_leader) || self.agenda.own.is_empty() {
+            return;
+        }
+        let commands = self.agenda.own.clone();
+        if self.agenda.age >= pace::RETRY
+            && let Some(&voter) = self.ledger().voting_machines().choose(&mut self.rng)
+        {
+            // The link to the leader may be the one that is bad.
+            self.send_to_member(voter, &Body::Submit { commands: commands.clone(), passed_on: false });
+        }
+        self.take_submission(commands, false);
+    }
+
+    fn advance_raft(&mut self) {
+        let Some(group) = &mut self.consensus else { return };
+        let progress = group.advance(self.history.index);
+        let pulse = Pulse { term: group.term(), count: self.tick, leader: Some(self.config.id) };
+        if !group.is_leader() {
+            self.agenda.queue.clear();
+        } else if pulse.term > self.contact.pulse.term {
+            self.contact.hear(pulse);
+        }
+        if group.is_leader() && std::mem::replace(&mut self.agenda.led_term, pulse.term) != pulse.term {
+            // Its inquests may have aged while nobody could hear it. Now that some can, it asks once more.
+            self.inquests.adjourn(pace::REFUSED);
+        }
+        for (index, batch) in progress.committed {
+            self.history.commit(index, batch);
+        }
+        self.digest_decisions();
+        for (voter, bytes) in progress.messages {
+            if let Some(peer) = self.voter(voter) {
+                self.send(peer, &Body::Raft(bytes));
+            }
+        }
+    }
+
+    /// Returns whether it proposed anything. What comes in while one batch is in flight forms the next.
+    fn lead(&mut self) -> bool {
+        let is_idle = self.consensus.as_ref().is_some_and(Consensus::is_idle_leader);
+        if !is_idle || self.is_over() || self.ledger().roster().end.is_some() {
+            return false;
+        }
+        let commands = self.next_commands();
+        let group = self.consensus.as_mut().expect("it leads");
+        let review = self.founding.is_none() && std::mem::take(&mut self.agenda.review_voters);
+        let change = review.then(|| electing::next_change(&self.history.ledger, group)).flatten();
+        if let Some(change) = change {
+            group.reconfigure(change);
+        }
+        if commands.is_empty() {
+            return change.is_some();
+        }
+        group.propose(&Batch { unix_ms: self.unix_ms_at_zero + self.now.as_millis() as u64, commands });
+        self.agenda.next_batch = self.now + PAUSE_PER_MACHINE * self.ledger().seats().len() as u32;
+        true
+    }
+
+    fn next_commands(&mut self) -> Vec<Command> {
+        if let Some(founding) = &self.founding {
+            let voters = Command::Voters((1..=founding.voters().len() as VoterId).collect());
+            return founding
+                .berths(&self.config)
+                .map_or_else(Vec::new, |berths| vec![Command::Start(berths), voters]);
+        }
+        let mut commands = Vec::new();
+        if std::mem::take(&mut self.agenda.review_silence) {
+            let verdict = self.inquests.verdict(self.ledger().suspects(), self.patience());
+            commands.extend(verdict.map(Command::Silence));
+        }
+        if self.now >= self.agenda.next_batch {
+            // The set is only asked what it contains, so its random order never shows.
+            let mut seen = HashSet::new();
+            commands.extend(self.agenda.queue.iter().filter(|&command| seen.insert(command)).cloned());
+            self.agenda.queue.clear();
+        }
+        commands.retain(|command| !self.ledger().is_void(command));
+        self.agenda.is_held = commands.is_empty() && !self.agenda.queue.is_empty();
+        commands
+    }
+}

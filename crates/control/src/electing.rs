@@ -1,0 +1,47 @@
+//! Which machines should vote, and the next step towards that.
+
+use crate::Ledger;
+use crate::consensus::{Change, Consensus};
+use crate::rules::VoterId;
+
+/// Takes up to `wanted` candidates, round-robin over their racks, and otherwise in the order given.
+pub(crate) fn spread<T>(mut candidates: Vec<(T, &str)>, wanted: usize) -> Vec<T> {
+    let mut chosen: Vec<(T, &str)> = Vec::new();
+    while chosen.len() < wanted {
+        let rack_mates = |&i: &usize| chosen.iter().filter(|(_, rack)| *rack == candidates[i].1).count();
+        let Some(best) = (0..candidates.len()).min_by_key(rack_mates) else { break };
+        chosen.push(candidates.remove(best));
+    }
+    chosen.into_iter().map(|(candidate, _)| candidate).collect()
+}
+
+/// The leader's next change to the group. No step lowers the number of failures that it survives.
+pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> {
+    let (voters, learners) = (group.voters(), group.learners());
+    let mut members = voters.iter().chain(learners).copied();
+    if let Some(lost) = members.find(|&voter| voter != group.id() && ledger.voters().machine(voter).is_none())
+    {
+        return Some(Change::Remove(lost));
+    }
+
+    let mut candidates: Vec<(VoterId, &str)> = (ledger.voters().roll())
+        .filter(|(voter, machine)| voters.contains(voter) || !ledger.suspects().contains(machine))
+        .map(|(voter, machine)| (voter, ledger.roster().machines[&machine].rack.as_str()))
+        .collect();
+    candidates
+        .sort_by_key(|(voter, _)| (*voter != group.id(), !voters.contains(voter), !learners.contains(voter)));
+    let wanted = spread(candidates, ledger.voters().wanted);
+
+    if let Some(&needless) = learners.iter().find(|learner| !wanted.contains(learner)) {
+        Some(Change::Remove(needless))
+    } else if let Some(&ready) = learners.iter().find(|&&learner| group.has_caught_up(learner)) {
+        Some(Change::Promote(ready))
+    } else if let Some(&new) =
+        wanted.iter().find(|voter| !voters.contains(voter) && !learners.contains(voter))
+    {
+        Some(Change::Train(new))
+    } else {
+        let extra = voters.iter().find(|&voter| !wanted.contains(voter) && *voter != group.id());
+        extra.filter(|_| learners.is_empty()).map(|&extra| Change::Remove(extra))
+    }
+}

@@ -1,0 +1,79 @@
+//! A machine's copy of the ledger, and the latest decisions, for passing on to others.
+
+use crate::rules::VoterId;
+use crate::{Command, Ledger};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// A machine that has missed more than these gets the whole ledger.
+const DECISIONS_KEPT: usize = 128;
+
+/// What one entry of Raft's log holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub unix_ms: u64,
+    pub commands: Vec<Command>,
+}
+
+impl Batch {
+    pub fn voters(voters: Vec<VoterId>) -> Batch {
+        Batch { unix_ms: 0, commands: vec![Command::Voters(voters)] }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    /// The index of the decision before it, or 0 for the start.
+    pub follows: u64,
+    /// Its place in Raft's log.
+    pub index: u64,
+    pub batch: Batch,
+}
+
+/// Decisions come from Raft and from other machines, whichever is first. It never falls behind Raft.
+pub(crate) struct History {
+    pub ledger: Ledger,
+    /// 0 until the start.
+    pub index: u64,
+    recent: VecDeque<Decision>,
+}
+
+impl History {
+    pub fn new(ledger: Ledger) -> History {
+        History { ledger, index: 0, recent: VecDeque::new() }
+    }
+
+    /// Takes the next entry that this machine's own Raft has committed.
+    pub fn commit(&mut self, index: u64, batch: Batch) {
+        let counts = self.index > 0 || matches!(batch.commands.first(), Some(Command::Start(_)));
+        if counts && index > self.index {
+            self.follow(Decision { follows: self.index, index, batch });
+        }
+    }
+
+    /// Applies `decision` if it is the next.
+    pub fn follow(&mut self, decision: Decision) {
+        if decision.follows != self.index {
+            return;
+        }
+        self.ledger.apply(decision.batch.unix_ms, &decision.batch.commands);
+        self.index = decision.index;
+        if self.recent.len() == DECISIONS_KEPT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(decision);
+    }
+
+    pub fn install(&mut self, index: u64, mut ledger: Ledger) {
+        if index > self.index {
+            ledger.share_sets();
+            *self = History { ledger, index, recent: VecDeque::new() };
+        }
+    }
+
+    /// The decisions that follow `index`, if all are still here.
+    pub fn after(&self, index: u64) -> Option<Vec<Decision>> {
+        let first = self.recent.iter().position(|decision| decision.follows == index)?;
+        Some(self.recent.range(first..).cloned().collect())
+    }
+}

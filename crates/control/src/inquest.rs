@@ -1,0 +1,110 @@
+//! A voter's own look at the machines that others report.
+//!
+//! A report proves nothing, for its sender may be the one that is cut off. So each voter pings the
+//! machine itself and through others, and one answer by any path clears it. Only a round trip counts:
+//! a machine that can send but not hear is as good as dead. All voters do this, and only the leader
+//! acts, so that a new leader does not have to start from the beginning.
+
+use crate::{Silence, pace};
+use regrow_protocol::MachineId;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct Inquests {
+    open: BTreeMap<MachineId, Inquest>,
+    /// No verdict is given for this many ticks.
+    adjourned: u64,
+}
+
+struct Inquest {
+    /// The tick of its first ping. Answers to earlier pings are no sign of life.
+    opened: u64,
+    /// Ticks without an answer, while this machine was in touch with a quorum.
+    age: u64,
+    /// Its age when the machine's port first refused a connection.
+    refused: Option<u64>,
+}
+
+impl Inquest {
+    fn is_overdue(&self) -> bool {
+        self.age >= self.refused.map_or(pace::FAILURE, |refused| pace::FAILURE.min(refused + pace::REFUSED))
+    }
+}
+
+/// What to do about one machine in this tick.
+pub(crate) struct Probe {
+    pub machine: MachineId,
+    pub knock: bool,
+}
+
+impl Inquests {
+    /// Returns whether it is new.
+    pub fn open(&mut self, machine: MachineId, tick: u64) -> bool {
+        let is_new = !self.open.contains_key(&machine);
+        self.open.entry(machine).or_insert(Inquest { opened: tick, age: 0, refused: None });
+        is_new
+    }
+
+    pub fn is_open(&self, machine: MachineId) -> bool {
+        self.open.contains_key(&machine)
+    }
+
+    pub fn answer(&mut self, machine: MachineId, asked: u64) {
+        let Some(inquest) = self.open.get(&machine).filter(|inquest| inquest.opened <= asked) else { return };
+        if inquest.age >= pace::FAILURE {
+            // A cut has healed. The others behind it are about to answer too, and need not be lost.
+            self.adjourn(pace::SUSPECT);
+        }
+        self.open.remove(&machine);
+    }
+
+    /// Returns whether the machine is under inquest.
+    pub fn refuse(&mut self, machine: MachineId) -> bool {
+        self.open.get_mut(&machine).map(|inquest| inquest.refused.get_or_insert(inquest.age)).is_some()
+    }
+
+    pub fn adjourn(&mut self, ticks: u64) {
+        self.adjourned = self.adjourned.max(ticks);
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(MachineId) -> bool) {
+        self.open.retain(|&machine, _| keep(machine));
+    }
+
+    /// A voter that is not `in_touch` may be the one that is cut off, so it starts its counts again.
+    pub fn tick(&mut self, tick: u64, in_touch: bool) -> Vec<Probe> {
+        self.adjourned = self.adjourned.saturating_sub(1);
+        let mut probes = Vec::new();
+        for (&machine, inquest) in &mut self.open {
+            (inquest.age, inquest.refused) =
+                if in_touch { (inquest.age + 1, inquest.refused) } else { (0, None) };
+            let since = tick - inquest.opened;
+            if since % pace::BEAT == 1 || (inquest.refused.is_some() && !inquest.is_overdue()) {
+                // The first tick can come at once, so the first knock waits for the next probe.
+                let knock = inquest.refused.is_none() && since % pace::SUSPECT == 1 + pace::BEAT;
+                probes.push(Probe { machine, knock });
+            }
+        }
+        probes
+    }
+
+    /// What the leader has to say, given the `suspects` so far and the ticks of `wait_for_machines`.
+    pub fn verdict(&self, suspects: &BTreeSet<MachineId>, patience: u64) -> Option<Silence> {
+        if self.adjourned > 0 {
+            return None;
+        }
+        let any_overdue = self.open.values().any(Inquest::is_overdue);
+        let mut silence = Silence::default();
+        for (&machine, inquest) in &self.open {
+            // Machines fail together, so a verdict relies on none that has missed even one ping.
+            let is_doubtful = any_overdue && (inquest.age >= pace::BEAT || inquest.refused.is_some());
+            if inquest.is_overdue() {
+                silence.overdue.insert(machine);
+                silence.expired |= inquest.age >= patience;
+            } else if is_doubtful || inquest.age >= pace::SUSPECT || suspects.contains(&machine) {
+                silence.suspects.insert(machine);
+            }
+        }
+        Some(silence)
+    }
+}

@@ -1,0 +1,203 @@
+//! Machines come and go: the start, joining, and the verdict on silence.
+
+use super::placing::Loads;
+use super::safety::{NOTHING_WRONG, list};
+use super::{Berth, Ledger, Silence, partners};
+use crate::What;
+use regrow_protocol::roster::{Machine, Placement, ReplicaSet};
+use regrow_protocol::{MachineId, Rank};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// How many lost machines the roster lists for the user's sake, besides those that a set still names.
+const LOST_KEPT: usize = 128;
+
+impl Ledger {
+    pub(super) fn start(&mut self, berths: &[Berth]) {
+        self.revise();
+        let mut absent = Vec::new();
+        for berth in berths {
+            match &berth.machine {
+                Some((id, machine)) => self.admit(*id, machine, berth.voter),
+                None => absent.push(berth),
+            }
+        }
+        self.lineage = self.seats.first().copied().flatten();
+        for berth in &absent {
+            self.record(What::MachineLost { machine: berth.name.clone(), reason: "it never started".into() });
+        }
+        let present = self.seats.len();
+        if present < self.fewest_machines() {
+            return self.halt(format!(
+                "the job could not start. It needs {} machines, and only {present} came (not {}).\n\
+                 Check that `regrow node` runs on each machine, and that they can reach each other.",
+                self.fewest_machines(),
+                list(absent.iter().map(|berth| &berth.name)),
+            ));
+        }
+
+        let count = berths.iter().map(|berth| berth.ranks.end).max().unwrap_or(0);
+        let mut homes = vec![None; count as usize];
+        for berth in berths {
+            for rank in berth.ranks.clone() {
+                homes[rank as usize] = berth.machine.as_ref().map(|(id, _)| *id);
+            }
+        }
+        let mut loads = Loads::new(self, homes.iter().flatten().copied());
+        for berth in absent {
+            let found = loads.place(berth.ranks.len(), &[], |_, _| true).expect("a machine has come");
+            for (rank, home) in berth.ranks.clone().zip(found) {
+                homes[rank as usize] = Some(home);
+            }
+        }
+        let unplaced = |home: Option<MachineId>| Placement {
+            machine: home.expect("the berths cover every rank"),
+            incarnation: 0,
+            sets: Vec::new(),
+            recovering: false,
+            exit: None,
+        };
+        Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
+        self.partners = partners::found(self.k, &self.roster, self.seats.iter().flatten().copied());
+        self.repair_partners();
+        self.append_sets();
+        self.record(What::Started { ranks: count, machines: present as u32 });
+    }
+
+    pub(super) fn join(&mut self, id: MachineId, machine: &Machine) {
+        let is_predecessor = |old: &Machine| old.name == machine.name || old.address == machine.address;
+        let predecessors = self.live().filter(|(_, old)| is_predecessor(old)).map(|(id, _)| id).collect();
+        self.revise();
+        // The predecessors go first, so that the joiner can take over a seat.
+        self.mark_lost(&predecessors, "a new daemon has taken its place");
+        self.admit(id, machine, None);
+        self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
+        self.replace(&predecessors);
+    }
+
+    pub(super) fn is_news(&self, silence: &Silence) -> bool {
+        let (silent, overdue) = self.silent_and_overdue(silence);
+        silent != *self.suspects
+            || self.waiting == overdue.is_empty()
+            || (self.waiting && (silence.expired || self.obstacle(&silent).is_none()))
+    }
+
+    pub(super) fn judge(&mut self, silence: &Silence) {
+        let (silent, overdue) = self.silent_and_overdue(silence);
+        let obstacle = if overdue.is_empty() || !self.protected { None } else { self.obstacle(&silent) };
+        let names: Vec<String> = silent.iter().map(|&id| self.roster.name(id).to_owned()).collect();
+        let has_changed = silent != *self.suspects;
+        self.suspects = Arc::new(silent);
+        let was_waiting = std::mem::replace(&mut self.waiting, obstacle.is_some());
+        match obstacle {
+            Some(report) if silence.expired => self.halt(report),
+            Some(_) if was_waiting && !has_changed => {}
+            Some(_) => self.record(What::Waiting { machines: names }),
+            None => {
+                if was_waiting {
+                    self.record(What::WaitOver);
+                }
+                if !overdue.is_empty() {
+                    self.revise();
+                    self.mark_lost(&overdue, "it stopped answering");
+                    self.replace(&overdue);
+                }
+            }
+        }
+    }
+
+    fn silent_and_overdue(&self, silence: &Silence) -> (BTreeSet<MachineId>, BTreeSet<MachineId>) {
+        let is_live = |id: &MachineId| !self.roster.is_lost(*id);
+        let overdue = silence.overdue.iter().copied().filter(is_live).collect();
+        (silence.suspects.union(&silence.overdue).copied().filter(is_live).collect(), overdue)
+    }
+
+    fn admit(&mut self, id: MachineId, machine: &Machine, voter: Option<super::VoterId>) {
+        Arc::make_mut(&mut self.roster).machines.insert(id, Machine { lost: false, ..machine.clone() });
+        self.take_seat(id);
+        self.voters.enrol(id, voter);
+    }
+
+    fn mark_lost(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {
+        for &id in lost {
+            let machine = Arc::make_mut(&mut self.roster).machines.get_mut(&id).expect("it was live");
+            machine.lost = true;
+            let machine = machine.name.clone();
+            self.record(What::MachineLost { machine, reason: reason.into() });
+            Arc::make_mut(&mut self.suspects).remove(&id);
+            self.leave_seat(id);
+            self.voters.strike(id);
+            self.departed.push_back(id);
+            self.degraded = self.protected;
+        }
+    }
+
+    /// Mends the sets after machines have come or gone, and restarts the ranks of those just `lost`.
+    fn replace(&mut self, lost: &BTreeSet<MachineId>) {
+        if let Some(report) = self.obstacle(&BTreeSet::new()) {
+            return self.halt(report);
+        }
+        self.repair_partners();
+        let mut loads = Loads::new(self, self.roster.ranks.iter().map(|rank| rank.machine));
+        let mut moves = Vec::new();
+        for &id in lost {
+            let ranks: Vec<Rank> = self.ranks_on(id).collect();
+            let Some(&first) = ranks.first() else { continue };
+            let Machine { name, platform, .. } = &self.roster.machines[&id];
+            if !self.protected {
+                return self.halt(format!(
+                    "machine {name} was lost with rank {}, and protection is off.\n\
+                     {NOTHING_WRONG} Run without --protection off to survive this.",
+                    list(ranks.iter()),
+                ));
+            }
+            let holders = &self.roster.ranks[first as usize].sets.last().expect("a rank has a set").members;
+            let homes = loads.place(ranks.len(), holders, |_, machine| machine.platform == *platform);
+            let homes = homes.expect("a missing platform is an obstacle");
+            moves.extend(
+                ranks.into_iter().zip(homes).map(|(rank, home)| (rank, home, format!("{name} was lost"))),
+            );
+        }
+        for (rank, home, reason) in moves {
+            self.restart(rank, home, reason);
+        }
+        self.append_sets();
+        self.forget_departed();
+    }
+
+    fn repair_partners(&mut self) {
+        partners::repair(self.k, &self.roster, &self.suspects, &mut self.partners);
+    }
+
+    /// Gives a new set to each rank whose last is not its incarnation's, or not its machine's.
+    pub(super) fn append_sets(&mut self) {
+        let roster = Arc::make_mut(&mut self.roster);
+        for rank in &mut roster.ranks {
+            let members = &self.partners[&rank.machine];
+            if !rank.sets.last().is_some_and(|set| set.writer == rank.incarnation && set.members == *members)
+            {
+                let members = members.clone();
+                rank.sets.push(ReplicaSet { version: roster.version, writer: rank.incarnation, members });
+            }
+        }
+    }
+
+    fn forget_departed(&mut self) {
+        while self.departed.len() > LOST_KEPT {
+            let oldest = self.departed[0];
+            if self.roster.ranks.iter().flat_map(|rank| &rank.sets).any(|set| set.members.contains(&oldest)) {
+                return;
+            }
+            self.departed.pop_front();
+            Arc::make_mut(&mut self.roster).machines.remove(&oldest);
+        }
+    }
+
+    pub(crate) fn live(&self) -> impl Iterator<Item = (MachineId, &Machine)> {
+        self.roster.machines.iter().filter(|(_, machine)| !machine.lost).map(|(&id, machine)| (id, machine))
+    }
+
+    fn ranks_on(&self, machine: MachineId) -> impl Iterator<Item = Rank> {
+        (0..).zip(&self.roster.ranks).filter(move |(_, rank)| rank.machine == machine).map(|(rank, _)| rank)
+    }
+}

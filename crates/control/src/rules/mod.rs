@@ -1,0 +1,222 @@
+//! The rules: how each decided [`Command`] turns one roster into the next.
+//!
+//! Every machine applies the same commands in the same order to its own [`Ledger`], so a decision
+//! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
+
+mod machines;
+mod partners;
+mod placing;
+mod ranks;
+mod safety;
+mod seats;
+
+use crate::{Event, JobState, What};
+use ranks::RankNotes;
+use regrow_protocol::roster::{End, Machine, Proposal, Roster};
+use regrow_protocol::{MachineId, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(crate) use safety::{HALTED, NOTHING_WRONG, list};
+pub(crate) use seats::{VoterId, Voters, voters_for};
+
+/// Enough for the whole story of 84 machines lost with 8 ranks each.
+const EVENTS_KEPT: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Starts the job on the founders that have come.
+    Start(Vec<Berth>),
+    /// Adds a spare. Any member with its name or address is dead.
+    Join(MachineId, Machine),
+    Silence(Silence),
+    Propose(Proposal),
+    /// Records the consensus group's own membership. Without it, `can_lose` ignores the voters.
+    Voters(Vec<VoterId>),
+}
+
+/// One founder's part in the start.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Berth {
+    pub name: String,
+    pub ranks: Range<Rank>,
+    /// `None` if the founder never came. Others take its ranks.
+    pub machine: Option<(MachineId, Machine)>,
+    /// The name under which this very daemon has been voting, if it has.
+    pub voter: Option<VoterId>,
+}
+
+/// All the machines that do not answer at present. It replaces the previous `Silence`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Silence {
+    /// Silent, but not yet for long. The rules do not count on these.
+    pub suspects: BTreeSet<MachineId>,
+    /// Silent for the failure timeout. These are lost, if the job can do without all that are silent.
+    pub overdue: BTreeSet<MachineId>,
+    /// One has been silent for `wait_for_machines`. If the job cannot do without them, it halts.
+    pub expired: bool,
+}
+
+impl Silence {
+    pub fn overdue(machines: impl IntoIterator<Item = MachineId>) -> Silence {
+        Silence { overdue: machines.into_iter().collect(), ..Silence::default() }
+    }
+}
+
+/// The roster, and whatever else the rules must remember.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    k: usize,
+    protected: bool,
+    /// The first machine of the start. It tells this job from a second start of the same job directory.
+    lineage: Option<MachineId>,
+    roster: Arc<Roster>,
+    /// The set that each live machine's ranks write to.
+    partners: BTreeMap<MachineId, Arc<[MachineId]>>,
+    /// Each live machine's place in the tree that spreads decisions.
+    seats: Vec<Option<MachineId>>,
+    voters: Voters,
+    suspects: Arc<BTreeSet<MachineId>>,
+    /// Some suspects are overdue, and the job cannot do without them.
+    waiting: bool,
+    /// A machine has been lost, and the repair has not finished.
+    degraded: bool,
+    /// Lost machines that the roster still lists, oldest first.
+    departed: VecDeque<MachineId>,
+    notes: BTreeMap<Rank, RankNotes>,
+    events: Arc<Vec<Event>>,
+    /// The time of the command being applied.
+    unix_ms: u64,
+}
+
+impl Ledger {
+    pub fn new(k: usize, protected: bool) -> Ledger {
+        assert!(k >= 1, "a job needs at least one replica");
+        Ledger {
+            k,
+            protected,
+            lineage: None,
+            roster: Arc::default(),
+            partners: BTreeMap::new(),
+            seats: Vec::new(),
+            voters: Voters::new(k),
+            suspects: Arc::default(),
+            waiting: false,
+            degraded: false,
+            departed: VecDeque::new(),
+            notes: BTreeMap::new(),
+            events: Arc::default(),
+            unix_ms: 0,
+        }
+    }
+
+    /// Applies commands that were decided together. Void ones change nothing.
+    pub fn apply<'a>(&mut self, unix_ms: u64, commands: impl IntoIterator<Item = &'a Command>) {
+        for command in commands {
+            if self.is_void(command) {
+                continue;
+            }
+            // Leaders' clocks differ, and the history should read in order.
+            self.unix_ms = self.unix_ms.max(unix_ms);
+            match command {
+                Command::Start(berths) => self.start(berths),
+                Command::Join(id, machine) => self.join(*id, machine),
+                Command::Silence(silence) => self.judge(silence),
+                Command::Propose(proposal) => self.grant(proposal),
+                Command::Voters(voters) => self.voters.elected.clone_from(voters),
+            }
+        }
+        if self.degraded && self.roster.end.is_none() && self.is_repaired() {
+            self.degraded = false;
+            self.record(What::RedundancyRestored { can_lose: self.can_lose(&self.suspects) });
+        }
+    }
+
+    /// Whether `command` would change nothing. Every proposal is void once it has been applied.
+    pub fn is_void(&self, command: &Command) -> bool {
+        match command {
+            _ if self.roster.end.is_some() => true,
+            Command::Start(_) => self.has_started(),
+            _ if !self.has_started() => true,
+            Command::Join(id, _) => self.roster.machines.contains_key(id),
+            Command::Silence(silence) => !self.is_news(silence),
+            Command::Propose(proposal) => !self.is_open(proposal),
+            Command::Voters(voters) => *voters == self.voters.elected,
+        }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.roster.version > 0
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    pub fn events(&self) -> &Arc<Vec<Event>> {
+        &self.events
+    }
+
+    /// The machines that the latest [`Silence`] named, and that are not lost.
+    pub fn suspects(&self) -> &Arc<BTreeSet<MachineId>> {
+        &self.suspects
+    }
+
+    pub fn state(&self) -> JobState {
+        match &self.roster.end {
+            Some(End { halted: true, .. }) => JobState::Halted,
+            Some(_) => JobState::Finished,
+            None if !self.has_started() => JobState::Starting,
+            None if self.waiting || self.roster.ranks.iter().any(|rank| rank.recovering) => {
+                JobState::Recovering
+            }
+            None => JobState::Running,
+        }
+    }
+
+    pub(crate) fn lineage(&self) -> Option<MachineId> {
+        self.lineage
+    }
+
+    /// Makes equal sets share their members again, which decoding a ledger does not.
+    pub(crate) fn share_sets(&mut self) {
+        let mut known: BTreeSet<Arc<[MachineId]>> = self.partners.values().cloned().collect();
+        for set in Arc::make_mut(&mut self.roster).ranks.iter_mut().flat_map(|rank| &mut rank.sets) {
+            match known.get(&set.members) {
+                Some(members) => set.members = members.clone(),
+                None => drop(known.insert(set.members.clone())),
+            }
+        }
+    }
+
+    /// The roster, as its next version.
+    fn revise(&mut self) -> &mut Roster {
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.version += 1;
+        roster
+    }
+
+    fn record(&mut self, what: What) {
+        let events = Arc::make_mut(&mut self.events);
+        let number = events.last().map_or(1, |event| event.number + 1);
+        if events.len() == EVENTS_KEPT {
+            events.drain(..EVENTS_KEPT / 8);
+        }
+        events.push(Event { number, unix_ms: self.unix_ms, what });
+    }
+
+    fn end(&mut self, code: i32, report: String) {
+        self.close(End { code, halted: false, report });
+    }
+
+    fn halt(&mut self, report: String) {
+        self.close(End { code: HALTED, halted: true, report });
+    }
+
+    fn close(&mut self, end: End) {
+        self.revise().end = Some(end.clone());
+        self.record(What::Ended(end));
+    }
+}

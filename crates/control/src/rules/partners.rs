@@ -1,0 +1,131 @@
+//! Each machine's replica set: itself, then its partners in order of preference.
+//!
+//! At the start the machines form disjoint groups of 2k-1 that cut across racks, because few distinct
+//! sets lose least to random failures. After that a set changes only when it must, and keeps what it can.
+
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::Roster;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
+
+/// The first sets. Where racks are uneven, [`repair`] must still enforce their limits.
+pub(super) fn found(k: usize, roster: &Roster, machines: impl Iterator<Item = MachineId>) -> Sets {
+    let mut racks: BTreeMap<&str, Vec<MachineId>> = BTreeMap::new();
+    machines.for_each(|id| racks.entry(&roster.machines[&id].rack).or_default().push(id));
+    // Each rack is spread evenly along the line, so any short stretch has as many racks as it can.
+    let mut line = Vec::new();
+    for (rack, members) in racks.values().enumerate() {
+        let at = |i: usize| ((2 * i as u64 + 1) << 32) / members.len() as u64;
+        line.extend(members.iter().enumerate().map(|(i, &id)| (at(i), rack, id)));
+    }
+    line.sort_unstable();
+
+    let width = 2 * k - 1;
+    let mut sets = Sets::new();
+    let mut rest = &line[..];
+    while !rest.is_empty() {
+        // The last group takes the remainder and is used as a ring, which keeps the load even.
+        let (group, later) = rest.split_at(if rest.len() < 2 * width { rest.len() } else { width });
+        for (i, &(_, _, owner)) in group.iter().enumerate() {
+            let ring = group.iter().cycle().skip(i).take(width.min(group.len()));
+            sets.insert(owner, ring.map(|&(_, _, id)| id).collect());
+        }
+        rest = later;
+    }
+    sets
+}
+
+/// Gives every live machine a set of live machines that is as large, and as spread, as the racks allow.
+pub(super) fn repair(k: usize, roster: &Roster, suspects: &BTreeSet<MachineId>, sets: &mut Sets) {
+    sets.retain(|&owner, _| !roster.is_lost(owner));
+    let mut pool = Pool::new(k, roster, suspects, sets);
+    for owner in 0..pool.machines.len() {
+        let id = pool.machines[owner].id;
+        let old = sets.get(&id).map_or(&[][..], |set| set);
+        let kept: Vec<usize> = old.iter().filter_map(|&member| pool.find(member)).collect();
+        if kept.len() != old.len() || !pool.is_ideal(&kept) {
+            let members = pool.choose(owner, &kept);
+            sets.insert(id, members.into_iter().map(|member| pool.machines[member].id).collect());
+        }
+    }
+}
+
+struct Pool {
+    k: usize,
+    /// Sorted by id.
+    machines: Vec<Candidate>,
+    racks: usize,
+    /// The most members that a set may have in one rack.
+    rack_limit: usize,
+    width: usize,
+}
+
+struct Candidate {
+    id: MachineId,
+    rack: usize,
+    suspect: bool,
+    /// How many sets name it.
+    load: usize,
+}
+
+impl Pool {
+    fn new(k: usize, roster: &Roster, suspects: &BTreeSet<MachineId>, sets: &Sets) -> Pool {
+        let mut numbers = BTreeMap::new();
+        let mut sizes = Vec::new();
+        let mut machines = Vec::new();
+        for (&id, machine) in roster.machines.iter().filter(|(_, machine)| !machine.lost) {
+            let rack = *numbers.entry(&machine.rack).or_insert(sizes.len());
+            sizes.resize(numbers.len(), 0);
+            sizes[rack] += 1;
+            machines.push(Candidate { id, rack, suspect: suspects.contains(&id), load: 0 });
+        }
+        // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
+        let rack_limit = if sizes.len() >= 3 && k > 1 { k - 1 } else { usize::MAX };
+        let width = sizes.iter().map(|&size: &usize| size.min(rack_limit)).sum::<usize>().min(2 * k - 1);
+        let mut pool = Pool { k, machines, racks: sizes.len(), rack_limit, width };
+        for &member in sets.values().flat_map(|set| set.iter()) {
+            if let Some(member) = pool.find(member) {
+                pool.machines[member].load += 1;
+            }
+        }
+        pool
+    }
+
+    fn find(&self, id: MachineId) -> Option<usize> {
+        self.machines.binary_search_by_key(&id, |machine| machine.id).ok()
+    }
+
+    fn rack_mates(&self, set: &[usize], machine: usize) -> usize {
+        set.iter().filter(|&&member| self.machines[member].rack == self.machines[machine].rack).count()
+    }
+
+    fn is_ideal(&self, set: &[usize]) -> bool {
+        let is_first_of_rack = |&i: &usize| self.rack_mates(&set[..i], set[i]) == 0;
+        set.len() == self.width
+            && set.iter().all(|&member| self.rack_mates(set, member) <= self.rack_limit)
+            && (0..self.k.min(set.len())).filter(is_first_of_rack).count() == self.k.min(self.racks)
+    }
+
+    fn choose(&mut self, owner: usize, kept: &[usize]) -> Vec<usize> {
+        kept.iter().for_each(|&member| self.machines[member].load -= 1);
+        let count = self.machines.len();
+        let mut set = vec![owner];
+        while set.len() < self.width {
+            let wants_new_rack = set.len() < self.k;
+            let rate = |machine: usize| {
+                let mates = self.rack_mates(&set, machine);
+                let Candidate { suspect, load, .. } = self.machines[machine];
+                let old_place = kept.iter().position(|&member| member == machine).unwrap_or(usize::MAX);
+                let cost = (wants_new_rack && mates > 0, old_place, suspect, load, mates);
+                (mates < self.rack_limit && !set.contains(&machine)).then_some((cost, machine))
+            };
+            let best =
+                (1..count).filter_map(|step| rate((owner + step) % count)).min_by_key(|&(cost, _)| cost);
+            set.push(best.expect("the width is what the racks allow").1);
+        }
+        set.iter().for_each(|&member| self.machines[member].load += 1);
+        set
+    }
+}

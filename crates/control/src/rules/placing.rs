@@ -1,0 +1,53 @@
+//! Finding homes for ranks that must move.
+
+use super::Ledger;
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::Machine;
+use std::collections::BTreeMap;
+
+/// How many ranks each live machine has, including those placed so far.
+pub(super) struct Loads<'a> {
+    hosts: Vec<Host<'a>>,
+}
+
+struct Host<'a> {
+    id: MachineId,
+    machine: &'a Machine,
+    suspect: bool,
+    ranks: usize,
+}
+
+impl<'a> Loads<'a> {
+    /// `homes` names the machine of each rank that has one.
+    pub fn new(ledger: &'a Ledger, homes: impl Iterator<Item = MachineId>) -> Loads<'a> {
+        let mut counts = BTreeMap::new();
+        homes.for_each(|home| *counts.entry(home).or_insert(0) += 1);
+        let host = |&id| Host {
+            id,
+            machine: &ledger.roster.machines[&id],
+            suspect: ledger.suspects.contains(&id),
+            ranks: counts.get(&id).copied().unwrap_or(0),
+        };
+        Loads { hosts: ledger.seats.iter().flatten().map(host).collect() }
+    }
+
+    /// Homes for `count` neighbouring ranks: one spare for them all, or else the least loaded machines.
+    ///
+    /// Among equals it takes `holders`, which have the ranks' checkpoints on their own disks.
+    pub fn place(
+        &mut self,
+        count: usize,
+        holders: &[MachineId],
+        fits: impl Fn(MachineId, &Machine) -> bool,
+    ) -> Option<Vec<MachineId>> {
+        let mut homes = Vec::with_capacity(count);
+        while homes.len() < count {
+            let fitting = self.hosts.iter_mut().filter(|host| fits(host.id, host.machine));
+            let host = fitting.min_by_key(|host| (host.suspect, host.ranks, !holders.contains(&host.id)))?;
+            let taken = if host.ranks == 0 { count - homes.len() } else { 1 };
+            host.ranks += taken;
+            homes.extend(std::iter::repeat_n(host.id, taken));
+        }
+        Some(homes)
+    }
+}

@@ -1,0 +1,198 @@
+//! What daemons propose about their ranks.
+
+use super::Ledger;
+use super::placing::Loads;
+use super::safety::{NOTHING_WRONG, list};
+use crate::What;
+use regrow_protocol::roster::{Placement, Proposal};
+use regrow_protocol::{Incarnation, Life, MachineId, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Signals that a program brings on itself. Replay meets them again, so a few tries settle it.
+const FAULTS: [(i32, &str); 5] =
+    [(4, "SIGILL"), (6, "SIGABRT"), (7, "SIGBUS"), (8, "SIGFPE"), (11, "SIGSEGV")];
+const TRIES_AFTER_FAULT: u32 = 3;
+/// Other signals come from outside, and may well hit a waiting rank twice at the same point.
+const TRIES_AFTER_KILL: u32 = 8;
+const MACHINES_TRIED: usize = 3;
+
+/// What the rules remember about a rank that has had trouble.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct RankNotes {
+    /// The signal and progress of the latest crash.
+    crash: (i32, u64),
+    crashes: u32,
+    /// Where it could not start, since it last could.
+    unfit: Vec<MachineId>,
+    restored: Option<Incarnation>,
+}
+
+impl Ledger {
+    /// Whether granting `proposal` would change anything.
+    pub(super) fn is_open(&self, proposal: &Proposal) -> bool {
+        let holds = |life: &Life, condition: &dyn Fn(&Placement) -> bool| {
+            let placement = self.roster.placement(life.rank);
+            placement.is_some_and(|rank| rank.incarnation == life.incarnation && condition(rank))
+        };
+        match proposal {
+            Proposal::Interrupt { .. } => true,
+            Proposal::Crashed { life, .. }
+            | Proposal::Unfit { life, .. }
+            | Proposal::Abort { life, .. }
+            | Proposal::Deserted { life }
+            | Proposal::Halt { life, .. } => holds(life, &|_| true),
+            Proposal::Restored { life, .. } => holds(life, &|_| {
+                self.notes.get(&life.rank).is_none_or(|notes| notes.restored != Some(life.incarnation))
+            }),
+            Proposal::CaughtUp { life } => holds(life, &|rank| rank.recovering),
+            Proposal::Exited { life, .. } => holds(life, &|rank| rank.exit.is_none() || rank.recovering),
+            Proposal::Settled { life, set } => holds(life, &|rank| {
+                rank.sets[1..].iter().any(|later| later.version == *set && later.writer == life.incarnation)
+            }),
+        }
+    }
+
+    pub(super) fn grant(&mut self, proposal: &Proposal) {
+        match *proposal {
+            Proposal::Crashed { life, signal, progress } => self.crashed(life.rank, signal, progress),
+            Proposal::Unfit { life, ref reason } => self.unfit(life.rank, reason),
+            Proposal::Restored { life: Life { rank, incarnation }, checkpoint } => {
+                let notes = self.notes.entry(rank).or_default();
+                notes.restored = Some(incarnation);
+                notes.unfit.clear();
+                self.record(What::RankRestored { rank, incarnation, checkpoint });
+            }
+            Proposal::CaughtUp { life } => self.caught_up(life),
+            Proposal::Settled { life, set } => {
+                self.revise().ranks[life.rank as usize].sets.retain(|kept| kept.version >= set);
+            }
+            Proposal::Exited { life, code } => {
+                self.caught_up(life);
+                self.revise().ranks[life.rank as usize].exit.get_or_insert(code);
+                if self.roster.ranks.iter().all(|rank| rank.exit.is_some()) {
+                    match self.first_failure() {
+                        Some((rank, code)) => self.end(code, format!("rank {rank} exited with code {code}.")),
+                        None => self.end(0, String::new()),
+                    }
+                }
+            }
+            Proposal::Abort { life, code } => {
+                self.end(code, format!("rank {} called MPI_Abort with code {code}.", life.rank));
+            }
+            Proposal::Deserted { life } => self.end(
+                self.first_failure().map_or(1, |(_, code)| code),
+                format!(
+                    "rank {} exited without calling MPI_Finalize, so the others cannot finish.",
+                    life.rank
+                ),
+            ),
+            Proposal::Halt { life, ref reason } => self.halt(format!(
+                "rank {} on {} cannot go on: {}.\n{NOTHING_WRONG}",
+                life.rank,
+                self.roster.name(self.home(life.rank)),
+                reason.trim_end_matches('.'),
+            )),
+            Proposal::Interrupt { signal } => {
+                self.end(128 + signal, format!("interrupted by {}.", name(signal)))
+            }
+        }
+    }
+
+    /// Starts the next incarnation. The caller gives it a set, once every partner is known.
+    pub(super) fn restart(&mut self, rank: Rank, home: MachineId, reason: String) {
+        let placement = &mut Arc::make_mut(&mut self.roster).ranks[rank as usize];
+        placement.machine = home;
+        placement.incarnation += 1;
+        placement.recovering = true;
+        let incarnation = placement.incarnation;
+        self.record(What::RankRestarted {
+            rank,
+            incarnation,
+            machine: self.roster.name(home).into(),
+            reason,
+        });
+    }
+
+    fn restart_alone(&mut self, rank: Rank, home: MachineId, reason: String) {
+        self.revise();
+        self.restart(rank, home, reason);
+        self.append_sets();
+        if let Some(report) = self.obstacle(&BTreeSet::new()) {
+            self.halt(report);
+        }
+    }
+
+    fn crashed(&mut self, rank: Rank, signal: i32, progress: u64) {
+        let cause = name(signal);
+        if !self.protected {
+            return self.halt(format!(
+                "rank {rank} was killed by {cause}, and protection is off.\n\
+                 {NOTHING_WRONG} Run without --protection off to have it restarted."
+            ));
+        }
+        let notes = self.notes.entry(rank).or_default();
+        notes.crashes = if notes.crash == (signal, progress) { notes.crashes + 1 } else { 1 };
+        notes.crash = (signal, progress);
+        let (tries, advice) = if FAULTS.iter().any(|&(fault, _)| fault == signal) {
+            (TRIES_AFTER_FAULT, "That is a fault in the program, which restarting cannot cure.")
+        } else {
+            (TRIES_AFTER_KILL, "Check whether it runs out of memory there.")
+        };
+        if notes.crashes < tries {
+            return self.restart_alone(rank, self.home(rank), format!("it was killed by {cause}"));
+        }
+        self.end(
+            128 + signal,
+            format!(
+                "rank {rank} was killed by {cause} {tries} times at the same point, \
+                 after {progress} sends and receives.\n{advice}"
+            ),
+        );
+    }
+
+    fn unfit(&mut self, rank: Rank, reason: &str) {
+        let home = self.home(rank);
+        let notes = self.notes.entry(rank).or_default();
+        notes.unfit.push(home);
+        let tried = notes.unfit.clone();
+        let platform = self.roster.machines[&home].platform;
+        let mut loads = Loads::new(self, self.roster.ranks.iter().map(|rank| rank.machine));
+        let other = loads.place(1, &[], |id, machine| machine.platform == platform && !tried.contains(&id));
+        let reason = reason.trim_end_matches('.');
+        match other.filter(|_| self.protected && tried.len() < MACHINES_TRIED) {
+            Some(other) => {
+                let reason = format!("it could not start on {}: {reason}", self.roster.name(home));
+                self.restart_alone(rank, other[0], reason);
+            }
+            None => self.halt(format!(
+                "rank {rank} could not be started on {}: {reason}.\n{NOTHING_WRONG}",
+                list(tried.iter().map(|&id| self.roster.name(id))),
+            )),
+        }
+    }
+
+    fn caught_up(&mut self, Life { rank, incarnation }: Life) {
+        if self.roster.ranks[rank as usize].recovering {
+            self.revise().ranks[rank as usize].recovering = false;
+            self.notes.entry(rank).or_default().unfit.clear();
+            self.record(What::RankCaughtUp { rank, incarnation });
+        }
+    }
+
+    fn home(&self, rank: Rank) -> MachineId {
+        self.roster.ranks[rank as usize].machine
+    }
+
+    fn first_failure(&self) -> Option<(Rank, i32)> {
+        let mut ranks = (0..).zip(&self.roster.ranks);
+        ranks.find_map(|(rank, placement)| Some((rank, placement.exit.filter(|&code| code != 0)?)))
+    }
+}
+
+fn name(signal: i32) -> String {
+    let others = [(1, "SIGHUP"), (2, "SIGINT"), (9, "SIGKILL"), (13, "SIGPIPE"), (15, "SIGTERM")];
+    let known = FAULTS.iter().chain(&others).find(|&&(number, _)| number == signal);
+    known.map_or_else(|| format!("signal {signal}"), |&(_, name)| name.into())
+}

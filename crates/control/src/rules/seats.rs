@@ -1,0 +1,141 @@
+//! Each machine's part in the control plane: its seat in the tree, and its name as a voter.
+//!
+//! ```text
+//!                 leader
+//!     seats  0     1    ...   7
+//!          8..15 16..23     64..71       seat s has the seats 8(s+1) to 8(s+1)+7 below it
+//! ```
+//!
+//! A machine keeps its seat for life, so one loss changes only a few machines' neighbours.
+
+use super::Ledger;
+use regrow_protocol::MachineId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const FAN_OUT: usize = 8;
+
+/// A machine's name in Raft. No two daemons ever share one.
+///
+/// Raft must name its first voters before anybody knows a [`MachineId`], so it cannot use those.
+pub type VoterId = u64;
+
+/// How many voters a job wants. Even with k = 1, losing a spare should not stop it.
+pub(crate) fn voters_for(k: usize) -> usize {
+    (2 * k - 1).max(3)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Voters {
+    pub wanted: usize,
+    /// Those that vote at present. Empty if the rules run without Raft.
+    pub elected: Vec<VoterId>,
+    /// Every live machine, whether it votes or not.
+    roll: BTreeMap<VoterId, MachineId>,
+    latest: VoterId,
+}
+
+impl Voters {
+    pub(super) fn new(k: usize) -> Voters {
+        let wanted = voters_for(k);
+        // The ids up to `wanted` belong to the founding voters, whether they came or not.
+        Voters { wanted, elected: Vec::new(), roll: BTreeMap::new(), latest: wanted as VoterId }
+    }
+
+    pub(super) fn enrol(&mut self, machine: MachineId, founding: Option<VoterId>) {
+        self.latest += 1;
+        self.roll.insert(founding.unwrap_or(self.latest), machine);
+    }
+
+    pub(super) fn strike(&mut self, machine: MachineId) {
+        self.roll.retain(|_, enrolled| *enrolled != machine);
+    }
+
+    pub fn machine(&self, voter: VoterId) -> Option<MachineId> {
+        self.roll.get(&voter).copied()
+    }
+
+    pub fn id_of(&self, machine: MachineId) -> Option<VoterId> {
+        self.roll().find(|&(_, enrolled)| enrolled == machine).map(|(voter, _)| voter)
+    }
+
+    pub fn roll(&self) -> impl Iterator<Item = (VoterId, MachineId)> {
+        self.roll.iter().map(|(&voter, &machine)| (voter, machine))
+    }
+
+    /// The voters that are not lost.
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
+        self.elected.iter().filter_map(|&voter| self.machine(voter))
+    }
+
+    /// How many more voters may fail and leave a majority.
+    pub(super) fn margin(&self, is_gone: impl Fn(MachineId) -> bool) -> Option<usize> {
+        let answering = self.machines().filter(|&machine| !is_gone(machine)).count();
+        (!self.elected.is_empty()).then(|| answering.saturating_sub(self.elected.len() / 2 + 1))
+    }
+
+    pub(super) fn are_complete(&self) -> bool {
+        let live = self.machines().count();
+        self.elected.is_empty() || (live == self.elected.len() && live >= self.wanted.min(self.roll.len()))
+    }
+}
+
+impl Ledger {
+    pub(crate) fn voters(&self) -> &Voters {
+        &self.voters
+    }
+
+    /// The machines that vote at present.
+    pub fn voting_machines(&self) -> Vec<MachineId> {
+        self.voters.machines().collect()
+    }
+
+    pub(crate) fn seats(&self) -> &[Option<MachineId>] {
+        &self.seats
+    }
+
+    pub(super) fn take_seat(&mut self, machine: MachineId) {
+        match self.seats.iter_mut().find(|seat| seat.is_none()) {
+            Some(seat) => *seat = Some(machine),
+            None => self.seats.push(Some(machine)),
+        }
+    }
+
+    pub(super) fn leave_seat(&mut self, machine: MachineId) {
+        let seat = self.seat_of(machine).expect("a live machine has a seat");
+        self.seats[seat] = None;
+    }
+
+    /// Those that hear of decisions from the leader.
+    pub(crate) fn top_of_tree(&self) -> Vec<MachineId> {
+        self.occupants(0)
+    }
+
+    /// Those that hear of decisions from `machine`.
+    pub(crate) fn children(&self, machine: MachineId) -> Vec<MachineId> {
+        self.seat_of(machine).map_or_else(Vec::new, |seat| self.occupants((seat + 1) * FAN_OUT))
+    }
+
+    /// `None` at the top of the tree.
+    pub(crate) fn parent(&self, machine: MachineId) -> Option<MachineId> {
+        let above = |seat: &usize| (seat / FAN_OUT).checked_sub(1);
+        let mut ancestors = std::iter::successors(self.seat_of(machine), above).skip(1);
+        ancestors.find_map(|seat| self.seats[seat].filter(|id| !self.suspects.contains(id)))
+    }
+
+    /// The machines in a row of seats, and those below any seat that is empty or suspect.
+    fn occupants(&self, first: usize) -> Vec<MachineId> {
+        let mut found = Vec::new();
+        for seat in first..self.seats.len().min(first + FAN_OUT) {
+            found.extend(self.seats[seat]);
+            if self.seats[seat].is_none_or(|id| self.suspects.contains(&id)) {
+                found.extend(self.occupants((seat + 1) * FAN_OUT));
+            }
+        }
+        found
+    }
+
+    fn seat_of(&self, machine: MachineId) -> Option<usize> {
+        self.seats.iter().position(|&seat| seat == Some(machine))
+    }
+}
