@@ -1,6 +1,6 @@
 //! All of an event loop's connections on one lane.
 //!
-//! ```ignore
+//! ```text
 //! loop {
 //!     poll.poll(&mut events, Some(if mesh.has_backlog() { Duration::ZERO } else { TICK }))?;
 //!     for event in &events {
