@@ -1,1 +1,39 @@
+//! Captures the calling process into an image, and turns a fresh process into the captured one.
+//!
+//! It works for x86-64 Linux with glibc, needs no privilege and no help from the program, and knows
+//! nothing of MPI. State comes back by one of three routes:
+//!
+//! | State | Travels in | Put back by |
+//! |---|---|---|
+//! | memory, descriptors, working directory | the image's manifest | a script of system calls (`restore`) |
+//! | registers and all else that a thread owns | that thread's own stack | the thread itself (`thread`) |
+//! | signal actions, timers, limits | the stack of [`capture`] | [`capture`], as it returns again (`process`) |
+//!
+//! One rule shapes all of the capturing side: **while threads are parked, nothing allocates or calls
+//! into libc's I/O**. A parked thread may hold any lock, and libc's wrappers may be interposed.
 
+#[cfg(not(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu")))]
+compile_error!("snapshots need x86-64 Linux with glibc");
+
+mod capture;
+mod context;
+mod error;
+mod image;
+mod launcher;
+pub mod owners;
+mod park;
+mod platform;
+mod process;
+mod procfs;
+mod restore;
+mod scratch;
+mod staging;
+mod sys;
+mod thread;
+mod timers;
+
+pub use capture::{Captured, Options, capture};
+pub use error::{CaptureError, RestoreError};
+pub use platform::platform;
+pub use restore::{RESTORE_FAILED, restore};
+pub use staging::Staging;

@@ -1,0 +1,251 @@
+//! Saves the table of descriptors: for each, where to get it again, or why that is impossible.
+
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{self, CWD, FileType, OFlags, SeekFrom, Stat};
+use rustix::io::{self, Errno, FdFlags, Result};
+use rustix::pipe::{self, PipeFlags, SpliceFlags};
+
+use super::writer::Writer;
+use crate::image::{Descriptor, Lock, LockKind, Record, Source};
+use crate::procfs::{self, Lossy, ProcPath};
+use crate::scratch::{LEFT_OUT, Table};
+use crate::{launcher, sys};
+
+#[derive(Clone, Copy)]
+pub struct OpenFile {
+    pub fd: RawFd,
+    status: Stat,
+    flags: OFlags,
+}
+
+pub fn save(
+    writer: &mut Writer,
+    ignored: &[RawFd],
+    files: &mut Table<OpenFile>,
+    text: &mut Table<u8>,
+) -> Result<()> {
+    for (index, &fd) in ignored.iter().enumerate() {
+        if fd >= 0 && !ignored[..index].contains(&fd) {
+            let close_on_exec = closes_on_exec(fd);
+            let inherited = Descriptor { fd, close_on_exec, flags: 0, offset: 0, source: Source::Inherited };
+            writer.record(&Record::Descriptor(inherited))?;
+        }
+    }
+    list(ignored, files)?;
+    (0..files.len()).try_for_each(|index| save_one(writer, files, index, text))
+}
+
+fn list(ignored: &[RawFd], files: &mut Table<OpenFile>) -> Result<()> {
+    files.clear();
+    let directory = procfs::open(c"/proc/thread-self/fd")?;
+    procfs::for_each_number(&directory, |fd| {
+        if fd == directory.as_raw_fd() || ignored.contains(&fd) {
+            return Ok(());
+        }
+        files.push(OpenFile {
+            fd,
+            status: fs::fstat(sys::borrow(fd))?,
+            flags: fs::fcntl_getfl(sys::borrow(fd))?,
+        })
+    })
+}
+
+fn closes_on_exec(fd: RawFd) -> bool {
+    io::fcntl_getfd(sys::borrow(fd)).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC))
+}
+
+fn save_one(writer: &mut Writer, files: &[OpenFile], index: usize, text: &mut Table<u8>) -> Result<()> {
+    let (file, fd) = (&files[index], files[index].fd);
+    let mut buffer = [0; libc::PATH_MAX as usize];
+    let name = file.name(&mut buffer)?;
+    if procfs::contains(name, LEFT_OUT) {
+        return Ok(());
+    }
+    let source = match source(files, index, name, text)? {
+        Ok(source) => source,
+        Err(what) => return writer.refuse(format_args!("{what} ({}, descriptor {fd})", Lossy(name))),
+    };
+    let offset = fs::tell(file.borrow()).unwrap_or(0);
+    let descriptor =
+        Descriptor { fd, close_on_exec: closes_on_exec(fd), flags: file.flags.bits(), offset, source };
+    writer.record(&Record::Descriptor(descriptor))?;
+    match source {
+        _ if writer.has_refused() => Ok(()),
+        Source::Path { .. } => save_locks(writer, file, text),
+        Source::Unlinked { .. } => save_unlinked_contents(writer, file),
+        Source::Pipe { capacity } => save_pipe_contents(writer, file, files, capacity),
+        _ => Ok(()),
+    }
+}
+
+/// The inner error says what the descriptor is, if it cannot come back.
+fn source<'n>(
+    files: &[OpenFile],
+    index: usize,
+    name: &'n [u8],
+    text: &mut Table<u8>,
+) -> Result<std::result::Result<Source<'n>, &'static str>> {
+    let file = &files[index];
+    if let Some(stream) = launcher::stream_of(file.fd, &file.status) {
+        return Ok(Ok(Source::Launcher(stream)));
+    }
+    let earlier = || files[..index].iter().filter(|other| other.is(&file.status));
+    if let Some(original) = earlier().find(|other| other.shares_description_with(file)) {
+        return Ok(Ok(Source::Duplicate(original.fd)));
+    }
+    let first_or_sibling = |first| earlier().next().map_or(first, |other| Source::Sibling(other.fd));
+    let last_slash = name.iter().rposition(|&byte| byte == b'/').unwrap_or(0);
+    // NFS keeps an unlinked file under a hidden name, until this machine closes it or dies.
+    let unlinked = file.status.st_nlink == 0 || name[last_slash..].starts_with(b"/.nfs");
+    let size = file.status.st_size as u64;
+
+    Ok(match FileType::from_raw_mode(file.status.st_mode) {
+        _ if name == b"anon_inode:[eventfd]" => {
+            let info = file.info(text)?;
+            let count = procfs::hex(procfs::value(info, "eventfd-count:")?)?;
+            Ok(Source::EventCounter {
+                count,
+                semaphore: procfs::value(info, "eventfd-semaphore:") == Ok(b"1"),
+            })
+        }
+        FileType::Socket => Err("a socket"),
+        FileType::Fifo if name.starts_with(b"pipe:") && is_private_pipe(file, files)? => {
+            Ok(first_or_sibling(Source::Pipe { capacity: pipe::fcntl_getpipe_size(file.borrow())? as u32 }))
+        }
+        FileType::Fifo => Err("a pipe to another process"),
+        _ if !name.starts_with(b"/") => Err("a kernel object"),
+        FileType::RegularFile if unlinked => {
+            Ok(first_or_sibling(Source::Unlinked { directory: &name[..last_slash], size }))
+        }
+        FileType::RegularFile => Ok(Source::Path { path: name, size: Some(size) }),
+        FileType::Directory if unlinked => Err("a deleted directory"),
+        _ if launcher::can_be_reopened(&file.status) => Ok(Source::Path { path: name, size: None }),
+        _ => Err("a device or GPU"),
+    })
+}
+
+impl OpenFile {
+    pub fn is(&self, status: &Stat) -> bool {
+        (self.status.st_dev, self.status.st_ino) == (status.st_dev, status.st_ino)
+    }
+
+    fn borrow(&self) -> BorrowedFd<'static> {
+        sys::borrow(self.fd)
+    }
+
+    fn access(&self) -> OFlags {
+        self.flags & OFlags::ACCMODE
+    }
+
+    fn info<'t>(&self, text: &'t mut Table<u8>) -> Result<&'t [u8]> {
+        procfs::read(ProcPath::new(format_args!("/proc/thread-self/fdinfo/{}", self.fd)).as_c_str(), text)
+    }
+
+    /// Its path, with this process's own directory in `/proc` named so that it survives a new pid.
+    fn name<'b>(&self, buffer: &'b mut [u8]) -> Result<&'b [u8]> {
+        const SELF: &[u8] = b"/proc/self/";
+        let link = ProcPath::new(format_args!("/proc/thread-self/fd/{}", self.fd));
+        let end = SELF.len() + fs::readlinkat_raw(CWD, link.as_c_str(), &mut buffer[SELF.len()..])?;
+        let own = ProcPath::new(format_args!("/proc/{}/", sys::pid()));
+        let own = own.as_c_str().to_bytes();
+        if !buffer[SELF.len()..end].starts_with(own) {
+            return Ok(&buffer[SELF.len()..end]);
+        }
+        buffer[own.len()..][..SELF.len()].copy_from_slice(SELF);
+        Ok(&buffer[own.len()..end])
+    }
+
+    /// Duplicates share their status flags, so flip one and look. Unlike `kcmp`, this is never forbidden.
+    fn shares_description_with(&self, other: &OpenFile) -> bool {
+        if self.flags != other.flags || fs::fcntl_setfl(self.borrow(), self.flags ^ OFlags::NONBLOCK).is_err()
+        {
+            return false;
+        }
+        let seen = fs::fcntl_getfl(other.borrow());
+        let _ = fs::fcntl_setfl(self.borrow(), self.flags);
+        seen.is_ok_and(|flags| flags != other.flags)
+    }
+}
+
+/// Whether the other end is in this process too, or closed everywhere.
+fn is_private_pipe(end: &OpenFile, files: &[OpenFile]) -> Result<bool> {
+    if files.iter().any(|other| other.is(&end.status) && other.access() != end.access()) {
+        return Ok(true);
+    }
+    let mut polled = [PollFd::from_borrowed_fd(end.borrow(), PollFlags::empty())];
+    poll(&mut polled, Some(&Timespec::default()))?;
+    Ok(polled[0].revents().intersects(PollFlags::HUP | PollFlags::ERR))
+}
+
+fn save_pipe_contents(writer: &mut Writer, end: &OpenFile, files: &[OpenFile], capacity: u32) -> Result<()> {
+    let reader = files.iter().find(|other| other.is(&end.status) && other.access() != OFlags::WRONLY);
+    let Some(reader) = reader.filter(|reader| io::ioctl_fionread(reader.borrow()) != Ok(0)) else {
+        return Ok(());
+    };
+    // `tee` leaves the bytes where they are.
+    let (copy, into_copy) = pipe::pipe_with(PipeFlags::CLOEXEC)?;
+    pipe::fcntl_setpipe_size(&into_copy, capacity as usize)?;
+    pipe::tee(reader.borrow(), into_copy, capacity as usize, SpliceFlags::NONBLOCK)?;
+    save_contents(writer, end.fd, 0, |chunk, _| io::read(&copy, chunk))
+}
+
+fn save_unlinked_contents(writer: &mut Writer, file: &OpenFile) -> Result<()> {
+    // Our own description can read even if the program's cannot, and has its own offset.
+    let own = procfs::open(ProcPath::of_fd(file.fd).as_c_str())?;
+    let mut end = 0;
+    loop {
+        let start = match fs::seek(&own, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return Ok(()),
+            start => start?,
+        };
+        end = fs::seek(&own, SeekFrom::Hole(start))?;
+        save_contents(writer, file.fd, start, |chunk, at| {
+            let len = chunk.len().min((end - at) as usize);
+            io::pread(&own, &mut chunk[..len], at)
+        })?;
+    }
+}
+
+/// Saves what `read` yields, until it yields nothing, as the contents of `fd` from `offset` on.
+fn save_contents(
+    writer: &mut Writer,
+    fd: RawFd,
+    offset: u64,
+    mut read: impl FnMut(&mut [u8], u64) -> Result<usize>,
+) -> Result<()> {
+    let mut chunk = [0; 1 << 14];
+    let mut contents = writer.bytes(&[])?;
+    loop {
+        match read(&mut chunk, offset + contents.len)? {
+            0 => return writer.record(&Record::Contents { fd, offset, contents }),
+            len => contents.len += writer.bytes(&chunk[..len])?.len,
+        }
+    }
+}
+
+/// Reads lines such as `lock: 1: POSIX ADVISORY WRITE 77 fe:00:1234 0 EOF`.
+fn save_locks(writer: &mut Writer, file: &OpenFile, text: &mut Table<u8>) -> Result<()> {
+    for line in procfs::values(file.info(text)?, "lock:") {
+        let word = |index| procfs::words(line).nth(index).unwrap_or_default();
+        let kind = match word(1) {
+            b"FLOCK" => LockKind::Flock,
+            b"POSIX" => LockKind::Posix,
+            b"OFDLCK" => LockKind::OpenFile,
+            // NFS holds these by itself, and will again.
+            b"DELEG" => continue,
+            _ => return writer.refuse(format_args!("a lease on a file (descriptor {})", file.fd)),
+        };
+        let start = procfs::decimal(word(6))?;
+        let len = if word(7) == b"EOF" { 0 } else { procfs::decimal(word(7))? + 1 - start };
+        writer.record(&Record::Lock(Lock {
+            fd: file.fd,
+            kind,
+            exclusive: word(3) == b"WRITE",
+            start,
+            len,
+        }))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! Saves the address space: every mapping, and the pages that cannot be had from a file.
+
+use std::ffi::CStr;
+
+use arrayvec::ArrayVec;
+use rustix::fs::{FileType, Stat};
+use rustix::io::Result;
+
+use super::descriptors::OpenFile;
+use super::identities::Identities;
+use super::pagemap::Pagemap;
+use super::writer::Writer;
+use crate::image::{Backing, Mapping, Pages, Record};
+use crate::procfs::{self, Area, Lossy};
+use crate::scratch::{LEFT_OUT, Table};
+use crate::sys::{USER_TOP, syscall};
+
+enum Treatment<'a> {
+    /// Map it again, and copy the pages that the process has written to its own copy.
+    Remap(Backing<'a>),
+    /// Its file is gone, so copy all of it. It comes back as anonymous memory.
+    CopyWhole,
+    Refuse(&'static str),
+}
+
+pub fn save(
+    writer: &mut Writer,
+    open: &[OpenFile],
+    identities: &mut Identities,
+    text: &mut Table<u8>,
+) -> Result<()> {
+    let pagemap = Pagemap::open()?;
+    // Not smaps: that walks every page table, only to count.
+    for line in procfs::lines(procfs::read(c"/proc/thread-self/maps", text)?) {
+        let area = Area::parse(line)?;
+        let of_the_kernel = area.start >= USER_TOP || area.is_vdso_part() || area.name == b"[uprobes]";
+        if of_the_kernel || procfs::contains(area.name, LEFT_OUT) {
+            continue;
+        }
+        let mapping = |backing| {
+            Record::Mapping(Mapping {
+                start: area.start,
+                end: area.end,
+                protection: area.protection,
+                backing,
+            })
+        };
+        match treatment(&area, open, identities) {
+            Treatment::Refuse(what) => writer.refuse(format_args!("{what} ({})", Lossy(area.name)))?,
+            _ if writer.has_refused() => {}
+            Treatment::Remap(backing) => {
+                writer.record(&mapping(backing))?;
+                if !area.shared {
+                    copy_written(writer, &area, &pagemap)?;
+                }
+            }
+            Treatment::CopyWhole => {
+                writer.record(&mapping(Backing::Anonymous))?;
+                // Pages beyond the end of the file cannot be read, by us or by the program.
+                let contents =
+                    while_readable(&area, || writer.readable_pages(area.start, area.end - area.start))?;
+                writer.record(&Record::Pages(Pages { address: area.start, contents, huge: false }))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities) -> Treatment<'a> {
+    let Area { name: path, offset, shared, .. } = *area;
+    match path {
+        b"[stack]" => return Treatment::Remap(Backing::Stack),
+        b"" | b"[heap]" | b"/dev/zero" if !shared => return Treatment::Remap(Backing::Anonymous),
+        _ if path.starts_with(b"[anon:") => return Treatment::Remap(Backing::Anonymous),
+        _ if path.starts_with(b"/dev/zero") || path.starts_with(b"[anon_shmem:") => {
+            return Treatment::Refuse("shared anonymous memory");
+        }
+        _ if !path.starts_with(b"/") => return Treatment::Refuse("memory shared with the kernel"),
+        _ if shared && path.starts_with(b"/dev/shm/") => return Treatment::Refuse("shared memory"),
+        _ => {}
+    }
+    let mut buffer = ArrayVec::new();
+    let Some((c_path, status)) = look_up(path, &mut buffer) else {
+        return if shared { Treatment::Refuse("shared memory") } else { Treatment::CopyWhole };
+    };
+    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
+        return Treatment::Refuse("the memory of a device or GPU");
+    }
+    if shared && i32::from(area.protection) & libc::PROT_WRITE != 0 {
+        return Treatment::Remap(Backing::WrittenFile { path, offset });
+    }
+    match identities.of(c_path, &status, open) {
+        Ok(identity) => Treatment::Remap(Backing::File { path, offset, shared, identity }),
+        Err(_) if shared => Treatment::Refuse("a shared mapping of a file that cannot be read"),
+        Err(_) => Treatment::CopyWhole,
+    }
+}
+
+/// `None` if the file is gone: the kernel then adds " (deleted)" to its name.
+fn look_up<'b>(path: &[u8], buffer: &'b mut ArrayVec<u8, 4096>) -> Option<(&'b CStr, Stat)> {
+    buffer.try_extend_from_slice(path).ok()?;
+    buffer.try_push(0).ok()?;
+    let path = CStr::from_bytes_with_nul(buffer).ok()?;
+    Some((path, rustix::fs::stat(path).ok()?))
+}
+
+fn copy_written(writer: &mut Writer, area: &Area, pagemap: &Pagemap) -> Result<()> {
+    pagemap.for_each_run(area.start..area.end, &mut |run| {
+        let (start, end) = (run.addresses.start, run.addresses.end);
+        // SAFETY: the pages exist and are readable, and no thread is running that could unmap them.
+        let contents =
+            while_readable(&Area { start, end, ..*area }, || unsafe { writer.pages(start, end - start) })?;
+        writer.record(&Record::Pages(Pages { address: start, contents, huge: run.huge }))
+    })
+}
+
+/// Pages keep their contents under `PROT_NONE`.
+fn while_readable<T>(area: &Area, copy: impl FnOnce() -> Result<T>) -> Result<T> {
+    let protection = i32::from(area.protection);
+    if protection & libc::PROT_READ != 0 {
+        return copy();
+    }
+    // SAFETY: this adds an access, then takes away only that, while nothing else runs.
+    let protect =
+        |protection| unsafe { syscall!(SYS_mprotect, area.start, area.end - area.start, protection) };
+    protect(protection | libc::PROT_READ)?;
+    let copied = copy();
+    protect(protection)?;
+    copied
+}

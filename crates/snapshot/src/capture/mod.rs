@@ -1,0 +1,220 @@
+//! Stop and copy: park the other threads, write the image into staging, and let them go.
+
+mod descriptors;
+mod identities;
+mod memory;
+mod pagemap;
+mod writer;
+
+use std::os::fd::RawFd;
+use std::sync::{Mutex, PoisonError};
+
+use rustix::io::Errno;
+
+use self::descriptors::OpenFile;
+use self::identities::Identities;
+use self::writer::Writer;
+use crate::error::{Doing, Failure};
+use crate::image::{self, Record};
+use crate::park::{Link, Parked};
+use crate::platform::Host;
+use crate::process::Process;
+use crate::procfs::{self, Lossy, ProcPath};
+use crate::restore::abandon;
+use crate::scratch::{self, Table};
+use crate::staging::Sink;
+use crate::sys::{SignalsBlocked, syscall};
+use crate::thread::Rseq;
+use crate::{CaptureError, Staging, context};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options<'a> {
+    /// Descriptors that a restored process inherits, at the same numbers, from the restoring one.
+    /// The launcher's stdin, stdout and stderr are inherited too, wherever the program has moved them.
+    pub ignore_fds: &'a [RawFd],
+    /// Succeed even if something cannot come back. The image then holds only the names of those things.
+    pub force: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Captured {
+    /// The first `len` bytes of staging are the image. It restores only if `unrestorable` is empty.
+    Original { len: u64, unrestorable: Vec<String> },
+    /// This is a new process. Mappings of memfds named `regrow-*` are gone, and so are their
+    /// descriptors, unless they were inherited.
+    Restored,
+}
+
+/// All the memory that a capture works in. None of it is in the image.
+pub(crate) struct Workspace {
+    pub sink: Sink,
+    manifest: Table<u8>,
+    text: Table<u8>,
+    files: Table<OpenFile>,
+    identities: Identities,
+}
+
+impl Workspace {
+    pub fn new(sink: Sink) -> Result<Self, Errno> {
+        let identities = Identities::new()?;
+        Ok(Self { sink, manifest: Table::new()?, text: Table::new()?, files: Table::new()?, identities })
+    }
+}
+
+/// Copies the calling process into `staging`. Returns once here, and once in each process restored
+/// from the image. Any thread may call it.
+///
+/// `while_paused` runs in the original, after a successful copy, while the other threads are still
+/// parked. It must not allocate or take a lock. Those threads are parked by a signal, so calls that
+/// the kernel never restarts (`nanosleep`, `poll`) return `EINTR` in them.
+pub fn capture(
+    staging: &mut Staging,
+    options: &Options,
+    while_paused: &mut dyn FnMut(),
+) -> Result<Captured, CaptureError> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+
+    // Whatever allocates or takes a lock on first use has its first use here.
+    let host = Host::get().doing("examine the vdso")?;
+    Rseq::get();
+    let workspace = staging.workspace().doing("map the staging memory")?;
+    workspace.sink.prepare().doing("map the staging memory")?;
+
+    let len = match pause(workspace, host, options, while_paused)? {
+        Outcome::Restored => return Ok(Captured::Restored),
+        Outcome::Refused => None,
+        Outcome::Copied { len } => Some(len),
+    };
+    let unrestorable = image::records(&workspace.manifest)
+        .filter_map(
+            |record| if let Ok(Record::Unrestorable(name)) = record { Some(name.to_owned()) } else { None },
+        )
+        .collect();
+    match len {
+        Some(len) => Ok(Captured::Original { len, unrestorable }),
+        None => Err(CaptureError::Unsupported(unrestorable)),
+    }
+}
+
+enum Outcome {
+    Copied { len: u64 },
+    Refused,
+    Restored,
+}
+
+fn pause(
+    workspace: &mut Workspace,
+    host: &Host,
+    options: &Options,
+    while_paused: &mut dyn FnMut(),
+) -> Result<Outcome, Failure> {
+    let _blocked = SignalsBlocked::new();
+    let own = Link::for_this_thread();
+    let parked = Parked::all(&own, &mut workspace.text).doing("stop the other threads")?;
+    let process = Process::save(&parked, &mut workspace.text).doing("read signals and timers")?;
+
+    let mut outcome = Ok(Outcome::Refused);
+    let resumed = context::mark(&own.thread.context, &mut || {
+        outcome = write_image(workspace, host, options, &parked, &process);
+    });
+    if let Some(message) = resumed {
+        scratch::note_restore();
+        parked.resume(message);
+        if process.restore(&parked).is_err() {
+            abandon("the kernel refused a timer, a signal or a limit");
+        }
+        return Ok(Outcome::Restored);
+    }
+    if let Ok(Outcome::Copied { .. }) = outcome {
+        while_paused();
+    }
+    outcome
+}
+
+fn write_image(
+    workspace: &mut Workspace,
+    host: &Host,
+    options: &Options,
+    parked: &Parked,
+    process: &Process,
+) -> Result<Outcome, Failure> {
+    let Workspace { sink, manifest, text, files, identities } = workspace;
+    let mut writer = Writer::new(sink, manifest).doing("write to the staging memory")?;
+    refuse_stragglers(&mut writer, parked, text).doing("list the threads")?;
+    refuse_children(&mut writer, parked, text).doing("list the child processes")?;
+    if process.timers().incomplete {
+        let name = format_args!("a timer on one thread's CPU clock, or more than 64 timers");
+        writer.refuse(name).doing("list the timers")?;
+    }
+    descriptors::save(&mut writer, options.ignore_fds, files, text).doing("save the open files")?;
+    memory::save(&mut writer, files, identities, text).doing("copy memory into staging")?;
+    save_process(&mut writer, host, parked, text).doing("describe the process")?;
+    if writer.has_refused() && !options.force {
+        return Ok(Outcome::Refused);
+    }
+    Ok(Outcome::Copied { len: writer.finish().doing("write to the staging memory")? })
+}
+
+fn refuse_stragglers(writer: &mut Writer, parked: &Parked, text: &mut Table<u8>) -> Result<(), Errno> {
+    parked.for_each_straggler(|tid| {
+        let path = ProcPath::new(format_args!("/proc/self/task/{tid}/comm"));
+        let name = Lossy(procfs::read(path.as_c_str(), text).unwrap_or_default().trim_ascii());
+        writer.refuse(format_args!("a thread that will not stop for a checkpoint ({name}, tid {tid})"))
+    })?;
+    if !parked.is_complete() && !writer.has_refused() {
+        writer.refuse(format_args!("a thread that stopped too late for the checkpoint"))?;
+    }
+    Ok(())
+}
+
+fn refuse_children(writer: &mut Writer, parked: &Parked, text: &mut Table<u8>) -> Result<(), Errno> {
+    for thread in parked.threads() {
+        let path = ProcPath::new(format_args!("/proc/self/task/{}/children", thread.captured_tid));
+        for child in procfs::words(procfs::read(path.as_c_str(), text)?) {
+            let path = ProcPath::new(format_args!("/proc/{}/comm", Lossy(child)));
+            let mut name = [0; 16];
+            let len = procfs::open(path.as_c_str()).and_then(|file| rustix::io::read(file, &mut name));
+            let name = Lossy(name[..len.unwrap_or(0)].trim_ascii());
+            writer.refuse(format_args!("a child process ({name}, pid {})", Lossy(child)))?;
+        }
+    }
+    Ok(())
+}
+
+fn save_process(
+    writer: &mut Writer,
+    host: &Host,
+    parked: &Parked,
+    text: &mut Table<u8>,
+) -> Result<(), Errno> {
+    let mut directory = [0u8; libc::PATH_MAX as usize];
+    // SAFETY: the kernel fills at most the buffer, and returns a length that counts the NUL.
+    let directory = match unsafe { syscall!(SYS_getcwd, directory.as_mut_ptr(), directory.len()) } {
+        Ok(len) => &directory[..len - 1],
+        Err(_) => return writer.refuse(format_args!("a working directory that has been deleted")),
+    };
+    let Some(main) = parked.main_thread().filter(|_| !writer.has_refused()) else { return Ok(()) };
+
+    // Fields are numbered as in proc(5). The second is a name, which may contain anything.
+    let status = procfs::read(c"/proc/self/stat", text)?;
+    let after_name = status.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+    let field =
+        |number: usize| procfs::decimal(procfs::words(after_name).nth(number - 3).unwrap_or_default());
+    // SAFETY: asking for an impossible break only reports the present one.
+    let heap_end = unsafe { syscall!(SYS_brk, 0)? } as u64;
+    #[rustfmt::skip]
+    let bounds = [
+        field(26)?, field(27)?, field(45)?, field(46)?, field(47)?, heap_end,
+        field(28)?, field(48)?, field(49)?, field(50)?, field(51)?,
+    ];
+    writer.record(&Record::Process(image::Process {
+        platform: host.platform,
+        vdso_at: host.vdso_parts.first().map_or(0, |part| part.start),
+        bounds,
+        auxiliary_vector: procfs::read(c"/proc/self/auxv", text)?,
+        directory,
+        stack_pointer: main.context.stack_pointer() as u64,
+        thread_pointer: main.pointer as u64,
+    }))
+}

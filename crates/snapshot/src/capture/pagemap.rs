@@ -1,0 +1,151 @@
+//! Finds the pages that exist only in this process: written, and so in no file.
+
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use rustix::io::{Errno, Result};
+
+use crate::procfs;
+use crate::sys::{PAGE, syscall};
+
+pub struct Run {
+    pub addresses: Range<u64>,
+    pub huge: bool,
+}
+
+pub struct Pagemap {
+    file: OwnedFd,
+    /// The kinds of page that `PAGEMAP_SCAN` is to skip, or `None` if the kernel has no such call.
+    skipped: Option<u64>,
+}
+
+const PAGEMAP_SCAN: u64 = 0xc060_6610;
+const IS_FILE: u64 = 1 << 2;
+const IS_PRESENT: u64 = 1 << 3;
+const IS_SWAPPED: u64 = 1 << 4;
+const IS_ZERO_PAGE: u64 = 1 << 5;
+const IS_HUGE: u64 = 1 << 6;
+const IS_GUARD: u64 = 1 << 8;
+
+/// The kernel's `struct pm_scan_arg`.
+#[derive(Default)]
+#[repr(C)]
+struct Scan {
+    size: u64,
+    flags: u64,
+    start: u64,
+    end: u64,
+    walk_end: u64,
+    found: u64,
+    found_len: u64,
+    max_pages: u64,
+    inverted: u64,
+    all_of: u64,
+    any_of: u64,
+    reported: u64,
+}
+
+impl Pagemap {
+    pub fn open() -> Result<Pagemap> {
+        let mut pagemap = Pagemap { file: procfs::open(c"/proc/thread-self/pagemap")?, skipped: None };
+        // Linux has had the call since 6.7, and has told of guard pages since 6.15.
+        pagemap.skipped = [IS_FILE | IS_ZERO_PAGE | IS_GUARD, IS_FILE | IS_ZERO_PAGE]
+            .into_iter()
+            .find(|&skipped| pagemap.scan(0..PAGE, skipped, &mut |_| Ok(())).is_ok());
+        Ok(pagemap)
+    }
+
+    pub fn for_each_run(&self, within: Range<u64>, visit: &mut dyn FnMut(Run) -> Result<()>) -> Result<()> {
+        match self.skipped {
+            Some(skipped) => self.scan(within, skipped, visit),
+            None => self.read(within, visit),
+        }
+    }
+
+    /// Costs nothing for addresses that were never touched.
+    fn scan(
+        &self,
+        mut within: Range<u64>,
+        skipped: u64,
+        visit: &mut dyn FnMut(Run) -> Result<()>,
+    ) -> Result<()> {
+        let mut found = [[0u64; 3]; 128];
+        while !within.is_empty() {
+            let mut scan = Scan {
+                size: size_of::<Scan>() as u64,
+                start: within.start,
+                end: within.end,
+                found: found.as_mut_ptr() as u64,
+                found_len: found.len() as u64,
+                inverted: skipped,
+                all_of: skipped,
+                any_of: IS_PRESENT | IS_SWAPPED,
+                reported: IS_HUGE,
+                ..Scan::default()
+            };
+            // SAFETY: the kernel writes to `scan`, and to at most `found_len` entries of `found`.
+            let count = unsafe { syscall!(SYS_ioctl, self.file.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan)? };
+            within.start = scan.walk_end;
+            for &[start, end, kinds] in &found[..count] {
+                visit(Run { addresses: start..end, huge: kinds & IS_HUGE != 0 })?;
+                within.start = within.start.max(end);
+            }
+        }
+        Ok(())
+    }
+
+    /// For older kernels: eight bytes for every page, touched or not.
+    fn read(&self, within: Range<u64>, visit: &mut dyn FnMut(Run) -> Result<()>) -> Result<()> {
+        const PRESENT_OR_SWAPPED: u64 = 3 << 62;
+        const FILE_OR_GUARD: u64 = 1 << 61 | 1 << 58;
+        let mut entries = [[0u8; 8]; 1024];
+        let (mut address, mut run_start) = (within.start, None);
+        while address < within.end {
+            let wanted = entries.len().min(((within.end - address) / PAGE) as usize);
+            let entries = &mut entries[..wanted];
+            if rustix::io::pread(&self.file, entries.as_flattened_mut(), address / PAGE * 8)? != wanted * 8 {
+                return Err(Errno::IO);
+            }
+            for entry in entries.iter().map(|entry| u64::from_ne_bytes(*entry)) {
+                if entry & PRESENT_OR_SWAPPED != 0 && entry & FILE_OR_GUARD == 0 {
+                    run_start.get_or_insert(address);
+                } else if let Some(start) = run_start.take() {
+                    visit(Run { addresses: start..address, huge: false })?;
+                }
+                address += PAGE;
+            }
+        }
+        run_start.map_or(Ok(()), |start| visit(Run { addresses: start..address, huge: false }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+
+    use super::*;
+
+    #[test]
+    fn old_and_new_kernels_find_exactly_the_written_pages() {
+        const PAGES: u64 = 3000;
+        let written: Vec<u64> =
+            (0..PAGES).filter(|page| page % 3 != 1 || (1000..1100).contains(page)).collect();
+        let (len, access) = ((PAGES * PAGE) as usize, ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: a new mapping, written within its bounds.
+        let start = unsafe {
+            let start = mmap_anonymous(std::ptr::null_mut(), len, access, MapFlags::PRIVATE).unwrap();
+            let _ = madvise(start, len, Advice::LinuxNoHugepage);
+            written.iter().for_each(|page| start.cast::<u8>().add((page * PAGE) as usize).write_volatile(1));
+            start as u64
+        };
+        for pagemap in [Pagemap::open().unwrap(), Pagemap { skipped: None, ..Pagemap::open().unwrap() }] {
+            let mut found = Vec::new();
+            let mut note = |run: Run| {
+                found.extend((run.addresses.start - start) / PAGE..(run.addresses.end - start) / PAGE);
+                Ok(())
+            };
+            pagemap.for_each_run(start..start + PAGES * PAGE, &mut note).unwrap();
+            assert_eq!(found, written);
+        }
+    }
+}

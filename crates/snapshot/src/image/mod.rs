@@ -1,0 +1,209 @@
+//! The layout of an image.
+//!
+//! ```text
+//!   0         32          4096                              manifest_at
+//!   | header  | (unused)  | contents of pages, files, pipes | manifest: Record, Record, ... |
+//! ```
+//!
+//! The header is four little-endian words: magic, `manifest_at`, the manifest's length, and its hash.
+//! It is written last. The contents carry no checksum: whoever stores an image guards its bytes.
+
+#![forbid(unsafe_code)]
+
+mod parse;
+
+use std::os::fd::{AsFd, RawFd};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+pub use parse::{Image, Region};
+
+use crate::platform::Platform;
+
+/// Ends with the version of the layout.
+const MAGIC: u64 = u64::from_le_bytes(*b"regrowP1");
+pub const CONTENTS_AT: u64 = 4096;
+
+pub struct Header {
+    pub manifest: Extent,
+    hash: u64,
+}
+
+impl Header {
+    pub const LEN: usize = 32;
+
+    pub fn new(manifest_at: u64, manifest: &[u8]) -> Header {
+        Header { manifest: Extent { at: manifest_at, len: manifest.len() as u64 }, hash: xxh3_64(manifest) }
+    }
+
+    pub fn encode(&self) -> [[u8; 8]; 4] {
+        [MAGIC, self.manifest.at, self.manifest.len, self.hash].map(u64::to_le_bytes)
+    }
+}
+
+/// Bytes of the image.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub at: u64,
+    pub len: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// Names, for a user, something that cannot come back. Such an image holds no memory.
+    Unrestorable(&'a str),
+    #[serde(borrow)]
+    Process(Process<'a>),
+    /// In order of address.
+    Mapping(Mapping<'a>),
+    /// Belongs to the latest mapping.
+    Pages(Pages),
+    Descriptor(Descriptor<'a>),
+    /// Part of the unlinked file, or all that is in the pipe, that an earlier descriptor made.
+    Contents {
+        fd: RawFd,
+        offset: u64,
+        contents: Extent,
+    },
+    Lock(Lock),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process<'a> {
+    pub platform: Platform,
+    /// Where the first of the vdso's parts was.
+    pub vdso_at: u64,
+    /// The bounds of code, data, heap, stack, arguments and environment, as in `struct prctl_mm_map`.
+    pub bounds: [u64; 11],
+    pub auxiliary_vector: &'a [u8],
+    pub directory: &'a [u8],
+    /// Where the main thread resumes.
+    pub stack_pointer: u64,
+    pub thread_pointer: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mapping<'a> {
+    pub start: u64,
+    pub end: u64,
+    pub protection: u8,
+    #[serde(borrow)]
+    pub backing: Backing<'a>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Backing<'a> {
+    Anonymous,
+    /// The main stack, which grows.
+    Stack,
+    /// Pages that the image lacks are read from the file, so it must be the same one.
+    File {
+        path: &'a [u8],
+        offset: u64,
+        shared: bool,
+        identity: FileIdentity,
+    },
+    /// The program writes to the file through the mapping. As with a descriptor, the contents are the file's affair.
+    WrittenFile {
+        path: &'a [u8],
+        offset: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pages {
+    pub address: u64,
+    pub contents: Extent,
+    pub huge: bool,
+}
+
+/// What makes two files the same on different machines, where inodes and times differ.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileIdentity {
+    pub size: u64,
+    pub hash: u64,
+}
+
+impl FileIdentity {
+    pub fn of(file: impl AsFd) -> rustix::io::Result<FileIdentity> {
+        let (mut size, mut hash, mut chunk) = (0, Xxh3Default::new(), [0; 1 << 14]);
+        loop {
+            match rustix::io::pread(&file, &mut chunk, size)? {
+                0 => return Ok(FileIdentity { size, hash: hash.digest() }),
+                len => {
+                    hash.update(&chunk[..len]);
+                    size += len as u64;
+                }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Descriptor<'a> {
+    pub fd: RawFd,
+    pub close_on_exec: bool,
+    /// The access mode and status flags.
+    pub flags: u32,
+    pub offset: u64,
+    #[serde(borrow)]
+    pub source: Source<'a>,
+}
+
+/// Where a descriptor comes from in the restored process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Source<'a> {
+    /// Whatever the restoring process has at this number, if anything.
+    Inherited,
+    /// The restoring process's stdin, stdout or stderr.
+    Launcher(u8),
+    /// A `dup` of an earlier descriptor: they share an offset.
+    Duplicate(RawFd),
+    /// The same unlinked file or pipe as an earlier descriptor, opened separately.
+    Sibling(RawFd),
+    /// A file, directory or device. Only regular files have a size.
+    Path {
+        path: &'a [u8],
+        size: Option<u64>,
+    },
+    Unlinked {
+        directory: &'a [u8],
+        size: u64,
+    },
+    Pipe {
+        capacity: u32,
+    },
+    EventCounter {
+        count: u64,
+        semaphore: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lock {
+    pub fd: RawFd,
+    pub kind: LockKind,
+    pub exclusive: bool,
+    pub start: u64,
+    /// Zero reaches to the end of the file.
+    pub len: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LockKind {
+    Flock,
+    Posix,
+    OpenFile,
+}
+
+/// The records of a manifest, ending with an error if one cannot be decoded.
+pub fn records(mut manifest: &[u8]) -> impl Iterator<Item = postcard::Result<Record<'_>>> {
+    std::iter::from_fn(move || {
+        let rest = Some(std::mem::take(&mut manifest)).filter(|rest| !rest.is_empty())?;
+        Some(postcard::take_from_bytes(rest).map(|(record, rest)| {
+            manifest = rest;
+            record
+        }))
+    })
+}

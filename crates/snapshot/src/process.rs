@@ -1,0 +1,107 @@
+//! Process-wide kernel state that nothing needs to check beforehand. It travels on the stack of
+//! `capture`, and is put back while all threads are still parked.
+
+use std::array;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::fs::Mode;
+use rustix::io::Result;
+use rustix::process::umask;
+
+use crate::park::{PARK_SIGNAL, Parked};
+use crate::procfs;
+use crate::scratch::Table;
+use crate::sys::{self, SignalAction, signals_in, syscall};
+use crate::timers::Timers;
+
+pub struct Process {
+    actions: [SignalAction; 64],
+    /// Signals that are waiting for any thread. They come back once each, without their `siginfo`.
+    pending: u64,
+    timers: Timers,
+    limits: [Limit; Limit::KINDS],
+    umask: Mode,
+}
+
+impl Process {
+    pub fn save(parked: &Parked, text: &mut Table<u8>) -> Result<Process> {
+        // A timer that fires meanwhile must be saved as a timer or as a signal: not both, not neither.
+        let mut pending = save_pending(parked, text)?;
+        let timers = loop {
+            let timers = Timers::save(text)?;
+            let before = std::mem::replace(&mut pending, save_pending(parked, text)?);
+            if before == pending {
+                break timers;
+            }
+        };
+        let mask = umask(Mode::empty());
+        umask(mask);
+        Ok(Process {
+            actions: array::from_fn(|index| SignalAction::of(index as i32 + 1)),
+            pending,
+            timers,
+            limits: array::from_fn(Limit::get),
+            umask: mask,
+        })
+    }
+
+    pub fn timers(&self) -> &Timers {
+        &self.timers
+    }
+
+    pub fn restore(&self, parked: &Parked) -> Result<()> {
+        umask(self.umask);
+        for (signal, action) in (1..).zip(&self.actions) {
+            // SAFETY: the same action was installed before, and its code is back at the same address.
+            unsafe { action.install(signal) };
+        }
+        for signal in signals_in(self.pending) {
+            // SAFETY: every thread has signals blocked, so this only makes it pending again.
+            unsafe { syscall!(SYS_kill, sys::pid(), signal)? };
+        }
+        for thread in parked.threads() {
+            for signal in signals_in(thread.pending.load(SeqCst)) {
+                // SAFETY: as above.
+                unsafe { syscall!(SYS_tgkill, sys::pid(), thread.tid.load(SeqCst), signal)? };
+            }
+        }
+        self.timers.restore(parked)?;
+        // Limits come last, since the program may have lowered them below what restoring needs.
+        self.limits.iter().enumerate().try_for_each(|(kind, limit)| limit.set_as_far_as_allowed(kind))
+    }
+}
+
+/// Notes each thread's pending signals in the thread, and returns those of the process.
+fn save_pending(parked: &Parked, text: &mut Table<u8>) -> Result<u64> {
+    let not_ours = !(1 << (PARK_SIGNAL - 1));
+    for thread in parked.threads() {
+        thread.pending.store(procfs::signal_set(thread.captured_tid, "SigPnd:", text)? & not_ours, SeqCst);
+    }
+    Ok(procfs::hex(procfs::value(text, "ShdPnd:")?)? & not_ours)
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Limit {
+    pub soft: u64,
+    pub hard: u64,
+}
+
+impl Limit {
+    pub const KINDS: usize = 16;
+
+    pub fn get(kind: usize) -> Limit {
+        let mut limit = Limit::default();
+        // SAFETY: the kernel fills `limit`.
+        let _ = unsafe { syscall!(SYS_prlimit64, 0, kind, 0, &raw mut limit) };
+        limit
+    }
+
+    /// Hard limits often follow a machine's memory, and a lower one is no reason to refuse a restore.
+    pub fn set_as_far_as_allowed(self, kind: usize) -> Result<()> {
+        let allowed = Limit::get(kind).hard;
+        let limit = Limit { soft: self.soft.min(allowed), hard: self.hard.min(allowed) };
+        // SAFETY: the kernel only reads `limit`.
+        unsafe { syscall!(SYS_prlimit64, 0, kind, &raw const limit, 0) }.map(drop)
+    }
+}

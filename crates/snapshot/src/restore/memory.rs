@@ -1,0 +1,161 @@
+//! Checks the files that an image maps, and scripts the exchange of one address space for the other.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+
+use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED};
+use rustix::fs::{Mode, OFlags};
+
+use super::descriptors::Numbers;
+use super::script::Script;
+use super::{as_path, file_error};
+use crate::RestoreError;
+use crate::image::{Backing, FileIdentity, Image, Mapping, Region};
+use crate::platform::Host;
+use crate::sys::USER_TOP;
+
+const HUGE_PAGE: u64 = 2 << 20;
+
+pub struct AddressSpace<'a> {
+    image: &'a Image<'a>,
+    vdso_parts: &'a [Range<u64>],
+    /// By path, and by whether the mapping writes to the file.
+    files: HashMap<(&'a [u8], bool), OwnedFd>,
+}
+
+impl<'a> AddressSpace<'a> {
+    pub fn prepare(image: &'a Image, host: &'a Host, numbers: &Numbers) -> Result<Self, RestoreError> {
+        let mut files = HashMap::new();
+        for region in &image.regions {
+            let (path, identity) = match region.mapping.backing {
+                Backing::File { path, identity, .. } => (path, Some(identity)),
+                Backing::WrittenFile { path, .. } => (path, None),
+                Backing::Anonymous | Backing::Stack => continue,
+            };
+            if let Entry::Vacant(entry) = files.entry((path, identity.is_none())) {
+                entry.insert(numbers.move_aside(open_mapped(path, identity)?)?);
+            }
+        }
+        Ok(Self { image, vdso_parts: &host.vdso_parts, files })
+    }
+
+    pub fn vdso_len(&self) -> u64 {
+        self.vdso_parts.last().map_or(0, |last| last.end - self.vdso_parts[0].start)
+    }
+
+    pub fn is_free(&self, range: &Range<u64>) -> bool {
+        let vdso_at = self.image.process.vdso_at;
+        let mappings = self.image.regions.iter().map(|region| (region.mapping.start, region.mapping.end));
+        mappings
+            .chain([(vdso_at, vdso_at + self.vdso_len())])
+            .all(|(start, end)| end <= range.start || range.end <= start)
+    }
+
+    /// The image starts at `offset` in `file`.
+    pub fn replace(&self, script: &mut Script, file: RawFd, offset: u64) {
+        // The vdso goes by way of the script's own room, since its old and new places may overlap.
+        let (own, spare) = (script.own.clone(), script.spare());
+        script.on_failure("the kernel would not move the vdso, or clear the address space");
+        self.move_vdso(script, self.vdso_parts.first().map_or(0, |part| part.start), spare);
+        script.call(libc::SYS_munmap, &[0, own.start]);
+        script.call(libc::SYS_munmap, &[own.end, USER_TOP - own.end]);
+        self.move_vdso(script, spare, self.image.process.vdso_at);
+
+        for region in &self.image.regions {
+            self.map(script, region, file, offset);
+        }
+        self.set_bounds(script);
+    }
+
+    fn move_vdso(&self, script: &mut Script, from: u64, to: u64) {
+        const FIXED: u64 = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
+        for part in self.vdso_parts {
+            let (within, len) = (part.start - self.vdso_parts[0].start, part.end - part.start);
+            script.call(libc::SYS_mremap, &[from + within, len, len, FIXED, to + within]);
+        }
+    }
+
+    fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64) {
+        let Mapping { start, end, protection, backing } = region.mapping;
+        let fd = |path, written| self.files[&(path, written)].as_raw_fd();
+        let (flags, fd, offset, name) = match backing {
+            Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
+            Backing::Stack => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0, &b"the stack"[..]),
+            Backing::File { path, offset, shared, .. } => {
+                (if shared { MAP_SHARED } else { MAP_PRIVATE }, fd(path, false), offset, path)
+            }
+            Backing::WrittenFile { path, offset } => (MAP_SHARED, fd(path, true), offset, path),
+        };
+        let (len, protection) = (end - start, u64::from(protection));
+        let while_filling =
+            if region.pages.is_empty() { protection } else { (libc::PROT_READ | libc::PROT_WRITE) as u64 };
+
+        script
+            .on_failure(&format!("{} could not be mapped and filled at {start:#x}", as_path(name).display()));
+        script.call(
+            libc::SYS_mmap,
+            &[start, len, while_filling, (flags | MAP_FIXED) as u64, fd as u64, offset],
+        );
+        if wants_huge_pages(region) {
+            script.attempt(libc::SYS_madvise, &[start, len, libc::MADV_HUGEPAGE as u64]);
+        }
+        for pages in &region.pages {
+            // Piece by piece, so that pages which the kernel has just zeroed are still in the cache.
+            for done in (0..pages.contents.len).step_by(HUGE_PAGE as usize) {
+                let (address, len) = (pages.address + done, HUGE_PAGE.min(pages.contents.len - done));
+                let at = image_offset + pages.contents.at + done;
+                script.attempt(libc::SYS_madvise, &[address, len, libc::MADV_POPULATE_WRITE as u64]);
+                script.call_expecting(libc::SYS_pread64, &[image as u64, address, len, at], len);
+            }
+        }
+        if while_filling != protection {
+            script.call(libc::SYS_mprotect, &[start, len, protection]);
+        }
+    }
+
+    /// Tells the kernel where the heap, the stack and the arguments are now. This needs no privilege.
+    fn set_bounds(&self, script: &mut Script) {
+        const KEEP_EXECUTABLE: u64 = (u32::MAX as u64) << 32;
+        let process = &self.image.process;
+        // Code that asks the kernel where the vdso is must get the old answer, which is true again.
+        let auxiliary =
+            [script.data(process.auxiliary_vector), process.auxiliary_vector.len() as u64 | KEEP_EXECUTABLE];
+        let map: Vec<u8> =
+            process.bounds.iter().chain(&auxiliary).flat_map(|word| word.to_ne_bytes()).collect();
+        let address = script.data(&map);
+        script.on_failure("the kernel refused the bounds of the heap and the stack");
+        script.call(
+            libc::SYS_prctl,
+            &[libc::PR_SET_MM as u64, libc::PR_SET_MM_MAP as u64, address, map.len() as u64],
+        );
+    }
+}
+
+/// Memory that had huge pages gets them again. So does memory that is all but full, where they waste
+/// nothing and save most of a restore's page faults.
+fn wants_huge_pages(region: &Region) -> bool {
+    let len = region.mapping.end - region.mapping.start;
+    let saved: u64 = region.pages.iter().map(|pages| pages.contents.len).sum();
+    let dense = len >= 2 * HUGE_PAGE && saved >= len - len / 16;
+    matches!(region.mapping.backing, Backing::Anonymous)
+        && (dense || region.pages.iter().any(|pages| pages.huge))
+}
+
+/// With an identity the file is only read, and must match it.
+fn open_mapped(path: &[u8], identity: Option<FileIdentity>) -> Result<OwnedFd, RestoreError> {
+    let access = if identity.is_some() { OFlags::RDONLY } else { OFlags::RDWR };
+    let file =
+        rustix::fs::open(path, access, Mode::empty()).map_err(file_error("open the mapped file", path))?;
+    let Some(expected) = identity else { return Ok(file) };
+    let found = FileIdentity::of(&file).map_err(file_error("read the mapped file", path))?;
+    let how = if found.size != expected.size {
+        format!("it has {} bytes, not {}", found.size, expected.size)
+    } else if found.hash != expected.hash {
+        "its contents differ".to_owned()
+    } else {
+        return Ok(file);
+    };
+    Err(RestoreError::FileChanged { path: as_path(path).into(), how })
+}

@@ -1,0 +1,139 @@
+//! Turns the calling process into a captured one.
+//!
+//! All that can fail for a reason is done first, in ordinary Rust: checking the platform and opening
+//! every file. The rest replaces the very code that would do it, so it is written down as a script
+//! of system calls, and run from a corner of the address space that neither process uses.
+
+mod descriptors;
+mod memory;
+mod script;
+
+use std::convert::Infallible;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::num::NonZeroUsize;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+use self::descriptors::{Descriptors, Numbers};
+use self::memory::AddressSpace;
+use self::script::Script;
+use crate::error::Doing;
+use crate::image::{Header, Image};
+use crate::launcher::{self, Streams};
+use crate::platform::Host;
+use crate::process::Limit;
+use crate::sys::{self, SignalsBlocked, syscall};
+use crate::thread::Rseq;
+use crate::{RestoreError, procfs};
+
+/// The exit code of a process whose restore failed after the point of no return.
+pub const RESTORE_FAILED: i32 = 113;
+
+/// Becomes the process whose image starts at `offset` in `image`. Returns only if that is impossible.
+///
+/// The caller must have a single thread. Its descriptors are closed, except those that the image
+/// inherits. A failure after its memory is gone writes one line to stderr and exits with [`RESTORE_FAILED`].
+pub fn restore(image: File, offset: u64) -> RestoreError {
+    let Err(error) = try_restore(image, offset);
+    error
+}
+
+fn try_restore(file: File, offset: u64) -> Result<Infallible, RestoreError> {
+    let (header, manifest) = Header::read(&file, offset)?;
+    let image = Image::parse(&manifest, header.manifest.at)?;
+    let host = Host::get().doing("examine the vdso")?;
+    if let Some(difference) = host.platform.difference_from(&image.process.platform) {
+        return Err(RestoreError::Platform(difference));
+    }
+    check_own_process()?;
+    // The captured limits come back at the end. Until then, nothing of ours should be in the way.
+    for kind in [libc::RLIMIT_NOFILE, libc::RLIMIT_AS, libc::RLIMIT_DATA, libc::RLIMIT_NPROC] {
+        Limit { soft: u64::MAX, hard: u64::MAX }
+            .set_as_far_as_allowed(kind as usize)
+            .doing("raise a limit")?;
+    }
+
+    let numbers = Numbers::needed_by(&image);
+    let file = File::from(numbers.move_aside(file.into())?);
+    let directory =
+        rustix::fs::open(image.process.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())
+            .map_err(file_error("enter the working directory", image.process.directory))?;
+    let directory = numbers.move_aside(directory)?;
+    let space = AddressSpace::prepare(&image, host, &numbers)?;
+    let descriptors = Descriptors::prepare(&image, &numbers, &file, offset)?;
+
+    let write_script = |script: &mut Script| {
+        space.replace(script, file.as_raw_fd(), offset);
+        script.on_failure("the working directory could not be entered");
+        script.call(libc::SYS_fchdir, &[directory.as_raw_fd() as u64]);
+        descriptors.install(script);
+        script.call(libc::SYS_arch_prctl, &[sys::ARCH_SET_FS, image.process.thread_pointer]);
+    };
+    let loaded = script::load(|range| space.is_free(range), space.vdso_len(), write_script)?;
+
+    descriptors::truncate_appended(&image, &descriptors)?;
+    let _blocked = SignalsBlocked::new();
+    // Otherwise the kernel would go on writing to our old thread block, by then the program's memory.
+    Rseq::get().map_or(Ok(()), Rseq::unregister).doing("unregister rseq")?;
+    // SAFETY: we are the only thread, signals are blocked, and the script puts back a whole process.
+    unsafe { loaded.run(image.process.stack_pointer) }
+}
+
+fn check_own_process() -> Result<(), RestoreError> {
+    let threads =
+        procfs::open(c"/proc/self/task").and_then(rustix::fs::fstat).doing("count threads")?.st_nlink - 2;
+    if threads != 1 {
+        let doing = "restore into a process that has other threads";
+        return Err(RestoreError::System { doing, source: Errno::BUSY.into() });
+    }
+    let mut size = 0u32;
+    // SAFETY: the kernel fills `size`.
+    unsafe { syscall!(SYS_prctl, libc::PR_SET_MM, libc::PR_SET_MM_MAP_SIZE, &raw mut size) }
+        .doing("use PR_SET_MM_MAP, which needs a kernel built with CONFIG_CHECKPOINT_RESTORE")?;
+    Ok(())
+}
+
+fn as_path(bytes: &[u8]) -> &Path {
+    Path::new(OsStr::from_bytes(bytes))
+}
+
+fn file_error(doing: &'static str, path: &[u8]) -> impl Fn(Errno) -> RestoreError {
+    move |errno| RestoreError::File { doing, path: as_path(path).into(), source: errno.into() }
+}
+
+/// What the script leaves for the resumed main thread, which gets its address as the message.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Handover {
+    script_start: u64,
+    script_len: u64,
+    streams: Streams,
+}
+
+/// # Safety
+/// `message` is what the script resumed this thread with.
+pub(crate) unsafe fn take_over(message: NonZeroUsize) {
+    // SAFETY: the handover lies in the script's memory, which nothing uses after it has been read.
+    unsafe {
+        let handover = *(message.get() as *const Handover);
+        launcher::note_streams(handover.streams);
+        let _ = syscall!(SYS_munmap, handover.script_start, handover.script_len);
+    }
+}
+
+const FAILURE_PREFIX: &str = "regrow: the restore failed part-way: ";
+
+/// Gives up after the point of no return, when nothing in libc can be trusted yet.
+pub(crate) fn abandon(why: &str) -> ! {
+    let line = [FAILURE_PREFIX, why, "\n"].map(|part| std::io::IoSlice::new(part.as_bytes()));
+    let _ = rustix::io::writev(sys::borrow(2), &line);
+    loop {
+        // SAFETY: it does not return.
+        let _ = unsafe { syscall!(SYS_exit_group, RESTORE_FAILED) };
+    }
+}
