@@ -1,0 +1,364 @@
+//! The member thread, which gives [`Control`] its sockets and its clock.
+//!
+//! It has a thread of its own because it must answer while the rest of the daemon is busy: a machine
+//! that does not answer is replaced. Nothing in it blocks.
+
+use mio::net::{TcpStream, UdpSocket};
+use mio::{Events, Interest, Poll, Token, Waker};
+use regrow_control::{Config, Control, Output, View};
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::Proposal;
+use regrow_wire::{Connection, Credentials, Lane, Mesh};
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+const WAKER: Token = Token(0);
+const DATAGRAMS: Token = Token(1);
+/// A token for each knock that can be under way. They are used in turn, so the oldest gives way.
+const KNOCKS: Range<usize> = 2..2 + 64;
+const MESH: Range<usize> = KNOCKS.end..KNOCKS.end + (1 << 16);
+
+/// So that a flood of datagrams cannot keep the thread from its ticks.
+const DATAGRAMS_PER_TURN: usize = 4096;
+/// Room for a hello from every machine of a large job at once, if the system allows it.
+const RECEIVE_BUFFER: usize = 4 << 20;
+/// Only long messages need a connection, and they are rare, so connections are closed between them.
+const IDLE: Duration = Duration::from_secs(30);
+
+/// A handle to the thread, which ends at [`stop`](Member::stop) or when the last handle is dropped.
+#[derive(Clone)]
+pub struct Member {
+    requests: Sender<Request>,
+    waker: Arc<Waker>,
+    view: Arc<Mutex<View>>,
+}
+
+enum Request {
+    Propose(Proposal),
+    Adopt(Box<Connection>),
+    Unreachable(MachineId),
+    Stop,
+}
+
+impl Member {
+    /// `udp` is bound to the machine's address, and its TCP port must be listening already, because a
+    /// refused connection counts as a sign of death. `changed` runs on the thread after each change of
+    /// the [`view`](Member::view), and must not block.
+    pub fn spawn(
+        config: Config,
+        udp: std::net::UdpSocket,
+        credentials: Credentials,
+        changed: impl Fn() + Send + 'static,
+    ) -> io::Result<Member> {
+        assert_eq!(config.id, credentials.me, "a daemon has one identity");
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        udp.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&udp, RECEIVE_BUFFER)?;
+        let mut udp = UdpSocket::from_std(udp);
+        poll.registry().register(&mut udp, DATAGRAMS, Interest::READABLE)?;
+
+        let (requests, inbox) = mpsc::channel();
+        let member = Member { requests, waker, view: Arc::default() };
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+        let driver = Driver {
+            // The id is random, so it serves as the seed.
+            control: Control::new(config, credentials.me.0, Duration::ZERO, unix_ms),
+            started: Instant::now(),
+            mesh: Mesh::new(credentials.clone(), Lane::Control, poll.registry().try_clone()?, MESH),
+            last_used: HashMap::new(),
+            knocks: KNOCKS.map(|_| None).collect(),
+            next_knock: 0,
+            view: member.view.clone(),
+            poll,
+            udp,
+            credentials,
+            inbox,
+        };
+        thread::Builder::new().name("member".into()).spawn(move || driver.run(changed))?;
+        Ok(member)
+    }
+
+    /// Repeated until it has been decided or is void.
+    pub fn propose(&self, proposal: Proposal) {
+        self.request(Request::Propose(proposal));
+    }
+
+    /// Takes an accepted connection of the control lane.
+    pub fn adopt(&self, connection: Connection) {
+        self.request(Request::Adopt(Box::new(connection)));
+    }
+
+    /// A hint that a connection to `machine` was refused, reset or closed. A wrong one does no harm.
+    pub fn unreachable(&self, machine: MachineId) {
+        self.request(Request::Unreachable(machine));
+    }
+
+    pub fn view(&self) -> View {
+        self.view.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Makes the machine fall silent. The last view stays readable.
+    pub fn stop(&self) {
+        self.request(Request::Stop);
+    }
+
+    fn request(&self, request: Request) {
+        // After `stop` nobody listens. A failed wake-up only delays the request until the next tick.
+        if self.requests.send(request).is_ok() {
+            let _ = self.waker.wake();
+        }
+    }
+}
+
+struct Driver {
+    control: Control,
+    started: Instant,
+    poll: Poll,
+    udp: UdpSocket,
+    credentials: Credentials,
+    mesh: Mesh,
+    last_used: HashMap<MachineId, Instant>,
+    knocks: Vec<Option<(MachineId, TcpStream)>>,
+    next_knock: usize,
+    inbox: Receiver<Request>,
+    view: Arc<Mutex<View>>,
+}
+
+impl Driver {
+    fn run(mut self, changed: impl Fn()) {
+        let mut events = Events::with_capacity(256);
+        loop {
+            let is_flooded = self.receive();
+            let goes_on = self.take_requests();
+            self.control.handle_timeout(self.now());
+            self.send();
+            if let Some(view) = self.control.poll_view() {
+                *self.view.lock().unwrap_or_else(PoisonError::into_inner) = view;
+                changed();
+            }
+            if !goes_on {
+                return;
+            }
+
+            let has_more = is_flooded || self.mesh.has_backlog();
+            let wait = if has_more {
+                Duration::ZERO
+            } else {
+                self.control.poll_timeout().saturating_sub(self.now())
+            };
+            if let Err(error) = self.poll.poll(&mut events, Some(wait)) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted, "the member thread cannot wait: {error}");
+            }
+            for event in &events {
+                if !self.mesh.ready(event) && KNOCKS.contains(&event.token().0) {
+                    self.check_knock(event.token().0 - KNOCKS.start);
+                }
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Returns whether datagrams may be left.
+    fn receive(&mut self) -> bool {
+        let now = self.now();
+        self.mesh.receive(|_, peer, frame| {
+            self.last_used.insert(peer, Instant::now());
+            self.control.handle_message(now, frame);
+        });
+        let mut packet = [0; regrow_control::MAX_DATAGRAM + regrow_wire::DATAGRAM_OVERHEAD];
+        for _ in 0..DATAGRAMS_PER_TURN {
+            match self.udp.recv(&mut packet) {
+                Ok(length) => {
+                    if let Some(message) = regrow_wire::open(&self.credentials, &packet[..length]) {
+                        self.control.handle_message(now, &message);
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(error) => tracing::debug!("could not receive a datagram: {error}"),
+            }
+        }
+        true
+    }
+
+    /// Returns false if the thread is to end.
+    fn take_requests(&mut self) -> bool {
+        loop {
+            match self.inbox.try_recv() {
+                Ok(Request::Propose(proposal)) => self.control.propose(self.now(), proposal),
+                Ok(Request::Unreachable(machine)) => self.control.handle_unreachable(self.now(), machine),
+                Ok(Request::Adopt(connection)) => {
+                    self.last_used.insert(connection.peer(), Instant::now());
+                    self.mesh.adopt(*connection);
+                }
+                Ok(Request::Stop) | Err(TryRecvError::Disconnected) => return false,
+                Err(TryRecvError::Empty) => return true,
+            }
+        }
+    }
+
+    /// Whatever cannot be sent counts as lost on the way, which the control plane repairs.
+    fn send(&mut self) {
+        let now = Instant::now();
+        while let Some(output) = self.control.poll_output() {
+            match output {
+                Output::Datagram { address, bytes } => {
+                    if let Err(error) =
+                        self.udp.send_to(&regrow_wire::seal(&self.credentials, &bytes), address)
+                    {
+                        tracing::debug!("could not send a datagram to {address}: {error}");
+                    }
+                }
+                Output::Frame { to, address, bytes } => {
+                    self.last_used.insert(to, now);
+                    self.mesh.send(to, address, |frame| frame.extend_from_slice(&bytes));
+                }
+                Output::Knock { at, address } => self.knock(at, address),
+            }
+        }
+        for (peer, _) in self.last_used.extract_if(|_, used| now.duration_since(*used) > IDLE) {
+            self.mesh.forget(peer);
+        }
+        self.mesh.tick(now);
+        self.mesh.flush();
+        for failure in self.mesh.drain_failures() {
+            tracing::debug!("a control connection to {:?} failed: {}", failure.peer, failure.error);
+        }
+    }
+
+    /// The kernel answers a knock, so a daemon that is merely busy or paused is never refused for.
+    fn knock(&mut self, machine: MachineId, address: SocketAddr) {
+        let slot = self.next_knock;
+        self.next_knock = (slot + 1) % KNOCKS.len();
+        self.end_knock(slot);
+        let begun = TcpStream::connect(address).and_then(|mut stream| {
+            self.poll.registry().register(&mut stream, Token(KNOCKS.start + slot), Interest::WRITABLE)?;
+            Ok(stream)
+        });
+        match begun {
+            Ok(stream) => self.knocks[slot] = Some((machine, stream)),
+            Err(error) => self.knock_failed(machine, &error),
+        }
+    }
+
+    fn check_knock(&mut self, slot: usize) {
+        if let Some((machine, stream)) = self.end_knock(slot)
+            && let Ok(Some(error)) = stream.take_error()
+        {
+            self.knock_failed(machine, &error);
+        }
+    }
+
+    fn end_knock(&mut self, slot: usize) -> Option<(MachineId, TcpStream)> {
+        let (machine, mut stream) = self.knocks[slot].take()?;
+        // Closing is not enough while a child, between fork and exec, shares the socket.
+        let _ = self.poll.registry().deregister(&mut stream);
+        Some((machine, stream))
+    }
+
+    fn knock_failed(&mut self, machine: MachineId, error: &io::Error) {
+        if error.kind() == ErrorKind::ConnectionRefused {
+            self.control.handle_refused(self.now(), machine);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use regrow_control::{Founder, Standing};
+    use regrow_protocol::Life;
+    use regrow_protocol::roster::Machine;
+    use regrow_wire::{Key, Listener, Serving};
+
+    struct Daemon {
+        id: MachineId,
+        member: Member,
+        _serving: Serving,
+    }
+
+    fn bind() -> (Listener, std::net::UdpSocket) {
+        let try_port = || {
+            let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            std::net::UdpSocket::bind(listener.local_addr()).ok().map(|udp| (listener, udp))
+        };
+        std::iter::repeat_with(try_port).flatten().next().unwrap()
+    }
+
+    fn start(machines: usize, ranks: u32) -> Vec<Daemon> {
+        let key = Key::generate();
+        let sockets: Vec<_> = (0..machines).map(|_| bind()).collect();
+        let founder = |i: usize| Founder {
+            name: format!("m{i}"),
+            address: sockets[i].0.local_addr(),
+            rack: format!("r{}", i % 4),
+            slots: None,
+            spare: false,
+        };
+        let founders: Vec<Founder> = (0..machines).map(founder).collect();
+        let daemon = |((listener, udp), founder): ((Listener, _), &Founder)| {
+            let credentials = Credentials::fresh(key.clone(), true);
+            let Founder { name, address, rack, .. } = founder.clone();
+            let machine = Machine { name, rack, address, pid: 0, platform: 0, lost: false };
+            let config = Config::new(credentials.me, machine, ranks, 3, founders.clone());
+            let member = Member::spawn(config, udp, credentials.clone(), || {}).unwrap();
+            let (id, adopter) = (credentials.me, member.clone());
+            let serving = listener.serve(credentials, move |connection| adopter.adopt(connection)).unwrap();
+            Daemon { id, member, _serving: serving }
+        };
+        sockets.into_iter().zip(&founders).map(daemon).collect()
+    }
+
+    fn until(what: &str, daemons: &[Daemon], holds: impl Fn(&View) -> bool) {
+        let started = Instant::now();
+        while !daemons.iter().all(|daemon| holds(&daemon.member.view())) {
+            assert!(started.elapsed() < Duration::from_secs(120), "never saw that {what}");
+            thread::sleep(Duration::from_millis(2));
+        }
+        println!("{what}: {:?}", started.elapsed());
+    }
+
+    /// Forty machines make the start too long for a datagram, and the tree two levels deep.
+    #[test]
+    fn daemons_start_replace_the_killed_and_the_silent_and_leave() {
+        let mut daemons = start(40, 80);
+        until("the job started", &daemons, |view| view.standing == Standing::Member);
+
+        for (what, victim) in [("the killed leader was lost", 0), ("a killed machine was lost", 20)] {
+            let Daemon { id, member, _serving: serving } = daemons.remove(victim);
+            serving.stop();
+            member.stop();
+            daemons[10].member.unreachable(id);
+            until(what, &daemons, |view| view.roster.is_lost(id));
+            let roster = daemons[0].member.view().roster;
+            for (rank, placement) in (0..).zip(&roster.ranks) {
+                let life = Life { rank, incarnation: placement.incarnation };
+                let set = placement.sets.last().unwrap().version;
+                daemons[5].member.propose(Proposal::Settled { life, set });
+            }
+            until("redundancy was back", &daemons, |view| view.can_lose == 2);
+        }
+
+        let silent = daemons.remove(30);
+        silent.member.stop();
+        until("a silent machine was lost", &daemons, |view| view.roster.is_lost(silent.id));
+        assert_eq!(
+            daemons[0].member.view().roster.machines.values().filter(|machine| machine.lost).count(),
+            3
+        );
+
+        daemons[17].member.propose(Proposal::Interrupt { signal: 2 });
+        until("all could leave", &daemons, |view| view.standing == Standing::MayLeave);
+        assert!(daemons.iter().all(|daemon| daemon.member.view().roster.end.as_ref().unwrap().code == 130));
+        daemons.iter().for_each(|daemon| daemon.member.stop());
+    }
+}
