@@ -1,0 +1,198 @@
+//! The command line of `regrow`.
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{ArgAction, Args, Parser, value_parser};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Runs an MPI program so that it survives the loss of machines.
+#[derive(Debug, Parser)]
+#[command(name = "regrow", version)]
+pub enum Command {
+    /// Run a program: `init`, then one `node` per machine, then `attach`
+    Run(RunOptions),
+    /// Write a job's description and secret key to the directory JOB
+    Init {
+        job: PathBuf,
+        #[command(flatten)]
+        options: JobOptions,
+    },
+    /// Be one machine of a job
+    Node(NodeArgs),
+    /// Print a job's output from its start, and exit with the job's code
+    Attach {
+        job: PathBuf,
+        /// Start each line with its rank
+        #[arg(long)]
+        tag_output: bool,
+    },
+    /// Show a job's machines and ranks
+    Status(Question),
+    /// Show a job's failures and recoveries
+    Events(Question),
+}
+
+#[derive(Debug, Args)]
+pub struct Question {
+    pub job: PathBuf,
+    /// Answer in JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct NodeArgs {
+    /// The job directory, or a copy of it
+    pub job: PathBuf,
+    /// This machine's name. Under a new name, or one that has run before, it joins as a spare
+    #[arg(long)]
+    pub name: String,
+    /// Where to listen [default: the address that the job gives this name]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub address: Option<String>,
+    /// This machine's rack [default: the rack that the job gives this name]
+    #[arg(long)]
+    pub rack: Option<String>,
+    /// Where to keep checkpoints and spilled log [default: the job's store]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+    /// Let `regrow run` end this daemon through stdin, since ssh passes on no signals
+    #[arg(long, hide = true)]
+    pub signals_on_stdin: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct RunOptions {
+    /// The job directory [default: a new one, whose name is printed]
+    #[arg(long)]
+    pub job: Option<PathBuf>,
+    /// Start each line of output with its rank
+    #[arg(long)]
+    pub tag_output: bool,
+    #[command(flatten)]
+    pub options: JobOptions,
+}
+
+#[derive(Debug, Args)]
+pub struct JobOptions {
+    /// Ranks, placed in blocks [default: one for each slot]
+    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub ranks: Option<u32>,
+    /// Replicas; needs 2k-1 machines, and survives k-1 failures at once [default: 3, or 1 on one machine]
+    #[arg(short, value_parser = value_parser!(u32).range(1..=16))]
+    pub k: Option<u32>,
+
+    /// Lines of `host[:slots] [port=P] [rack=R] [spare]`
+    #[arg(long, value_name = "FILE", group = "where")]
+    pub hosts: Option<PathBuf>,
+    /// Instead of a file: those lines, separated by commas
+    #[arg(long, value_name = "LIST", group = "where")]
+    pub host_list: Option<String>,
+    /// Instead: M machines on this one, each with its own daemon, loopback address and store
+    #[arg(long, value_name = "M", group = "where", value_parser = value_parser!(u32).range(1..=2000))]
+    pub machines: Option<u32>,
+    /// With --machines: S more that start with no ranks
+    #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
+    pub spares: Option<u32>,
+    /// With --machines: deal them into R racks, in blocks [default: a rack each]
+    #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
+    pub racks: Option<u32>,
+    /// Give every machine this many slots
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 16))]
+    pub slots: Option<u32>,
+
+    /// Where each machine keeps checkpoints and spilled log, on its own disk
+    /// [default: under /var/tmp, or with --machines in the job directory]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+    /// The longest time between a rank's checkpoints; a filling log brings them sooner
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = duration)]
+    pub checkpoint_every: Duration,
+    /// The most sender log that one rank keeps in memory
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = size)]
+    pub log_memory: u64,
+    /// The most sender log that one rank spills to disk [default: 4 times --log-memory]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub log_spill: Option<u64>,
+    /// How long to wait for silent machines that hold the only copies, before halting
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = duration)]
+    pub wait_for_machines: Duration,
+    /// How long a machine may be silent before its ranks are restarted elsewhere
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = duration)]
+    pub failure_timeout: Duration,
+    /// `off` keeps no log, receipts or checkpoints: for measuring what they cost
+    #[arg(long, default_value = "on", action = ArgAction::Set,
+          value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
+    pub protection: bool,
+    /// Encrypt connections. They are always authenticated
+    #[arg(long)]
+    pub encrypt: bool,
+
+    /// Add to the environment of the ranks, which is otherwise this one
+    #[arg(long = "env", value_name = "NAME=VALUE", value_parser = variable)]
+    pub variables: Vec<(String, String)>,
+    /// The working directory of the ranks [default: this one]
+    #[arg(long, value_name = "DIR")]
+    pub cwd: Option<PathBuf>,
+    /// The program and its arguments, after `--`
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    pub command: Vec<String>,
+}
+
+fn duration(text: &str) -> Result<Duration, &'static str> {
+    const TEN_YEARS: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+    match humantime::parse_duration(text) {
+        Ok(Duration::ZERO) => Err("it must be longer than zero"),
+        // Longer is as good as never, and would overflow the clocks that it is added to.
+        Ok(duration) => Ok(duration.min(TEN_YEARS)),
+        Err(_) => Err("write a time such as 500ms, 30s, 5m or 2h"),
+    }
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    // A bare K, M or G is a power of two, as it is to Slurm and to `ulimit`.
+    let binary = text.ends_with(['K', 'M', 'G', 'T', 'k', 'm', 'g', 't']);
+    let text = if binary { format!("{text}iB") } else { text.to_owned() };
+    match text.parse::<bytesize::ByteSize>() {
+        Ok(size) if size.as_u64() <= 1 << 50 => Ok(size.as_u64()),
+        _ => Err("write a size such as 64MiB or 1GiB"),
+    }
+}
+
+fn variable(text: &str) -> Result<(String, String), &'static str> {
+    match text.split_once('=') {
+        Some((name, value)) if !name.is_empty() => Ok((name.to_owned(), value.to_owned())),
+        _ => Err("write NAME=VALUE"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_and_times_need_sensible_units() {
+        assert_eq!(
+            ["64MiB", "64M", "1.5GiB", "2MB", "4096"].map(size),
+            [64 << 20, 64 << 20, 3 << 29, 2_000_000, 4096].map(Ok)
+        );
+        assert!(["", "-1", "lots", "1e30"].iter().all(|text| size(text).is_err()));
+        assert_eq!(
+            ["500ms", "0.5s", "5m"].map(duration),
+            [500, 500, 300_000].map(|ms| Ok(Duration::from_millis(ms)))
+        );
+        assert!(["", "30", "0s", "-1s"].iter().all(|text| duration(text).is_err()));
+    }
+
+    #[test]
+    fn what_follows_the_program_is_its_own() {
+        for line in [
+            "regrow run -n 4 --protection off -- ./a -n 9 --",
+            "regrow run -n 4 --protection off ./a -n 9 --",
+        ] {
+            let Command::Run(run) = Command::parse_from(line.split(' ')) else { panic!() };
+            assert_eq!((run.options.ranks, run.options.protection), (Some(4), false));
+            assert_eq!(run.options.command, ["./a", "-n", "9", "--"]);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! `regrow attach`: a console that only looks on. Leaving it never affects the job.
+
+use crate::console::Console;
+use crate::report::Result;
+use crate::signals::Signals;
+use regrow_job::JobDir;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::Duration;
+
+pub fn attach(job: &Path, tag_output: bool) -> Result<i32> {
+    // Ctrl-C keeps its default action. The journal is sound however its writer dies.
+    let job = JobDir::open(job)?;
+    let mut console = Console::new(&job, tag_output)?;
+    let mut told_of_wait = false;
+    let ending = loop {
+        if let Some(ending) = console.turn(false) {
+            break ending;
+        }
+        match console.printer.failure() {
+            Some(ErrorKind::BrokenPipe) => return Ok(128 + libc::SIGPIPE),
+            Some(_) => return Ok(1),
+            None => {}
+        }
+        if !told_of_wait && !console.has_started() && console.now() > Duration::from_secs(3) {
+            told_of_wait = true;
+            console.printer.say("waiting for the job's machines to start");
+        }
+    };
+    let code = console.conclude(ending);
+    Ok(wait_for_printer(&console, code, None))
+}
+
+/// Gives the job's `code`, unless that would claim success for output that was not delivered.
+pub fn wait_for_printer(console: &Console, code: i32, signals: Option<&Signals>) -> i32 {
+    while !console.printer.has_finished() {
+        if let Some(signal) = signals.and_then(Signals::take) {
+            return 128 + signal;
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    let unprinted = console.printer.failure().is_some_and(|failure| failure != ErrorKind::BrokenPipe);
+    if code == 0 && (unprinted || console.has_lost_output()) { 1 } else { code }
+}

@@ -1,0 +1,95 @@
+//! The one console that takes the ranks' output, from daemons or from files that they left, into the journal.
+
+use super::journal::Writer;
+use super::streams::{Entry, StreamId, Streams};
+use regrow_job::{JobDir, LeftOutput};
+use regrow_protocol::message::{Message, Want};
+use regrow_protocol::roster::Roster;
+use regrow_protocol::{MachineId, Mark};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+
+/// After an error it must be dropped: what it has received may not be what the journal holds.
+pub struct Collector {
+    job: JobDir,
+    streams: Streams,
+    journal: Writer,
+}
+
+impl Collector {
+    /// `None` while another console is collecting.
+    pub fn take_over(job: &JobDir) -> io::Result<Option<Collector>> {
+        let mut streams = Streams::default();
+        let journal = Writer::open(job.path(), |stream, entry| streams.apply(stream, entry))?;
+        Ok(journal.map(|journal| Collector { job: job.clone(), streams, journal }))
+    }
+
+    pub fn handle(
+        &mut self,
+        roster: &Roster,
+        daemon: MachineId,
+        message: &Message,
+        body: &[u8],
+    ) -> io::Result<()> {
+        if let Message::Offer(offer) = message
+            && offer.base.position > self.streams.received(StreamId { rank: offer.from.rank, to: offer.to })
+        {
+            // What the sender has freed, it may have left in the job directory first.
+            self.gather_left_output(false)?;
+        }
+        match self.streams.handle(roster, daemon, message, body) {
+            Some((stream, entry)) => self.journal.append(stream, entry),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes each piece that continues its stream.
+    ///
+    /// A piece beyond a gap is taken only if the job `is_over`. Its digest cannot be known, and
+    /// a sender would take a wrong one for a replay that has diverged.
+    pub fn gather_left_output(&mut self, is_over: bool) -> io::Result<()> {
+        for piece in self.job.left_output() {
+            let stream = StreamId { rank: piece.rank, to: piece.destination };
+            if is_over && piece.positions.start > self.streams.received(stream) {
+                let gap = Entry::Gap(Mark { position: piece.positions.start, digest: 0 });
+                self.streams.apply(stream, gap);
+                self.journal.append(stream, gap)?;
+            }
+            if piece.positions.contains(&self.streams.received(stream)) {
+                self.gather(stream, &piece)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn gather(&mut self, stream: StreamId, piece: &LeftOutput) -> io::Result<()> {
+        let mut file = BufReader::with_capacity(1 << 20, File::open(&piece.path)?);
+        let mut at = piece.positions.start;
+        loop {
+            let bytes = file.fill_buf()?;
+            let length = bytes.len();
+            if length == 0 {
+                return Ok(());
+            }
+            if let Some(entry) = self.streams.accept(stream, at, bytes) {
+                self.journal.append(stream, entry)?;
+            }
+            file.consume(length);
+            at += length as u64;
+        }
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.streams.needs_sync()
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.journal.sync()?;
+        self.streams.synced();
+        Ok(())
+    }
+
+    pub fn poll_want(&mut self) -> Option<(MachineId, Want)> {
+        self.streams.poll_want()
+    }
+}

@@ -1,0 +1,283 @@
+//! The console: collects a job's output, tells of its failures, and learns how it ends.
+//!
+//! ```text
+//! daemons --> streams --> journal (on disk) --> lines --> stdout, stderr
+//!    |        \-- one console at a time --/ \-- every console --/
+//!    +------> verdict, narrator
+//! ```
+//!
+//! The job does not depend on it. Output that is not synced in the journal stays in its sender's log.
+
+mod collector;
+mod contacts;
+mod journal;
+mod lines;
+mod narrator;
+mod printer;
+mod streams;
+mod verdict;
+
+pub use verdict::Ending;
+
+use crate::client::Client;
+use crate::report::Result;
+use collector::Collector;
+use contacts::Contacts;
+use narrator::Narrator;
+use printer::Printer;
+use regrow_control::View;
+use regrow_job::{Farewell, JobDir, Reply, Request};
+use regrow_protocol::Time;
+use regrow_protocol::message::Message;
+use regrow_protocol::roster::Proposal;
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use verdict::Verdict;
+
+const TURN: Duration = Duration::from_millis(25);
+/// A rank's exit waits for a sync, so they come promptly. This only keeps a chatty job from making one per line.
+const SYNC_EVERY: Duration = Duration::from_millis(10);
+/// How often to look at the job directory, which may be on a file server.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// After the end: how long to wait for a machine that does not connect, and for one that sends nothing.
+const LAST_DIAL: Duration = Duration::from_secs(1);
+const LAST_OUTPUT: Duration = Duration::from_secs(6);
+
+pub struct Console {
+    job: JobDir,
+    client: Client,
+    contacts: Contacts,
+    /// `None` while another console collects, or the journal cannot be written.
+    collector: Option<Collector>,
+    journal_has_failed: bool,
+    verdict: Verdict,
+    narrator: Narrator,
+    pub printer: Printer,
+    /// The addresses in the job directory.
+    known: Vec<SocketAddr>,
+
+    /// Time that this process has been awake for. One that was suspended must not think the job silent.
+    now: Time,
+    last_turn: Instant,
+    next_chores: Time,
+    next_look: Time,
+    next_sync: Time,
+    /// When the end was first known, or since then output last came.
+    quiet_since: Option<Time>,
+}
+
+impl Console {
+    pub fn new(job: &JobDir, tag_output: bool) -> Result<Console> {
+        Ok(Console {
+            job: job.clone(),
+            client: Client::new(job)?,
+            contacts: Contacts::default(),
+            collector: None,
+            journal_has_failed: false,
+            verdict: Verdict::new(job.description().wait_for_machines),
+            narrator: Narrator::default(),
+            printer: Printer::start(job.path(), tag_output),
+            known: Vec::new(),
+            now: Time::ZERO,
+            last_turn: Instant::now(),
+            next_chores: Time::ZERO,
+            next_look: Time::ZERO,
+            next_sync: Time::ZERO,
+            quiet_since: None,
+        })
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn view(&self) -> &View {
+        self.verdict.view()
+    }
+
+    /// Whether any daemon is known to have started.
+    pub fn has_started(&self) -> bool {
+        self.verdict.has_started()
+    }
+
+    /// Silence counts from here on, because the caller has started the daemons.
+    pub fn note_start(&mut self) {
+        self.verdict.note_start(self.now);
+    }
+
+    /// Whether the job's end is known, and only its last output is awaited.
+    pub fn is_ending(&self) -> bool {
+        self.quiet_since.is_some()
+    }
+
+    pub fn propose(&mut self, proposal: &Proposal) {
+        self.contacts.propose(&mut self.client.mesh, proposal);
+    }
+
+    /// Works for a moment. Gives the job's end once there is nothing more to wait for.
+    ///
+    /// `daemons_live` if the caller knows of a running daemon, whatever the network suggests.
+    pub fn turn(&mut self, daemons_live: bool) -> Option<Ending> {
+        let needs_sync = self.collector.as_ref().is_some_and(Collector::needs_sync);
+        self.client.wait(if needs_sync { self.next_sync.saturating_sub(self.now) } else { TURN });
+        self.now +=
+            std::mem::replace(&mut self.last_turn, Instant::now()).elapsed().min(Duration::from_secs(1));
+
+        let collected = self.receive().and_then(|()| self.answer());
+        self.check_journal(collected);
+        self.contacts.note_failures(&mut self.client.mesh, self.quiet_since.is_some());
+        if self.now < self.next_chores {
+            return None;
+        }
+        self.next_chores = self.now + TURN;
+        if self.now >= self.next_look {
+            self.look();
+        }
+        self.chores(daemons_live)
+    }
+
+    /// Completes the journal, and has the printer finish with `ending`'s report. Gives the job's code.
+    pub fn conclude(&mut self, ending: Ending) -> i32 {
+        // A guess gives way to a farewell that has only now been written.
+        let last = self.job.last_farewell();
+        let Ending { end, committed } = match &last {
+            Some(Farewell { end, committed: true, .. }) => Ending { end: end.clone(), committed: true },
+            _ => ending,
+        };
+        let code = end.code;
+        self.take_over();
+        if let Some(mut collector) = self.collector.take() {
+            let gathered = collector.gather_left_output(committed).and_then(|()| collector.sync());
+            self.check_journal(gathered);
+        }
+        self.contacts.stop_collecting(&mut self.client.mesh);
+        self.printer.finish(match end.halted {
+            true => Some(format!("halted: {}", end.report)),
+            false => Some(end.report.clone()).filter(|report| !report.is_empty()),
+        });
+        // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
+        if last.is_none_or(|last| committed && !last.committed) {
+            let (machine, view) = ("console".to_owned(), self.view().clone());
+            // Only a later `regrow status` misses it, and says that no machine answers.
+            let _ = self.job.say_farewell(&Farewell { machine, view, ranks: Vec::new(), end, committed });
+        }
+        code
+    }
+
+    /// Whether some output may be missing because the journal could not be written.
+    pub fn has_lost_output(&self) -> bool {
+        self.journal_has_failed
+    }
+
+    fn receive(&mut self) -> io::Result<()> {
+        let mut outcome = Ok(());
+        self.client.mesh.receive(|_, daemon, frame| {
+            self.contacts.heard_from(daemon);
+            match Reply::decode(frame) {
+                Some((Reply::View(view) | Reply::Status { view, .. }, _)) => {
+                    self.verdict.hear(self.now, view)
+                }
+                Some((Reply::Output, rest)) if outcome.is_ok() => {
+                    if let (Some(collector), Some((message, body))) =
+                        (&mut self.collector, Message::decode(rest))
+                    {
+                        outcome = collector.handle(&self.verdict.view().roster, daemon, &message, body);
+                    }
+                }
+                _ => {}
+            }
+        });
+        outcome
+    }
+
+    /// Syncing here, in the loop, is what slows the senders to the pace of the disk.
+    fn answer(&mut self) -> io::Result<()> {
+        let Some(collector) = &mut self.collector else { return Ok(()) };
+        if collector.needs_sync() && self.now >= self.next_sync {
+            collector.sync()?;
+            self.journal_has_failed = false;
+            self.next_sync = self.now + SYNC_EVERY;
+            self.quiet_since = self.quiet_since.and(Some(self.now));
+            self.printer.wake();
+        }
+        while let Some((daemon, want)) = collector.poll_want() {
+            self.client.mesh.reply(daemon, |frame| Request::encode_output(&Message::Want(want), frame));
+        }
+        Ok(())
+    }
+
+    fn look(&mut self) {
+        self.next_look = self.now + LOOK_EVERY;
+        let is_in_touch = self.verdict.has_quorum(self.now) && self.contacts.any_answer();
+        if !is_in_touch && !self.is_ending() {
+            self.known = self.job.addresses();
+            if self.job.has_started() {
+                self.note_start();
+            }
+            if let Some(farewell) = self.job.last_farewell() {
+                self.verdict.read(self.now, farewell);
+            }
+        }
+        self.take_over();
+    }
+
+    fn take_over(&mut self) {
+        if self.collector.is_some() {
+            return;
+        }
+        let outcome = Collector::take_over(&self.job).and_then(|collector| {
+            self.collector = collector;
+            self.collector.as_mut().map_or(Ok(()), |collector| collector.gather_left_output(false))
+        });
+        self.check_journal(outcome);
+    }
+
+    fn check_journal(&mut self, outcome: io::Result<()>) {
+        let Err(cause) = outcome else { return };
+        self.collector = None;
+        self.contacts.stop_collecting(&mut self.client.mesh);
+        if !std::mem::replace(&mut self.journal_has_failed, true) {
+            self.printer.say(format_args!(
+                "cannot keep the job's output in {}: {cause}. The ranks hold it for now; make room, or repair the directory.",
+                self.job.path().display()
+            ));
+        }
+    }
+
+    fn chores(&mut self, daemons_live: bool) -> Option<Ending> {
+        let (mesh, view) = (&mut self.client.mesh, self.verdict.view());
+        self.narrator.tell(&view.events).iter().for_each(|line| self.printer.say(line));
+        self.contacts.follow(mesh, &view.roster);
+        if self.collector.is_some() {
+            self.contacts.collect(mesh, &view.roster);
+        }
+
+        let all_gone = !daemons_live && self.contacts.all_refuse(&view.roster, &self.known);
+        let ending = self.verdict.judge(self.now, all_gone);
+        let view = self.verdict.view();
+        match ending {
+            None => {
+                self.contacts.probe(
+                    mesh,
+                    self.now,
+                    self.verdict.has_quorum(self.now),
+                    &view.roster,
+                    &self.known,
+                );
+                None
+            }
+            Some(ending) if !ending.committed && self.collector.is_some() => Some(ending),
+            Some(ending) => {
+                let quiet = self.now - *self.quiet_since.get_or_insert(self.now);
+                let is_awaited = |machine| quiet < LAST_DIAL || mesh.is_connected(machine);
+                let (waiting, longest) = match self.collector {
+                    Some(_) => (self.contacts.awaited(view).any(is_awaited), LAST_OUTPUT),
+                    // The collector's lock is released when the journal is complete.
+                    None => (!self.journal_has_failed, 2 * LAST_OUTPUT),
+                };
+                (!waiting || quiet >= longest).then_some(ending)
+            }
+        }
+    }
+}

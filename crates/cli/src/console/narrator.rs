@@ -1,0 +1,115 @@
+//! Tells the job's events in a few lines for each failure, however many ranks it hit. Pure.
+
+use crate::report::spans;
+use regrow_control::{Event, What};
+use regrow_protocol::Rank;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Narrator {
+    /// The number of the last event told.
+    told: u64,
+    /// The ranks restarted since the job was last whole, and when the first of them was.
+    restarted: BTreeSet<Rank>,
+    since_ms: u64,
+    replaying: BTreeSet<Rank>,
+    redundancy_lost: bool,
+}
+
+impl Narrator {
+    /// The lines for those of `events` that have not been told.
+    pub fn tell(&mut self, events: &[Event]) -> Vec<String> {
+        let new = &events[events.partition_point(|event| event.number <= self.told)..];
+        self.told = new.last().map_or(self.told, |event| event.number);
+        let is_failure =
+            |event: &Event| matches!(event.what, What::RankRestarted { .. } | What::MachineLost { .. });
+        let mut lines = Vec::new();
+        for run in new.chunk_by(|a, b| is_failure(a) && is_failure(b)) {
+            lines.extend(run.iter().filter_map(|event| self.line(event)));
+            lines.extend(restarts(run));
+        }
+        lines
+    }
+
+    fn line(&mut self, event: &Event) -> Option<String> {
+        match event.what {
+            What::RankRestarted { rank, .. } => {
+                if self.restarted.is_empty() {
+                    self.since_ms = event.unix_ms;
+                }
+                self.restarted.insert(rank);
+                self.replaying.insert(rank);
+                None
+            }
+            What::RankCaughtUp { rank, .. } => (self.replaying.remove(&rank) && self.replaying.is_empty())
+                .then(|| {
+                    let seconds = event.unix_ms.saturating_sub(self.since_ms) as f64 / 1000.0;
+                    format!(
+                        "recovered: {} caught up in {seconds:.1} s",
+                        ranks(&std::mem::take(&mut self.restarted))
+                    )
+                }),
+            What::MachineLost { .. } => {
+                self.redundancy_lost = true;
+                Some(event.what.to_string())
+            }
+            What::RedundancyRestored { .. } => {
+                std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
+            }
+            // The end is told last of all, after the program's output.
+            What::Started { .. } | What::RankRestored { .. } | What::Ended(_) => None,
+            _ => Some(event.what.to_string()),
+        }
+    }
+}
+
+/// One line for each reason that ranks were restarted for.
+fn restarts(events: &[Event]) -> Vec<String> {
+    let mut by_reason: BTreeMap<&str, (BTreeSet<Rank>, BTreeSet<&str>)> = BTreeMap::new();
+    for event in events {
+        if let What::RankRestarted { rank, machine, reason, .. } = &event.what {
+            let (restarted, machines) = by_reason.entry(reason).or_default();
+            restarted.insert(*rank);
+            machines.insert(machine);
+        }
+    }
+    let line = |(reason, (restarted, machines)): (_, (_, BTreeSet<_>))| {
+        format!("restarting {} on {}: {reason}", ranks(&restarted), Vec::from_iter(machines).join(", "))
+    };
+    by_reason.into_iter().map(line).collect()
+}
+
+fn ranks(ranks: &BTreeSet<Rank>) -> String {
+    format!("rank{} {}", if ranks.len() == 1 { "" } else { "s" }, spans(ranks.iter().copied()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_machine_is_told_once_and_in_four_lines() {
+        let restart = |rank| What::RankRestarted {
+            rank,
+            incarnation: 1,
+            machine: "m8".into(),
+            reason: "m1 was lost".into(),
+        };
+        let mut story = vec![What::Started { ranks: 32, machines: 8 }];
+        story.push(What::MachineLost { machine: "m1".into(), reason: "silent".into() });
+        story.extend((4..8).map(restart));
+        story.extend((4..8).map(|rank| What::RankRestored { rank, incarnation: 1, checkpoint: 2 }));
+        story.extend((4..8).map(|rank| What::RankCaughtUp { rank, incarnation: 1 }));
+        story.push(What::RedundancyRestored { can_lose: 2 });
+        let events: Vec<_> =
+            (1..).zip(story).map(|(number, what)| Event { number, unix_ms: number * 100, what }).collect();
+
+        let mut narrator = Narrator::default();
+        let lines = [&events[..12], &events[..3], &events[5..]].map(|view| narrator.tell(view)).concat();
+        assert_eq!(lines.len(), 4, "{lines:?}");
+        assert_eq!(
+            lines[1..3],
+            ["restarting ranks 4-7 on m8: m1 was lost", "recovered: ranks 4-7 caught up in 1.1 s"]
+        );
+    }
+}

@@ -1,0 +1,278 @@
+//! The receiving end of every rank's stdout and stderr. Pure: messages in, journal entries and wants out.
+//!
+//! A stream is the same bytes at the same positions in every incarnation of its rank. Taking each
+//! position once is therefore all that it takes to show each line once.
+
+use regrow_protocol::message::{Message, Offer, Want};
+use regrow_protocol::roster::Roster;
+use regrow_protocol::{Destination, Incarnation, Life, MachineId, Mark, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How far a sender may run ahead of the console.
+const WINDOW: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId {
+    pub rank: Rank,
+    pub to: Destination,
+}
+
+/// What comes next in a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry<'a> {
+    Bytes(&'a [u8]),
+    /// Output up to this mark is gone. It was collected into a journal that has been lost.
+    Gap(Mark),
+}
+
+#[derive(Default)]
+pub struct Streams {
+    streams: BTreeMap<StreamId, Stream>,
+    /// Streams that have received more than is covered.
+    unsynced: BTreeSet<StreamId>,
+    /// Streams whose senders are owed a want.
+    owed: BTreeSet<StreamId>,
+}
+
+struct Stream {
+    received: Mark,
+    covered: Mark,
+    /// The latest incarnation heard from, and its daemon.
+    sender: Option<(Incarnation, MachineId)>,
+    rewind: Rewind,
+}
+
+/// A gap is followed by a window of payloads that are all too far ahead. One rewind serves them all.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rewind {
+    No,
+    Due,
+    Asked,
+}
+
+impl Streams {
+    pub fn received(&self, id: StreamId) -> u64 {
+        self.streams.get(&id).map_or(Mark::START, |stream| stream.received).position
+    }
+
+    /// Returns what is new in `message`, which must be in the journal before [`Streams::synced`].
+    pub fn handle<'a>(
+        &mut self,
+        roster: &Roster,
+        daemon: MachineId,
+        message: &Message,
+        body: &'a [u8],
+    ) -> Option<(StreamId, Entry<'a>)> {
+        match *message {
+            Message::Offer(Offer { from, to, base, sent, .. }) => {
+                let id = self.admit(roster, daemon, from, to)?;
+                let gap = (base.position > self.received(id)).then_some(Entry::Gap(base));
+                gap.inspect(|&gap| self.apply(id, gap));
+                let stream = self.stream(id);
+                stream.rewind = if sent > stream.received.position { Rewind::Due } else { Rewind::No };
+                self.owed.insert(id);
+                Some((id, gap?))
+            }
+            Message::Payload { from, to, at } => {
+                let id = self.admit(roster, daemon, from, to)?;
+                let stream = self.stream(id);
+                if at > stream.received.position && stream.rewind == Rewind::No {
+                    stream.rewind = Rewind::Due;
+                    self.owed.insert(id);
+                }
+                Some((id, self.accept(id, at, body)?))
+            }
+            _ => None,
+        }
+    }
+
+    /// Takes whatever part of `bytes`, which start at `at`, comes next in the stream.
+    pub fn accept<'a>(&mut self, id: StreamId, at: u64, bytes: &'a [u8]) -> Option<Entry<'a>> {
+        let repeated = usize::try_from(self.received(id).checked_sub(at)?).ok()?;
+        let entry = Entry::Bytes(bytes.get(repeated..).filter(|new| !new.is_empty())?);
+        self.apply(id, entry);
+        Some(entry)
+    }
+
+    /// Moves a stream past `entry`, as when reading back the journal.
+    pub fn apply(&mut self, id: StreamId, entry: Entry) {
+        let stream = self.stream(id);
+        stream.received = match entry {
+            Entry::Bytes(bytes) => stream.received.after(bytes),
+            Entry::Gap(mark) => mark,
+        };
+        stream.rewind = Rewind::No;
+        self.unsynced.insert(id);
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// Every entry so far is synced in the journal, so the senders may free it.
+    pub fn synced(&mut self) {
+        for id in std::mem::take(&mut self.unsynced) {
+            let stream = self.stream(id);
+            stream.covered = stream.received;
+            self.owed.insert(id);
+        }
+    }
+
+    pub fn poll_want(&mut self) -> Option<(MachineId, Want)> {
+        loop {
+            let id = self.owed.pop_first()?;
+            let stream = self.stream(id);
+            let Some((incarnation, daemon)) = stream.sender else { continue };
+            let rewind = stream.rewind == Rewind::Due;
+            if rewind {
+                stream.rewind = Rewind::Asked;
+            }
+            let Stream { received, covered, .. } = *stream;
+            let limit = received.position.saturating_add(WINDOW);
+            let of = Life { rank: id.rank, incarnation };
+            return Some((daemon, Want { of, by: id.to, incarnation: 0, received, limit, covered, rewind }));
+        }
+    }
+
+    /// The stream that `life` writes to, unless a later incarnation has been decided or heard from.
+    fn admit(&mut self, roster: &Roster, daemon: MachineId, life: Life, to: Destination) -> Option<StreamId> {
+        if matches!(to, Destination::Rank(_)) || roster.has_replaced(life) {
+            return None;
+        }
+        let id = StreamId { rank: life.rank, to };
+        let stream = self.stream(id);
+        if stream.sender.is_some_and(|(latest, _)| latest > life.incarnation) {
+            return None;
+        }
+        stream.sender = Some((life.incarnation, daemon));
+        Some(id)
+    }
+
+    fn stream(&mut self, id: StreamId) -> &mut Stream {
+        let new = Stream { received: Mark::START, covered: Mark::START, sender: None, rewind: Rewind::No };
+        self.streams.entry(id).or_insert(new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use regrow_protocol::ORIGIN;
+    use regrow_protocol::message::Pressure;
+    use regrow_protocol::roster::Placement;
+
+    /// Rank 0's stdout. Incarnation `i` speaks from machine `i`, and positions count from the origin.
+    #[derive(Default)]
+    struct Script {
+        streams: Streams,
+        roster: Roster,
+        journal: Vec<u8>,
+    }
+
+    impl Script {
+        fn deliver(&mut self, incarnation: u32, message: Message, body: &[u8]) {
+            let daemon = MachineId(incarnation.into());
+            match self.streams.handle(&self.roster, daemon, &message, body) {
+                Some((_, Entry::Bytes(bytes))) => self.journal.extend(bytes),
+                Some((_, Entry::Gap(_))) => self.journal.extend(b"<gap>"),
+                None => {}
+            }
+        }
+
+        fn offer(&mut self, incarnation: u32, freed: &[u8], sent: u64) {
+            let (from, base) = (Life { rank: 0, incarnation }, Mark::START.after(freed));
+            let offer = Offer {
+                from,
+                to: Destination::Stdout,
+                base,
+                sent: ORIGIN + sent,
+                released: u64::MAX,
+                pressure: Pressure::None,
+            };
+            self.deliver(incarnation, Message::Offer(offer), &[]);
+        }
+
+        fn payload(&mut self, incarnation: u32, at: u64, body: &[u8]) {
+            let from = Life { rank: 0, incarnation };
+            self.deliver(
+                incarnation,
+                Message::Payload { from, to: Destination::Stdout, at: ORIGIN + at },
+                body,
+            );
+        }
+
+        /// The machine that it goes to, `received`, `covered` and `rewind`.
+        fn want(&mut self) -> Option<(u64, u64, u64, bool)> {
+            let (daemon, want) = self.streams.poll_want()?;
+            assert!(want.limit > want.received.position);
+            Some((daemon.0, want.received.position - ORIGIN, want.covered.position - ORIGIN, want.rewind))
+        }
+    }
+
+    #[test]
+    fn output_is_covered_only_once_it_is_synced() {
+        let mut script = Script::default();
+        script.payload(0, 0, b"tide\n");
+        script.offer(0, b"", 5);
+        assert_eq!(script.want(), Some((0, 5, 0, false)));
+        script.streams.synced();
+        assert_eq!([script.want(), script.want()], [Some((0, 5, 5, false)), None]);
+    }
+
+    #[test]
+    fn a_loss_asks_for_one_rewind_and_each_offer_for_another() {
+        let mut script = Script::default();
+        script.payload(0, 2, b"c");
+        assert_eq!(script.want(), Some((0, 0, 0, true)));
+        script.payload(0, 3, b"d");
+        assert_eq!(script.want(), None);
+        script.offer(0, b"", 4);
+        assert_eq!(script.want(), Some((0, 0, 0, true)));
+        script.payload(0, 0, b"abcd");
+        assert_eq!(script.journal, b"abcd");
+    }
+
+    #[test]
+    fn replay_adds_only_what_is_new_and_silences_its_predecessor() {
+        let mut script = Script::default();
+        script.payload(0, 0, b"one\ntw");
+        script.payload(1, 0, b"one\ntwo\n");
+        script.payload(0, 8, b"from the grave\n");
+        script.streams.synced();
+        assert_eq!((script.want(), &script.journal[..]), (Some((1, 8, 8, false)), &b"one\ntwo\n"[..]));
+    }
+
+    #[test]
+    fn an_incarnation_that_the_roster_has_replaced_is_ignored() {
+        let mut script = Script::default();
+        let placement =
+            Placement { machine: MachineId(1), incarnation: 1, sets: vec![], recovering: true, exit: None };
+        script.roster.ranks.push(placement);
+        script.offer(0, b"", 0);
+        script.payload(0, 0, b"late");
+        assert_eq!((script.want(), script.journal.len()), (None, 0));
+    }
+
+    #[test]
+    fn a_console_without_history_starts_at_the_base() {
+        let mut script = Script::default();
+        script.offer(0, b"gone\n", 5);
+        script.payload(0, 5, b"kept\n");
+        assert_eq!(script.journal, b"<gap>kept\n");
+        assert_eq!(script.streams.poll_want().unwrap().1.received, Mark::START.after(b"gone\nkept\n"));
+    }
+
+    proptest! {
+        #[test]
+        fn any_pieces_in_any_order_give_each_byte_once(pieces in prop::collection::vec((0..200u8, 0..50u8), 0..60)) {
+            let text: Vec<u8> = (0..250).collect();
+            let mut script = Script::default();
+            for (at, len) in pieces.into_iter().chain([(0, 250)]) {
+                script.payload(0, at.into(), &text[at.into()..][..len.into()]);
+            }
+            prop_assert_eq!(script.journal, text);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The `regrow` command. Under other names it is `mpiexec`, `mpirun` and the compiler wrappers.
+
+mod address;
+mod args;
+mod attach;
+mod client;
+mod compiler;
+mod console;
+mod daemons;
+mod events;
+mod hosts;
+mod init;
+mod installation;
+mod machines;
+mod mpiexec;
+mod node;
+mod program;
+mod report;
+mod run;
+mod signals;
+mod status;
+mod survey;
+
+use args::Command;
+use clap::Parser;
+use compiler::Language;
+use report::{Result, refusal};
+use std::env;
+use std::path::PathBuf;
+
+fn main() {
+    // A rank that is being restored replaces this process's memory, so no thread or handler may exist yet.
+    if env::args_os().nth(1).is_some_and(|word| word == "__restore") {
+        regrow_node::restore();
+    }
+    std::process::exit(dispatch().unwrap_or_else(|refusal| {
+        report::say(refusal);
+        report::REFUSED
+    }));
+}
+
+fn dispatch() -> Result<i32> {
+    let called = PathBuf::from(env::args_os().next().unwrap_or_default());
+    match called.file_stem().and_then(|name| name.to_str()).unwrap_or_default() {
+        "mpiexec" | "mpirun" => mpiexec::mpiexec(&arguments()?),
+        "mpicc" => compiler::compile(Language::C, &arguments()?),
+        "mpicxx" | "mpic++" | "mpiCC" => compiler::compile(Language::Cxx, &arguments()?),
+        "mpifort" | "mpif90" | "mpif77" => compiler::compile(Language::Fortran, &arguments()?),
+        _ => match Command::parse() {
+            Command::Run(options) => run::run(&options, run::Manner::Regrow),
+            Command::Init { job, options } => init::init(&job, &options),
+            Command::Node(args) => node::node(&args),
+            Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
+            Command::Status(question) => status::status(&question),
+            Command::Events(question) => events::events(&question),
+        },
+    }
+}
+
+fn arguments() -> Result<Vec<String>> {
+    let text = |word: std::ffi::OsString| {
+        word.into_string().map_err(|word| refusal!("the argument {} is not UTF-8.", word.display()))
+    };
+    env::args_os().skip(1).map(text).collect()
+}

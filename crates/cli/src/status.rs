@@ -1,0 +1,182 @@
+//! `regrow status`: the job's machines and ranks, as JSON or as two tables.
+
+use crate::args::Question;
+use crate::report::{Result, answer, count, say, spans};
+use crate::survey::Survey;
+use bytesize::ByteSize;
+use comfy_table::{Table, presets};
+use regrow_control::JobState;
+use regrow_job::{Description, JobDir};
+use regrow_protocol::roster::End;
+use regrow_protocol::{Incarnation, Life, Rank};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+#[derive(Serialize)]
+struct Status<'a> {
+    state: JobState,
+    can_lose: u32,
+    k: u32,
+    end: Option<&'a End>,
+    machines: Vec<MachineStatus<'a>>,
+    ranks: Vec<RankStatus<'a>>,
+}
+
+/// A pid that is not known is null, and never 0, which `kill` takes for the caller's whole group.
+#[derive(Serialize)]
+struct MachineStatus<'a> {
+    name: &'a str,
+    rack: &'a str,
+    pid: Option<u32>,
+    state: &'static str,
+    address: SocketAddr,
+}
+
+/// The counters are 0 while the rank's machine is silent.
+#[derive(Serialize)]
+struct RankStatus<'a> {
+    rank: Rank,
+    machine: &'a str,
+    pid: Option<u32>,
+    incarnation: Incarnation,
+    checkpoints: u64,
+    log_bytes: u64,
+    spilled_bytes: u64,
+    deliveries: u64,
+    receipts_saved: u64,
+    recovering: bool,
+    exit: Option<i32>,
+}
+
+pub fn status(question: &Question) -> Result<i32> {
+    let job = JobDir::open(&question.job)?;
+    let survey = Survey::take(&job)?;
+    if survey.answered.is_empty() && survey.end.is_none() && job.has_started() {
+        say("no machine answers, and none has said how the job ended");
+    }
+    let status = Status {
+        state: survey.view.state,
+        can_lose: survey.view.can_lose,
+        k: job.description().k,
+        end: survey.end.as_ref(),
+        machines: machines(job.description(), &survey),
+        ranks: ranks(&survey),
+    };
+    answer(if question.json {
+        serde_json::to_string(&status).expect("it has no maps")
+    } else {
+        status.tables()
+    });
+    Ok(0)
+}
+
+/// One entry for each name, in the order of the job's list. A machine that has returned hides its former lives.
+fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<MachineStatus<'a>> {
+    let Survey { view, .. } = survey;
+    let mut by_name = BTreeMap::new();
+    for host in &description.hosts {
+        let state = match survey.failed.contains_key(&host.address) || survey.answered.is_empty() {
+            _ if !view.roster.machines.is_empty() || view.state == JobState::Halted => "lost",
+            true => "suspect",
+            false => "up",
+        };
+        let (name, rack) = (host.name.as_str(), host.rack.as_str());
+        by_name.insert(name, MachineStatus { name, rack, pid: None, state, address: host.address });
+    }
+    let (lost, live): (Vec<_>, Vec<_>) = view.roster.machines.iter().partition(|(_, machine)| machine.lost);
+    for (id, machine) in lost.into_iter().chain(live) {
+        let is_silent = survey.end.is_none() && !survey.answered.contains(id);
+        let state = match is_silent || view.suspects.contains(id) {
+            _ if machine.lost => "lost",
+            true => "suspect",
+            false => "up",
+        };
+        let (name, rack) = (machine.name.as_str(), machine.rack.as_str());
+        by_name.insert(
+            name,
+            MachineStatus { name, rack, pid: Some(machine.pid), state, address: machine.address },
+        );
+    }
+    let founders: Vec<_> =
+        description.hosts.iter().filter_map(|host| by_name.remove(host.name.as_str())).collect();
+    founders.into_iter().chain(by_name.into_values()).collect()
+}
+
+fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
+    let roster = &survey.view.roster;
+    let placements = (0..).zip(&roster.ranks);
+    let statuses = placements.map(|(rank, placement)| {
+        let incarnation = placement.incarnation;
+        let report = survey.reports.get(&Life { rank, incarnation }).cloned().unwrap_or_default();
+        RankStatus {
+            rank,
+            machine: roster.name(placement.machine),
+            pid: Some(report.pid).filter(|&pid| pid != 0),
+            incarnation,
+            checkpoints: report.checkpoints,
+            log_bytes: report.log_bytes,
+            spilled_bytes: report.spilled_bytes,
+            deliveries: report.deliveries,
+            receipts_saved: report.receipts_saved,
+            recovering: placement.recovering,
+            exit: placement.exit,
+        }
+    });
+    statuses.collect()
+}
+
+impl Status<'_> {
+    fn tables(&self) -> String {
+        let (state, k) = (self.state, self.k);
+        let headline = match self.end {
+            Some(End { code, report, .. }) => {
+                format!("{state} with code {code}. {report}").trim_end().to_owned()
+            }
+            None => format!("{state}; k = {k}; can lose {} now", count(self.can_lose as usize, "machine")),
+        };
+        let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
+        let machines = self.machines.iter().map(|machine| {
+            let MachineStatus { name, rack, state, address, .. } = *machine;
+            let ranks = spans(self.ranks.iter().filter(|rank| rank.machine == name).map(|rank| rank.rank));
+            [name.to_owned(), rack.to_owned(), state.to_owned(), address.to_string(), pid(machine.pid), ranks]
+        });
+        let ranks = self.ranks.iter().map(|rank| {
+            let state = match rank.exit {
+                Some(code) => format!("exited {code}"),
+                None if self.end.is_some() => "ended".to_owned(),
+                None if rank.recovering => "replaying".to_owned(),
+                None => "running".to_owned(),
+            };
+            [
+                rank.rank.to_string(),
+                rank.machine.to_owned(),
+                state,
+                pid(rank.pid),
+                rank.incarnation.to_string(),
+                rank.checkpoints.to_string(),
+                ByteSize(rank.log_bytes).to_string(),
+                ByteSize(rank.spilled_bytes).to_string(),
+                rank.deliveries.to_string(),
+                rank.receipts_saved.to_string(),
+            ]
+        });
+        let mut parts = vec![headline, table("MACHINE RACK STATE ADDRESS PID RANKS", machines)];
+        if !self.ranks.is_empty() {
+            parts.push(table(
+                "RANK MACHINE STATE PID INCARNATION CHECKPOINTS LOG SPILLED DELIVERIES SAVED",
+                ranks,
+            ));
+        }
+        parts.join("\n\n")
+    }
+}
+
+fn table<const COLUMNS: usize>(headings: &str, rows: impl Iterator<Item = [String; COLUMNS]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(headings.split(' ')).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}

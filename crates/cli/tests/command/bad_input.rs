@@ -1,0 +1,102 @@
+//! Bad input gets one clear message and code 2, and leaves nothing running.
+
+use crate::sandbox::Sandbox;
+use std::net::TcpListener;
+
+#[track_caller]
+fn assert_refused(sandbox: &Sandbox, line: &str, words: &str) {
+    let outcome = sandbox.run(line);
+    assert_eq!((outcome.code, outcome.stdout.as_str()), (Some(2), ""), "{outcome:?}");
+    assert!(outcome.stderr.starts_with("regrow: ") && outcome.stderr.lines().count() == 1, "{outcome:?}");
+    assert!(outcome.stderr.contains(words), "{outcome:?}");
+    assert!(!sandbox.has_processes());
+}
+
+#[test]
+fn a_program_that_cannot_be_run() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("echo text > notes; echo text > marked; chmod +x marked");
+    assert_refused(&sandbox, "regrow run -- ./model", "cannot find the program");
+    assert_refused(&sandbox, "mpiexec -n 2 no-such-model", "in PATH");
+    assert_refused(&sandbox, "regrow run -- ./notes", "not executable");
+    assert_refused(&sandbox, "regrow run -- ./marked", "neither a Linux executable");
+    assert_refused(&sandbox, "regrow run -- ./lib", "not a file");
+}
+
+#[test]
+fn a_program_that_cannot_load_regrows_library() {
+    let sandbox = Sandbox::new();
+    sandbox.write("main.c", "int main(void) { return 0; }");
+    sandbox.write("start.c", "void _start(void) { for (;;); }");
+    sandbox.shell(
+        "cc -shared -fPIC -Wl,-soname,libmpi.so.40 main.c -o other.so
+         cc main.c -Wl,--no-as-needed ./other.so -o foreign
+         cc -static -nostdlib start.c -o sealed",
+    );
+    assert_refused(&sandbox, "regrow run -- ./foreign", "linked to Open MPI");
+    assert_refused(&sandbox, "regrow run -- ./sealed", "statically linked");
+    sandbox.shell("rm lib/libmpi.so.12");
+    assert_refused(&sandbox, "regrow run -- true", "library is missing");
+}
+
+#[test]
+fn machines_that_cannot_hold_the_job() {
+    let sandbox = Sandbox::new();
+    sandbox.write("hosts", "127.0.0.1\n127.0.0.2:many\n");
+    assert_refused(&sandbox, "regrow run --hosts hosts -- true", "line 2");
+    assert_refused(&sandbox, "regrow run --hosts absent -- true", "cannot read the hosts file");
+    assert_refused(&sandbox, "regrow run --machines 4 -- true", "k = 3 needs 5");
+    assert_refused(&sandbox, "regrow run -k 2 -- true", "k = 2 needs 3");
+    assert_refused(&sandbox, "regrow run --spares 2 -- true", "go with --machines");
+    assert_refused(&sandbox, "regrow run --machines 5 --racks 6 -- true", "6 racks");
+}
+
+#[test]
+fn too_little_log_memory() {
+    let sandbox = Sandbox::new();
+    assert_refused(&sandbox, "regrow run --log-memory 512KiB -- true", "1024KiB");
+    assert_refused(&sandbox, "regrow run -n 1024 --log-memory 2MiB -- true", "4096KiB");
+}
+
+#[test]
+fn an_unwritable_store() {
+    for verb in ["run --job", "init"] {
+        let sandbox = Sandbox::new();
+        assert_refused(&sandbox, &format!("regrow {verb} job --store /proc/store -- true"), "the store");
+        assert!(!sandbox.path("job").exists());
+    }
+}
+
+#[test]
+fn a_port_in_use() {
+    let sandbox = Sandbox::new();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    sandbox.write("hosts", &format!("127.0.0.1 port={}", taken.local_addr().unwrap().port()));
+    assert_refused(&sandbox, "regrow run --hosts hosts -- true", "in use");
+    assert_eq!(sandbox.run("regrow init job --store store --hosts hosts -- true").code, Some(0));
+    assert_refused(&sandbox, "regrow node job --name 127.0.0.1", "in use");
+}
+
+#[test]
+fn a_host_that_ssh_cannot_reach() {
+    let sandbox = Sandbox::new();
+    sandbox.shell(r"printf '#!/bin/sh\necho No route to $1 >&2; exit 255\n' > bin/ssh; chmod +x bin/ssh");
+    // The console dials this address too. It is not local, and without an interface no packet can go to it.
+    sandbox.write("hosts", "fe80::1");
+    let outcome = sandbox.run("regrow run --job job --hosts hosts -- true");
+    assert!(outcome.code == Some(2) && outcome.stderr.contains("No route to fe80::1"), "{outcome:?}");
+    assert!(!sandbox.has_processes());
+}
+
+#[test]
+fn a_job_directory_that_is_in_use_or_is_none() {
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job --machines 5 -- true").code, Some(0));
+    assert_refused(&sandbox, "regrow run --job job --machines 5 -- true", "already holds a job");
+    assert_refused(&sandbox, "regrow init lib -- true", "not empty");
+    assert_refused(&sandbox, "regrow node job --name stranger", "--address");
+    assert_refused(&sandbox, "regrow node job --name ../m0", "not a machine's name");
+    for verb in ["attach", "status", "events"] {
+        assert_refused(&sandbox, &format!("regrow {verb} lib"), "not a job directory");
+    }
+}

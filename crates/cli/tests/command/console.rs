@@ -1,0 +1,213 @@
+//! `attach`, `status` and `events`, with the test playing the job's one daemon.
+
+use crate::sandbox::{Outcome, Sandbox};
+use regrow_control::{JobState, Standing, View};
+use regrow_job::{Farewell, JobDir, RankReport, Reply, Request};
+use regrow_protocol::message::{Message, Offer, Pressure, Want};
+use regrow_protocol::roster::{End, Machine, Placement, Roster};
+use regrow_protocol::{Destination, Life, MachineId, Mark, ORIGIN};
+use regrow_wire::{Connection, Credentials, Listener, Serving};
+use serde_json::Value;
+use std::process::{Child, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+const ME: MachineId = MachineId(1);
+const LIFE: Life = Life { rank: 0, incarnation: 0 };
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn init() -> (Sandbox, JobDir) {
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job -n 1 --machines 1 -- true").code, Some(0));
+    let job = JobDir::open(&sandbox.path("job")).unwrap();
+    (sandbox, job)
+}
+
+fn attach(sandbox: &Sandbox) -> Child {
+    sandbox.command("regrow attach job").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+fn status(sandbox: &Sandbox) -> Value {
+    serde_json::from_str(&sandbox.run("regrow status job --json").stdout).unwrap()
+}
+
+fn view(job: &JobDir, end: Option<End>) -> View {
+    let address = job.description().hosts[0].address;
+    let machine = Machine { name: "m0".into(), rack: "r0".into(), address, pid: 7, platform: 0, lost: false };
+    let placement = Placement { machine: ME, incarnation: 0, sets: vec![], recovering: false, exit: None };
+    let (version, state) = if end.is_some() { (2, JobState::Finished) } else { (1, JobState::Running) };
+    let roster = Roster { version, machines: [(ME, machine)].into(), ranks: vec![placement], end };
+    View { roster: roster.into(), state, has_quorum: true, standing: Standing::Member, ..View::default() }
+}
+
+fn say_farewell(job: &JobDir, code: i32) {
+    let end = End { code, halted: false, report: "the report".into() };
+    let (view, ranks) =
+        (view(job, Some(end.clone())), vec![RankReport { deliveries: 9, ..RankReport::default() }]);
+    job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, end, committed: true }).unwrap();
+}
+
+struct Daemon {
+    job: JobDir,
+    accepted: Receiver<Connection>,
+    connections: Vec<Connection>,
+    /// The connection that sent the latest request that the test waited for.
+    console: MachineId,
+    _serving: Serving,
+}
+
+impl Daemon {
+    fn start(job: &JobDir) -> Daemon {
+        let (accept, accepted) = mpsc::channel();
+        let listener = Listener::bind(job.description().hosts[0].address).unwrap();
+        let credentials = Credentials { me: ME, ..job.credentials() };
+        let serving = listener.serve(credentials, move |connection| drop(accept.send(connection))).unwrap();
+        assert!(job.claim("m0"));
+        Daemon { job: job.clone(), accepted, connections: Vec::new(), console: ME, _serving: serving }
+    }
+
+    /// Answers questions until `pick` takes a request.
+    fn serve_until<T>(&mut self, mut pick: impl FnMut(&Request, &[u8]) -> Option<T>) -> T {
+        let started = std::time::Instant::now();
+        while started.elapsed() < PATIENCE {
+            self.connections.extend(self.accepted.recv_timeout(Duration::from_millis(2)));
+            for connection in &mut self.connections {
+                let Ok(Some(frame)) = connection.try_recv() else { continue };
+                let (request, rest) = Request::decode(frame).unwrap();
+                let picked = pick(&request, rest);
+                if matches!(request, Request::Status | Request::Watch) {
+                    connection.queue(|frame| {
+                        Reply::Status { view: view(&self.job, None), ranks: vec![] }.encode(frame)
+                    });
+                    let _ = connection.flush();
+                }
+                if let Some(picked) = picked {
+                    self.console = connection.peer();
+                    return picked;
+                }
+            }
+        }
+        panic!("the console never sent what the test was waiting for");
+    }
+
+    /// Waits for a new console, offers it `sent` bytes, and gives its answer.
+    fn offer(&mut self, freed: &str, sent: u64) -> Want {
+        self.serve_until(|request, _| (*request == Request::Collect).then_some(()));
+        let (base, sent) = (Mark::START.after(freed.as_bytes()), ORIGIN + sent);
+        let offer = Offer {
+            from: LIFE,
+            to: Destination::Stdout,
+            base,
+            sent,
+            released: sent,
+            pressure: Pressure::None,
+        };
+        self.send(&Message::Offer(offer), "");
+        self.want(|_| true)
+    }
+
+    /// Returns once the console has covered `text`.
+    fn print(&mut self, at: u64, text: &str) {
+        self.send(&Message::Payload { from: LIFE, to: Destination::Stdout, at: ORIGIN + at }, text);
+        self.want(|want| want.covered.position == ORIGIN + at + text.len() as u64);
+    }
+
+    fn want(&mut self, accept: impl Fn(&Want) -> bool) -> Want {
+        self.serve_until(|_, rest| match Message::decode(rest) {
+            Some((Message::Want(want), _)) if accept(&want) => Some(want),
+            _ => None,
+        })
+    }
+
+    fn send(&mut self, message: &Message, body: &str) {
+        let mut frame = Vec::new();
+        Reply::encode_output(message, &mut frame);
+        frame.extend(body.as_bytes());
+        self.connections
+            .iter_mut()
+            .rfind(|connection| connection.peer() == self.console)
+            .unwrap()
+            .send(&frame)
+            .unwrap();
+    }
+}
+
+#[test]
+fn a_second_console_takes_over_and_every_console_prints_each_line_once() {
+    let (sandbox, job) = init();
+    let mut first = attach(&sandbox);
+    let mut daemon = Daemon::start(&job);
+    daemon.offer("", 0);
+    daemon.print(0, "one\ntw");
+
+    let second = attach(&sandbox);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    let want = daemon.offer("one\ntw", 9);
+    assert_eq!((want.received, want.rewind), (Mark::START.after(b"one\ntw"), true));
+    daemon.print(4, "two\n");
+    job.leave_output(0, Destination::Stdout, ORIGIN + 6, b"o\nthree").unwrap();
+    say_farewell(&job, 3);
+    drop(daemon);
+
+    for outcome in [second.wait_with_output().unwrap().into(), sandbox.run("regrow attach job")] {
+        let Outcome { code, stdout, stderr } = outcome;
+        assert_eq!((code, &*stdout, &*stderr), (Some(3), "one\ntwo\nthree", "regrow: the report\n"));
+    }
+}
+
+#[test]
+fn a_stdout_that_nobody_reads_does_not_hold_up_the_job() {
+    let (sandbox, job) = init();
+    let console = attach(&sandbox);
+    let mut daemon = Daemon::start(&job);
+    daemon.offer("", 0);
+    let piece = "0123456\n".repeat(1 << 15);
+    (0..8).for_each(|number| daemon.print(number * piece.len() as u64, &piece));
+    say_farewell(&job, 0);
+    drop(daemon);
+    let outcome = Outcome::from(console.wait_with_output().unwrap());
+    assert!(outcome.code == Some(0) && outcome.stdout == piece.repeat(8));
+}
+
+#[test]
+fn output_that_another_journal_took_is_reported_as_missing() {
+    let (sandbox, job) = init();
+    let console = attach(&sandbox);
+    let mut daemon = Daemon::start(&job);
+    daemon.offer("gone\n", 5);
+    daemon.print(5, "kept\n");
+    say_farewell(&job, 0);
+    drop(daemon);
+    let outcome = Outcome::from(console.wait_with_output().unwrap());
+    assert!(outcome.stdout == "kept\n" && outcome.stderr.contains("not shown"), "{outcome:?}");
+}
+
+#[test]
+fn daemons_that_die_without_a_word_halt_the_job() {
+    let (sandbox, job) = init();
+    let console = attach(&sandbox);
+    let mut daemon = Daemon::start(&job);
+    daemon.offer("", 0);
+    daemon.print(0, "so far\n");
+    drop(daemon);
+    let outcome = Outcome::from(console.wait_with_output().unwrap());
+    assert_eq!((outcome.code, &*outcome.stdout), (Some(70), "so far\n"), "{outcome:?}");
+    assert_eq!(status(&sandbox)["state"], "halted");
+}
+
+#[test]
+fn status_answers_before_the_start_through_silence_and_after_the_end() {
+    let (sandbox, job) = init();
+    assert_eq!(status(&sandbox)["state"], "starting");
+    assert_eq!(sandbox.run("regrow events job --json").stdout, "[]\n");
+
+    let silent = Daemon::start(&job);
+    assert_eq!(status(&sandbox)["machines"][0]["state"], "suspect");
+    say_farewell(&job, 0);
+    drop(silent);
+
+    let after = status(&sandbox);
+    assert_eq!((&after["state"], &after["ranks"][0]["deliveries"]), (&"finished".into(), &9.into()));
+    assert!(sandbox.run("regrow status job").stdout.starts_with("finished with code 0"));
+}

@@ -1,0 +1,5 @@
+//! The real `regrow` binary, with no real daemon: bad input, and a console facing scripted daemons.
+
+mod bad_input;
+mod console;
+mod sandbox;
