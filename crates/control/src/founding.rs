@@ -107,6 +107,11 @@ impl Founding {
         Some(config.founders.iter().zip(deal_ranks(config.ranks, &config.founders)).map(berth).collect())
     }
 
+    /// Whether the start has been due for a long time.
+    pub fn is_stuck(&self, config: &Config) -> bool {
+        self.quiet > self.patience(config).saturating_add(pace::STUCK)
+    }
+
     /// Absences that look like one failure get a short wait. More look like a slow scheduler.
     fn patience(&self, config: &Config) -> u64 {
         let absent = config.founders.len() - self.arrivals.len();

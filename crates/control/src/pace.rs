@@ -22,6 +22,8 @@ pub const REFUSED: u64 = 3;
 pub const ELECTION: u64 = 10;
 /// Without a pulse for this long, a machine may itself be the one that is cut off.
 pub const OUT_OF_TOUCH: u64 = 20;
+/// A machine that hears of decisions, and cannot get them for this long, has no working connections.
+pub const STUCK: u64 = 10 * FAILURE;
 /// Before a request is repeated.
 pub const RETRY: u64 = 3;
 

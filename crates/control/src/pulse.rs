@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Pulse {
+    /// Compared first, so that a group that has not started the job never passes for the one that has.
+    pub started: bool,
     pub term: u64,
     pub count: u64,
     pub leader: Option<MachineId>,

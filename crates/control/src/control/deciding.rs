@@ -59,20 +59,21 @@ impl Control {
     }
 
     pub(super) fn tick_deciding(&mut self) {
-        if let Some(group) = &mut self.consensus {
-            group.tick();
-            if group.is_leader() {
-                self.contact.hear(Pulse {
-                    term: group.term(),
-                    count: self.tick,
-                    leader: Some(self.config.id),
-                });
-            }
-        }
+        self.consensus.iter_mut().for_each(Consensus::tick);
+        self.beat();
         let agenda = &mut self.agenda;
         agenda.age = if agenda.own.is_empty() { 0 } else { agenda.age + 1 };
         agenda.is_due |= agenda.age % pace::RETRY == pace::RETRY - 1;
         (agenda.review_silence, agenda.review_voters) = (true, true);
+    }
+
+    fn beat(&mut self) {
+        let Some(group) = self.consensus.as_ref().filter(|group| group.is_leader()) else { return };
+        // A start that cannot be committed must not keep every machine waiting for ever.
+        if !self.founding.as_ref().is_some_and(|founding| founding.is_stuck(&self.config)) {
+            let (started, leader) = (self.founding.is_none(), Some(self.config.id));
+            self.contact.hear(Pulse { started, term: group.term(), count: self.tick, leader });
+        }
     }
 
     pub(super) fn take_raft(&mut self, from: MachineId, bytes: &[u8]) {
@@ -132,13 +133,10 @@ impl Control {
     fn advance_raft(&mut self) {
         let Some(group) = &mut self.consensus else { return };
         let progress = group.advance(self.history.index);
-        let pulse = Pulse { term: group.term(), count: self.tick, leader: Some(self.config.id) };
         if !group.is_leader() {
             self.agenda.queue.clear();
-        } else if pulse.term > self.contact.pulse.term {
-            self.contact.hear(pulse);
-        }
-        if group.is_leader() && std::mem::replace(&mut self.agenda.led_term, pulse.term) != pulse.term {
+        } else if std::mem::replace(&mut self.agenda.led_term, group.term()) != group.term() {
+            self.beat();
             // Its inquests may have aged while nobody could hear it. Now that some can, it asks once more.
             self.inquests.adjourn(pace::REFUSED);
         }

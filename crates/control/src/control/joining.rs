@@ -100,9 +100,6 @@ impl Control {
         self.standing = crate::Standing::Member;
         // A founding vote counts only if the start recognised it. To drop it is no worse than to crash.
         let vote = self.ledger().voters().id_of(self.config.id);
-        if self.consensus.take_if(|group| Some(group.id()) != vote).is_some() {
-            // The pulse may have come from a group that never started anything.
-            self.contact = Default::default();
-        }
+        self.consensus.take_if(|group| Some(group.id()) != vote);
     }
 }

@@ -119,33 +119,45 @@ impl Control {
     pub(super) fn check_cut_off(&mut self) {
         // However short the wait, it must outlast an election.
         let patience = self.patience().max(2 * pace::FAILURE);
-        if self.contact.silence < patience {
+        let report = if self.is_stuck_behind() {
+            // It still answers heartbeats, so nobody else would ever replace it.
+            self.report_no_connections()
+        } else if self.contact.silence >= patience {
+            self.report_no_quorum((pace::tick(&self.config).as_secs_f64() * patience as f64).round())
+        } else {
             return;
-        }
-        let seconds = (pace::tick(&self.config).as_secs_f64() * patience as f64).round();
-        let me = &self.config.machine.name;
-        let report = match &self.founding {
-            Some(founding) => {
-                let silent: Vec<&str> = founding.silent_voters().filter(|name| name != me).collect();
-                format!(
-                    "{me} could not start or join the job in {seconds} s. Too few of the machines that \
-                     decide for it answered (not {}).\nCheck that `regrow node` runs on them, and that \
-                     they can reach each other by both TCP and UDP.",
-                    list(silent.into_iter()),
-                )
-            }
-            None => {
-                let roster = self.ledger().roster();
-                let silent: BTreeSet<&str> =
-                    self.seem_silent().into_iter().map(|id| roster.name(id)).collect();
-                format!(
-                    "for {seconds} s, {me} has not reached a majority of the machines that decide for the \
-                     job, so no rank can be recovered. The silent machines are lost, or cut off from it ({}).\n\
-                     {NOTHING_WRONG} Start the job again. A higher -k survives more losses at once.",
-                    list(silent.into_iter()),
-                )
-            }
         };
         self.standing = Standing::CutOff(End { code: HALTED, halted: true, report });
+    }
+
+    fn report_no_connections(&self) -> String {
+        format!(
+            "{} hears the other machines over UDP, but cannot get the job's decisions over TCP.\n\
+             Check that TCP port {} is open between all of the job's machines.",
+            self.config.machine.name,
+            self.config.machine.address.port(),
+        )
+    }
+
+    fn report_no_quorum(&self, seconds: f64) -> String {
+        let me = &self.config.machine.name;
+        if let Some(founding) = &self.founding {
+            let silent: Vec<&str> = founding.silent_voters().filter(|name| name != me).collect();
+            let missing =
+                if silent.is_empty() { String::new() } else { format!(" (not {})", list(silent.iter())) };
+            return format!(
+                "{me} could not start or join the job in {seconds} s. Too few of the machines that \
+                 decide for it answered{missing}.\nCheck that `regrow node` runs on them, and that \
+                 they can reach each other by both TCP and UDP."
+            );
+        }
+        let roster = self.ledger().roster();
+        let silent: BTreeSet<&str> = self.seem_silent().into_iter().map(|id| roster.name(id)).collect();
+        format!(
+            "for {seconds} s, {me} has not reached a majority of the machines that decide for the \
+             job, so no rank can be recovered. The silent machines are lost, or cut off from it ({}).\n\
+             {NOTHING_WRONG} Start the job again. A higher -k survives more losses at once.",
+            list(silent.into_iter()),
+        )
     }
 }

@@ -105,7 +105,9 @@ impl Control {
         if self.is_over() || !self.accepts(&header, &body) {
             return;
         }
-        self.contact.hear(header.pulse);
+        if header.pulse.started || self.founding.is_some() {
+            self.contact.hear(header.pulse);
+        }
         let from = header.from;
         match body {
             Body::Hello { machine, first_life } => self.greet(from, machine, first_life),

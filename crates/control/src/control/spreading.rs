@@ -19,6 +19,8 @@ pub(super) struct Spread {
     ahead: Option<(Peer, u64)>,
     /// No fetch is made before this tick.
     next_fetch: u64,
+    /// Fetches since the ledger last grew, while in touch with a quorum.
+    futile: u64,
 }
 
 impl Control {
@@ -30,7 +32,7 @@ impl Control {
         if self.founding.is_some() {
             self.enter();
         }
-        self.spread.next_fetch = 0;
+        (self.spread.next_fetch, self.spread.futile) = (0, 0);
         self.agenda.review_voters = true;
         if self.member(self.config.id).is_none() && self.ledger().roster().end.is_none() {
             self.standing = Standing::Lost;
@@ -89,9 +91,14 @@ impl Control {
         }
     }
 
+    pub(super) fn is_stuck_behind(&self) -> bool {
+        self.spread.futile * pace::RETRY > pace::STUCK
+    }
+
     fn fetch(&mut self, from: Peer) {
         if self.tick >= self.spread.next_fetch {
             self.spread.next_fetch = self.tick + pace::RETRY;
+            self.spread.futile += u64::from(self.contact.silence < pace::OUT_OF_TOUCH);
             self.send(from, &Body::Fetch);
         }
     }

@@ -1,0 +1,154 @@
+//! Who is declared lost, who is not, and how soon.
+
+use crate::cluster::{Cluster, MS, SECOND};
+use crate::for_seeds;
+use regrow_control::{JobState, Standing, What};
+use regrow_protocol::Life;
+use regrow_protocol::roster::Proposal;
+use std::time::Duration;
+
+fn until_lost(cluster: &mut Cluster, victims: &[usize], limit: Duration) {
+    let ids: Vec<_> = victims.iter().map(|&victim| cluster.id(victim)).collect();
+    cluster.until(limit, |cluster| cluster.all(|view| ids.iter().all(|&id| view.roster.is_lost(id))));
+}
+
+#[test]
+fn silent_machines_are_lost_within_five_seconds_even_if_one_led() {
+    for_seeds(30, |seed| {
+        let mut cluster = Cluster::new(seed, 16, 4, 3).started();
+        let delay = cluster.random_time(2 * SECOND);
+        cluster.run(delay);
+        let victims = [if seed % 2 == 0 { cluster.leader() } else { cluster.any() }, cluster.any()];
+        victims.iter().for_each(|&victim| cluster.power_off(victim));
+        until_lost(&mut cluster, &victims, 5 * SECOND);
+        cluster.until_whole();
+        assert_eq!(cluster.lost(), victims.into());
+    });
+}
+
+#[test]
+fn a_killed_daemon_is_lost_within_a_second_even_if_it_led() {
+    for_seeds(30, |seed| {
+        let mut cluster = Cluster::new(seed, 8, 1, 3).started();
+        let delay = cluster.random_time(2 * SECOND);
+        cluster.run(delay);
+        let victim = if seed % 2 == 0 { cluster.leader() } else { cluster.any() };
+        cluster.kill(victim);
+        until_lost(&mut cluster, &[victim], SECOND);
+        cluster.until_whole();
+    });
+}
+
+#[test]
+fn any_rack_may_be_lost() {
+    for (machines, racks) in [(18, 3), (40, 4), (96, 8)] {
+        for rack in 0..racks.min(4) {
+            let mut cluster = Cluster::new(rack as u64, machines, racks, 3).started();
+            let victims: Vec<usize> =
+                (0..machines).filter(|&i| cluster.rack(i) == format!("r{rack}")).collect();
+            victims.iter().for_each(|&victim| cluster.power_off(victim));
+            until_lost(&mut cluster, &victims, 6 * SECOND);
+            cluster.until_whole();
+            assert_eq!(cluster.lost().len(), victims.len());
+        }
+    }
+}
+
+#[test]
+fn loss_delay_and_short_pauses_lose_nobody() {
+    for_seeds(5, |seed| {
+        let mut cluster = Cluster::new(seed, 12, 3, 3).started();
+        (cluster.loss, cluster.jitter) = (0.15, 100 * MS);
+        for _ in 0..60 {
+            let victim = cluster.any();
+            cluster.pause(victim, 2 * SECOND);
+            cluster.run(4 * SECOND);
+        }
+        cluster.until_whole();
+        assert_eq!(cluster.lost().len(), 0, "{}", cluster.describe());
+    });
+}
+
+#[test]
+fn a_pause_of_the_whole_cluster_loses_nobody() {
+    let mut cluster = Cluster::new(0, 12, 3, 3).started();
+    for machine in 0..12 {
+        let late = cluster.random_time(SECOND);
+        cluster.pause(machine, 600 * SECOND + late);
+    }
+    cluster.run(610 * SECOND);
+    assert!(cluster.is_whole() && cluster.lost().is_empty());
+}
+
+#[test]
+fn a_bad_link_to_the_leader_loses_nobody_and_blocks_nothing() {
+    for victim in 1..12 {
+        let mut cluster = Cluster::new(victim as u64, 12, 3, 3).started();
+        let leader = cluster.leader();
+        cluster.cuts.extend([(leader, victim), (victim, leader)]);
+        cluster.run(20 * SECOND);
+        let life = Life { rank: 4 * victim as u32, incarnation: 0 };
+        cluster.propose(victim, Proposal::Crashed { life, signal: 9, progress: 0 });
+        cluster.until(5 * SECOND, |cluster| cluster.all(|view| view.roster.has_replaced(life)));
+        cluster.until_whole();
+        assert!(cluster.lost().is_empty());
+    }
+}
+
+#[test]
+fn a_machine_that_is_cut_off_either_way_or_paused_is_replaced_alone_and_learns_it() {
+    for_seeds(40, |seed| {
+        let mut cluster = Cluster::new(seed, 10, 3, 3).started();
+        let victim = if seed / 4 % 2 == 0 { cluster.leader() } else { cluster.any() };
+        match seed % 4 {
+            0 => cluster.mute(&[victim]),
+            1 => cluster.deafen(&[victim]),
+            2 => cluster.isolate(&[victim]),
+            _ => cluster.pause(victim, 10 * SECOND),
+        }
+        cluster.run(10 * SECOND);
+        assert_eq!(cluster.lost(), [victim].into());
+        cluster.cuts.clear();
+        cluster.until(2 * SECOND, |cluster| cluster.machines[victim].view.standing == Standing::Lost);
+        cluster.until_whole();
+        assert_eq!(cluster.lost(), [victim].into());
+    });
+}
+
+#[test]
+fn the_job_waits_for_machines_that_hold_the_only_copies() {
+    for_seeds(20, |seed| {
+        let mut cluster = Cluster::new(seed, 10, 1, 3).started();
+        // The first five vote. Cutting off three of them takes the quorum too, from the rest.
+        cluster.isolate(if seed % 2 == 0 { &[6, 7, 8] } else { &[0, 1, 2, 3] });
+        let delay = cluster.random_time(SECOND);
+        cluster.run(40 * SECOND + delay);
+        assert_eq!(cluster.machines[0].view.state, JobState::Recovering);
+        assert_eq!(cluster.machines[0].view.can_lose, 0);
+        cluster.cuts.clear();
+        cluster.until_whole();
+        assert!(cluster.lost().is_empty(), "{}", cluster.describe());
+        assert_eq!(cluster.view().events.last().unwrap().what, What::WaitOver);
+    });
+}
+
+#[test]
+fn eighty_four_losses_wear_nothing_away() {
+    for k in 2..=4 {
+        let mut cluster = Cluster::new(k as u64, 16, 4, k).started();
+        cluster.loss = 0.01;
+        for loss in 0..84 {
+            let victim = if loss % 3 == 0 { cluster.leader() } else { cluster.any() };
+            if loss % 2 == 0 {
+                cluster.kill(victim);
+            } else {
+                cluster.power_off(victim);
+            }
+            cluster.until_whole();
+            assert_eq!(cluster.view().can_lose as usize, k - 1);
+            cluster.boot(victim);
+            cluster.until_whole();
+        }
+        assert_eq!(cluster.view().roster.machines.values().filter(|machine| machine.lost).count(), 84);
+    }
+}

@@ -1,0 +1,118 @@
+//! Starting a job, and joining one.
+
+use crate::cluster::{Cluster, MS, SECOND};
+use crate::for_seeds;
+use regrow_control::{Standing, What};
+
+#[test]
+fn jobs_of_every_small_shape_start_at_once() {
+    for k in 1..=4 {
+        for machines in k..=10 {
+            let mut cluster = Cluster::new(machines as u64, machines, 3, k);
+            cluster.boot_all((0..machines).rev());
+            assert!(cluster.until_whole() < SECOND / 2, "{machines} machines at k = {k}");
+        }
+    }
+}
+
+#[test]
+fn founding_voters_that_never_come_are_left_behind() {
+    for_seeds(5, |seed| {
+        let mut cluster = Cluster::new(seed, 8, 1, 3);
+        cluster.boot_all(2..8);
+        cluster.until_whole();
+        assert_eq!(cluster.voters().len(), 5);
+        assert!(cluster.view().roster.ranks.iter().all(|rank| rank.incarnation == 0));
+
+        cluster.boot(0);
+        cluster.until_whole();
+        assert!(cluster.view().roster.ranks.iter().all(|rank| rank.machine != cluster.id(0)));
+    });
+}
+
+#[test]
+fn a_slow_scheduler_is_waited_for() {
+    let mut cluster = Cluster::new(0, 12, 1, 3);
+    cluster.boot_all(0..6);
+    cluster.run(40 * SECOND);
+    assert!(cluster.all(|view| view.standing == Standing::Joining));
+    cluster.boot_all(6..12);
+    cluster.until_whole();
+    assert_eq!(cluster.view().events[0].what, What::Started { ranks: 48, machines: 12 });
+}
+
+#[test]
+fn any_two_machines_may_die_or_restart_at_any_moment_of_the_start() {
+    for_seeds(200, |seed| {
+        let mut cluster = Cluster::new(seed, 7, 1 + seed as usize % 4, 3);
+        cluster.jitter = 20 * MS;
+        cluster.boot_all(0..7);
+        for victim in [if seed % 2 == 0 { 0 } else { cluster.any() }, cluster.any()] {
+            let delay = cluster.random_time(100 * MS);
+            cluster.run(delay);
+            cluster.power_off(victim);
+            if seed % 3 == 0 {
+                cluster.boot(victim);
+            }
+        }
+        cluster.until_whole();
+    });
+}
+
+#[test]
+fn restarted_voters_never_found_a_second_job() {
+    for marker_wiped in [false, true] {
+        let mut cluster = Cluster::new(1, 9, 1, 3).started();
+        for voter in [0, 1, 2] {
+            cluster.boot_as(voter, marker_wiped);
+        }
+        cluster.run(50 * SECOND);
+        assert!((0..3).all(|voter| cluster.machines[voter].view.roster.version == 0));
+        assert!((3..9).all(|machine| !cluster.machines[machine].view.has_quorum));
+    }
+}
+
+#[test]
+fn without_a_quorum_the_start_is_given_up() {
+    let mut cluster = Cluster::new(0, 6, 1, 3);
+    cluster.boot_all(3..6);
+    cluster.until(70 * SECOND, |cluster| cluster.running().is_empty());
+    let Standing::CutOff(end) = &cluster.machines[5].view.standing else { panic!("{}", cluster.describe()) };
+    assert!(end.code == 70 && end.report.contains("(not m0, m1, m2)"), "{}", end.report);
+}
+
+#[test]
+fn a_spare_finds_the_job_after_the_founding_voters_are_gone() {
+    let mut cluster = Cluster::new(0, 12, 1, 3).started();
+    for voter in 0..5 {
+        cluster.kill(voter);
+        cluster.until_whole();
+    }
+    cluster.add_spare();
+    cluster.until_whole();
+}
+
+#[test]
+fn a_machine_that_restarts_before_it_is_missed_replaces_itself() {
+    for_seeds(10, |seed| {
+        let mut cluster = Cluster::new(seed, 5, 1, 3).started();
+        let victim = if seed % 2 == 0 { cluster.leader() } else { cluster.any() };
+        cluster.boot(victim);
+        cluster.until_whole();
+        assert_eq!(cluster.lost(), [victim].into());
+    });
+}
+
+#[test]
+fn a_firewall_that_lets_only_datagrams_through_does_not_hang_the_job() {
+    let mut cluster = Cluster::new(0, 60, 1, 3);
+    cluster.firewalled.insert(30);
+    cluster.boot_all(0..60);
+    cluster.until_whole();
+    assert_eq!(cluster.lost(), [30].into());
+
+    let mut cluster = Cluster::new(0, 60, 1, 3);
+    cluster.firewalled.extend(0..60);
+    cluster.boot_all(0..60);
+    cluster.until(100 * SECOND, |cluster| cluster.running().is_empty());
+}

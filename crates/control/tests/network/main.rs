@@ -1,0 +1,18 @@
+//! The whole control plane, on a seeded network. All times are simulated.
+//!
+//! `SEEDS=1000` runs more of them, and `SEED=7` runs one.
+
+mod cluster;
+mod ending;
+mod failures;
+mod founding;
+mod random;
+mod scale;
+
+fn for_seeds(count: u64, test: impl Fn(u64)) {
+    let number = |name| std::env::var(name).ok().map(|text: String| text.parse::<u64>().unwrap());
+    for seed in number("SEED").map_or(0..number("SEEDS").unwrap_or(count), |seed| seed..seed + 1) {
+        println!("seed {seed}");
+        test(seed);
+    }
+}

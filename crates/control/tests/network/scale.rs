@@ -1,0 +1,56 @@
+//! The figures in `journal/failure-detection.md`. `MACHINES=1000` sets the size, and `--nocapture` shows them.
+
+use crate::cluster::{Cluster, SECOND};
+use regrow_protocol::Life;
+use regrow_protocol::roster::Proposal;
+
+#[test]
+fn a_large_job_costs_each_machine_little() {
+    let machines = std::env::var("MACHINES").map_or(128, |text| text.parse().unwrap());
+    let racks = (machines / 32usize).max(4);
+    let mut cluster = Cluster::new(0, machines, racks, 3);
+    cluster.boot_all(0..machines);
+    let start = cluster.until_whole();
+    println!("{machines} machines in {racks} racks: all members {start:?} after the last daemon");
+
+    cluster.run(SECOND);
+    cluster.machines.iter_mut().for_each(|slot| (slot.sent, slot.sent_bytes) = (0, 0));
+    cluster.run(10 * SECOND);
+    let busiest = cluster.machines.iter().max_by_key(|slot| slot.sent).unwrap();
+    println!(
+        "idle: the busiest sends {} messages and {} bytes a second",
+        busiest.sent / 10,
+        busiest.sent_bytes / 10
+    );
+    assert!(busiest.sent / 10 < 60);
+
+    let life = Life { rank: cluster.ranks - 1, incarnation: 0 };
+    cluster.propose(machines - 1, Proposal::Crashed { life, signal: 9, progress: 0 });
+    let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.has_replaced(life)));
+    println!("a proposal is known to all after {spread:?}");
+    cluster.until_whole();
+
+    let rack = (0..machines).filter(|&machine| cluster.rack(machine) == "r1").collect();
+    let leader = cluster.leader();
+    let losses = [
+        ("killed", vec![machines - 1]),
+        ("silent", vec![machines - 2]),
+        ("leader", vec![leader]),
+        ("rack", rack),
+    ];
+    for (what, victims) in losses {
+        let ids: Vec<_> = victims.iter().map(|&victim| cluster.id(victim)).collect();
+        for victim in victims {
+            if what == "killed" { cluster.kill(victim) } else { cluster.power_off(victim) }
+        }
+        let known =
+            cluster.until(5 * SECOND, |c| c.all(|view| ids.iter().all(|&id| view.roster.is_lost(id))));
+        println!("{what}: known to all after {known:?}, and repaired {:?} later", cluster.until_whole());
+    }
+
+    let connections = cluster.machines.iter().map(|slot| slot.connections.len()).max().unwrap();
+    println!("no machine ever connected to more than {connections}");
+    assert!(connections <= 32);
+    cluster.propose(machines - 3, Proposal::Interrupt { signal: 2 });
+    println!("all left {:?} after the end", cluster.until(SECOND, |cluster| cluster.running().is_empty()));
+}
