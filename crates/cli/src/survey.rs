@@ -92,10 +92,13 @@ impl Survey {
             }
             client.wait(left.min(Duration::from_millis(20)));
             client.mesh.receive(|_, machine, frame| {
-                let Some((Reply::Status { view, ranks }, _)) = Reply::decode(frame) else { return };
+                let Some((ranks, version)) = Reply::skim_status(frame) else { return };
                 self.answered.insert(machine);
                 self.add_reports(ranks);
-                if freshness(&view) > freshness(&self.view) {
+                if (version, true) > freshness(&self.view)
+                    && let Some((Reply::Status { view, .. }, _)) = Reply::decode(frame)
+                    && freshness(&view) >= freshness(&self.view)
+                {
                     to_ask.extend(
                         view.roster
                             .machines

@@ -26,8 +26,8 @@ pub enum Request {
 pub enum Reply {
     /// A daemon reports only its own ranks.
     Status {
-        view: View,
         ranks: Vec<RankReport>,
+        view: View,
     },
     View(View),
     /// A [`Message::Offer`] or a [`Message::Payload`] follows.
@@ -84,5 +84,34 @@ impl Reply {
     /// Splits a frame into its reply and what follows, which is for [`Message::decode`].
     pub fn decode(frame: &[u8]) -> Option<(Reply, &[u8])> {
         postcard::take_from_bytes(frame).ok()
+    }
+
+    /// The ranks and the roster's version from a [`Reply::Status`], without decoding its view.
+    ///
+    /// A view is as large as the job, and all machines send much the same one.
+    pub fn skim_status(frame: &[u8]) -> Option<(Vec<RankReport>, u64)> {
+        /// How a status starts: a view begins with its roster, and that with its version.
+        #[derive(Deserialize)]
+        enum Start {
+            Status { ranks: Vec<RankReport>, version: u64 },
+        }
+        let (Start::Status { ranks, version }, _) = postcard::take_from_bytes(frame).ok()?;
+        Some((ranks, version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use regrow_protocol::roster::Roster;
+
+    #[test]
+    fn skimming_finds_what_decoding_would() {
+        let view = View { roster: Roster { version: 777, ..Roster::default() }.into(), ..View::default() };
+        let ranks = vec![RankReport { rank: 5, deliveries: 9, ..RankReport::default() }];
+        let (mut status, mut other) = (Vec::new(), Vec::new());
+        Reply::Status { ranks: ranks.clone(), view: view.clone() }.encode(&mut status);
+        Reply::View(view).encode(&mut other);
+        assert_eq!([Reply::skim_status(&status), Reply::skim_status(&other)], [Some((ranks, 777)), None]);
     }
 }
