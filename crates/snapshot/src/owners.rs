@@ -58,6 +58,9 @@ pub unsafe fn adopt_rwlock(lock: *mut c_void) {
     adopt(unsafe { &*lock.cast::<AtomicI32>().add(CURRENT_WRITER) });
 }
 
+#[doc(hidden)]
+pub const NOT_OWNER: i32 = libc::EPERM;
+
 /// The address of the definition of `name` that ours hides.
 #[doc(hidden)]
 pub fn hidden_definition(name: &CStr, cache: &AtomicUsize) -> usize {
@@ -92,8 +95,15 @@ macro_rules! interpose_locks {
                 unsafe {
                     let name = CStr::from_bytes_with_nul_unchecked(concat!(stringify!($name), "\0").as_bytes());
                     let hidden = $crate::owners::hidden_definition(name, &HIDDEN);
-                    $crate::owners::$adopt(lock);
-                    ::std::mem::transmute::<usize, Call>(hidden)(lock $(, $argument)*)
+                    let call = || {
+                        $crate::owners::$adopt(lock);
+                        ::std::mem::transmute::<usize, Call>(hidden)(lock $(, $argument)*)
+                    };
+                    // EPERM, "not the owner", may mean that a restore came between those two lines.
+                    match call() {
+                        $crate::owners::NOT_OWNER => call(),
+                        result => result,
+                    }
                 }
             }
         };

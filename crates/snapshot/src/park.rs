@@ -3,8 +3,6 @@
 //! The kernel's signal frame holds a parked thread's registers, on its own stack and so inside the
 //! image. Beside it lies the thread's link in a list, so there is no table and no limit on threads.
 
-use std::arch::naked_asm;
-use std::ffi::c_void;
 use std::num::NonZeroUsize;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -15,12 +13,11 @@ use rustix::io::Result;
 use rustix::thread::futex::{self, Flags, Timespec};
 
 use crate::context::{self, SPAWNED};
-use crate::platform::Host;
-use crate::procfs;
 use crate::restore::{self, abandon};
 use crate::scratch::Table;
-use crate::sys::{self, SignalAction, syscall};
+use crate::sys::{self, Handler, SignalAction, syscall};
 use crate::thread::Thread;
+use crate::{procfs, step_out};
 
 /// glibc's own SIGSETXID. It will not let a program block, catch or wait for this signal, so even a
 /// thread that "blocks everything" parks. Its handler ignores the signal when it is queued, as ours are.
@@ -109,15 +106,8 @@ impl<'own> Parked<'own> {
 
         let displaced = SignalAction::of(PARK_SIGNAL);
         GLIBC_HANDLER.store(displaced.handler, SeqCst);
-        const SA_RESTORER: i32 = 0x0400_0000;
-        let action = SignalAction {
-            handler: handle as *const () as usize,
-            flags: (libc::SA_SIGINFO | libc::SA_RESTART | SA_RESTORER) as u64,
-            restorer: return_from_signal as *const () as usize,
-            mask: u64::MAX,
-        };
-        // SAFETY: `handle` takes the three arguments of SA_SIGINFO, and is async-signal-safe.
-        unsafe { action.install(PARK_SIGNAL) };
+        // SAFETY: `handle` is async-signal-safe.
+        unsafe { SignalAction::calling(handle).install(PARK_SIGNAL) };
         GATE.fetch_add(1, SeqCst);
 
         let mut parked = Parked { own, displaced, complete: false };
@@ -221,25 +211,22 @@ fn ask_to_park(tid: i32) {
     }
 }
 
-type Handler = extern "C" fn(i32, &libc::siginfo_t, *mut c_void);
-
-extern "C" fn handle(signal: i32, info: &libc::siginfo_t, frame: *mut c_void) {
+extern "C" fn handle(signal: i32, info: &libc::siginfo_t, frame: &mut libc::ucontext_t) {
     if info.si_code != libc::SI_QUEUE {
         let theirs = GLIBC_HANDLER.load(SeqCst);
         if theirs > libc::SIG_IGN {
             // SAFETY: a real `setuid` is under way, and this is the handler that glibc installed for it.
             unsafe { mem::transmute::<usize, Handler>(theirs)(signal, info, frame) };
         }
-        return;
+    } else if step_out::is_in_vdso(frame) {
+        step_out::begin(frame, park);
+    } else {
+        park();
     }
-    // SAFETY: the third argument of an SA_SIGINFO handler is the interrupted context.
-    let interrupted_at =
-        unsafe { (*frame.cast::<libc::ucontext_t>()).uc_mcontext.gregs[libc::REG_RIP as usize] };
-    // The next machine's vdso may have other instructions at this address. We will be asked again.
-    if Host::get().is_ok_and(|host| host.vdso_code.contains(&(interrupted_at as u64))) {
-        return;
-    }
+}
 
+/// Called in a handler that blocks every signal. A request that comes too late finds the gate open.
+fn park() {
     IN_HANDLER.fetch_add(1, SeqCst);
     let gate = GATE.load(SeqCst);
     if gate % 2 == 1 {
@@ -259,9 +246,4 @@ extern "C" fn handle(signal: i32, info: &libc::siginfo_t, frame: *mut c_void) {
         }
     }
     IN_HANDLER.fetch_sub(1, SeqCst);
-}
-
-#[unsafe(naked)]
-unsafe extern "C" fn return_from_signal() {
-    naked_asm!("mov rax, {}", "syscall", const libc::SYS_rt_sigreturn)
 }

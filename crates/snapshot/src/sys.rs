@@ -1,7 +1,7 @@
 //! The system calls that rustix leaves out. They bypass libc, so they touch neither `errno` nor
 //! anything that is interposed.
 
-use std::arch::asm;
+use std::arch::{asm, naked_asm};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
@@ -107,7 +107,25 @@ pub struct SignalAction {
     pub mask: u64,
 }
 
+pub type Handler = extern "C" fn(i32, &libc::siginfo_t, &mut libc::ucontext_t);
+
+#[unsafe(naked)]
+unsafe extern "C" fn return_from_signal() {
+    naked_asm!("mov rax, {}", "syscall", const libc::SYS_rt_sigreturn)
+}
+
 impl SignalAction {
+    /// The handler runs with every signal blocked, and interrupted system calls are restarted.
+    pub fn calling(handler: Handler) -> Self {
+        const SA_RESTORER: i32 = 0x0400_0000;
+        Self {
+            handler: handler as usize,
+            flags: (libc::SA_SIGINFO | libc::SA_RESTART | SA_RESTORER) as u64,
+            restorer: return_from_signal as *const () as usize,
+            mask: u64::MAX,
+        }
+    }
+
     pub fn of(signal: i32) -> Self {
         let mut action = Self::default();
         // SAFETY: the kernel fills `action`.

@@ -10,12 +10,14 @@ use std::os::fd::RawFd;
 use std::sync::{Mutex, PoisonError};
 
 use rustix::io::Errno;
+use rustix::thread::{Timespec, nanosleep};
 
 use self::descriptors::OpenFile;
 use self::identities::Identities;
 use self::writer::Writer;
 use crate::error::{Doing, Failure};
 use crate::image::{self, Record};
+use crate::loader::Loader;
 use crate::park::{Link, Parked};
 use crate::platform::Host;
 use crate::process::Process;
@@ -78,6 +80,7 @@ pub fn capture(
     // Whatever allocates or takes a lock on first use has its first use here.
     let host = Host::get().doing("examine the vdso")?;
     Rseq::get();
+    Loader::get();
     let workspace = staging.workspace().doing("map the staging memory")?;
     workspace.sink.prepare().doing("map the staging memory")?;
 
@@ -111,7 +114,7 @@ fn pause(
 ) -> Result<Outcome, Failure> {
     let _blocked = SignalsBlocked::new();
     let own = Link::for_this_thread();
-    let parked = Parked::all(&own, &mut workspace.text).doing("stop the other threads")?;
+    let parked = park_outside_loader(&own, &mut workspace.text).doing("stop the other threads")?;
     let process = Process::save(&parked, &mut workspace.text).doing("read signals and timers")?;
 
     let mut outcome = Ok(Outcome::Refused);
@@ -121,6 +124,7 @@ fn pause(
     if let Some(message) = resumed {
         scratch::note_restore();
         parked.resume(message);
+        Loader::get().hand_over(&parked);
         if process.restore(&parked).is_err() {
             abandon("the kernel refused a timer, a signal or a limit");
         }
@@ -130,6 +134,19 @@ fn pause(
         while_paused();
     }
     outcome
+}
+
+/// A thread that is still in the loader after a few tries is deep inside it, and can be restored there.
+fn park_outside_loader<'own>(own: &'own Link, text: &mut Table<u8>) -> Result<Parked<'own>, Errno> {
+    for _ in 0..5 {
+        let parked = Parked::all(own, text)?;
+        if !parked.is_complete() || !Loader::get().is_locked_by_other_than(own.thread.captured_tid) {
+            return Ok(parked);
+        }
+        drop(parked);
+        let _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec: 200_000 });
+    }
+    Parked::all(own, text)
 }
 
 fn write_image(

@@ -16,7 +16,8 @@ use crate::image::{Backing, FileIdentity, Image, Mapping, Region};
 use crate::platform::Host;
 use crate::sys::USER_TOP;
 
-const HUGE_PAGE: u64 = 2 << 20;
+/// Memory is filled in pieces, so that pages which the kernel has just zeroed are still in the cache.
+const PIECE: u64 = 2 << 20;
 
 pub struct AddressSpace<'a> {
     image: &'a Image<'a>,
@@ -98,13 +99,12 @@ impl<'a> AddressSpace<'a> {
             libc::SYS_mmap,
             &[start, len, while_filling, (flags | MAP_FIXED) as u64, fd as u64, offset],
         );
-        if wants_huge_pages(region) {
+        if region.pages.iter().any(|pages| pages.huge) {
             script.attempt(libc::SYS_madvise, &[start, len, libc::MADV_HUGEPAGE as u64]);
         }
         for pages in &region.pages {
-            // Piece by piece, so that pages which the kernel has just zeroed are still in the cache.
-            for done in (0..pages.contents.len).step_by(HUGE_PAGE as usize) {
-                let (address, len) = (pages.address + done, HUGE_PAGE.min(pages.contents.len - done));
+            for done in (0..pages.contents.len).step_by(PIECE as usize) {
+                let (address, len) = (pages.address + done, PIECE.min(pages.contents.len - done));
                 let at = image_offset + pages.contents.at + done;
                 script.attempt(libc::SYS_madvise, &[address, len, libc::MADV_POPULATE_WRITE as u64]);
                 script.call_expecting(libc::SYS_pread64, &[image as u64, address, len, at], len);
@@ -131,16 +131,6 @@ impl<'a> AddressSpace<'a> {
             &[libc::PR_SET_MM as u64, libc::PR_SET_MM_MAP as u64, address, map.len() as u64],
         );
     }
-}
-
-/// Memory that had huge pages gets them again. So does memory that is all but full, where they waste
-/// nothing and save most of a restore's page faults.
-fn wants_huge_pages(region: &Region) -> bool {
-    let len = region.mapping.end - region.mapping.start;
-    let saved: u64 = region.pages.iter().map(|pages| pages.contents.len).sum();
-    let dense = len >= 2 * HUGE_PAGE && saved >= len - len / 16;
-    matches!(region.mapping.backing, Backing::Anonymous)
-        && (dense || region.pages.iter().any(|pages| pages.huge))
 }
 
 /// With an identity the file is only read, and must match it.
