@@ -4,68 +4,131 @@
 //! deterministic given those answers. Any call may take a checkpoint, and may therefore return in
 //! a new process on another machine. One thread at a time may call in.
 
-/// Which messages a receive or a probe accepts. `None` is a wildcard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pattern {
-    pub source: Option<u32>,
-    pub context: u64,
-    pub tag: Option<i32>,
-}
+mod checkpoint;
+mod clock;
+mod link;
+mod runtime;
 
-/// Where a message goes, and what it is matched by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Address {
-    pub to: u32,
-    pub context: u64,
-    pub tag: i32,
-}
+pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 
-/// A receive or a synchronous send in progress. Only `wait` and `forget` use it up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Request(u32);
+use regrow_protocol::rank::{Answer, HowMany, Query};
+use regrow_protocol::receipt::Outcome;
+use regrow_shm::Record;
+use runtime::{ProgramBuffer, Runtime, with};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Status {
-    pub source: u32,
-    pub tag: i32,
-    /// The message's full length. What did not fit in the buffer was dropped.
-    pub len: u64,
-    pub cancelled: bool,
-}
+regrow_snapshot::interpose_locks!();
 
 /// Joins the job, and returns this rank and the number of ranks. A program that Regrow did not start is a job of one.
-pub fn init() -> (u32, u32) { todo!() }
-/// Notes that the program called `MPI_Finalize`. Waits for nobody.
-pub fn finalize() { todo!() }
+pub fn init() -> (u32, u32) {
+    with(Runtime::init)
+}
+
+/// Notes that the program called `MPI_Finalize`. Waits for nobody: the daemon has all that was sent.
+pub fn finalize() {
+    with(|runtime| {
+        runtime.call(|engine, link| engine.poll_finish(link));
+        runtime.tell(Record::Finalized);
+    });
+}
+
 /// Ends the whole job with `code`.
-pub fn abort(_code: i32) -> ! { todo!() }
+pub fn abort(code: i32) -> ! {
+    // SAFETY: flushing every stream takes no pointer of ours.
+    unsafe { libc::fflush(std::ptr::null_mut()) };
+    with(|runtime| runtime.tell(Record::Abort(code)));
+    // SAFETY: ending the process is always sound.
+    unsafe { libc::_exit(code) }
+}
+
 /// The name of the machine, as recorded.
-pub fn machine_name() -> String { todo!() }
+pub fn machine_name() -> String {
+    with(|runtime| {
+        match runtime.call(|engine, link| {
+            let name = link.machine_name();
+            engine.poll_read(link, || Some(Outcome::Bytes(name.into_bytes())))
+        }) {
+            Some(Outcome::Bytes(name)) => String::from_utf8_lossy(&name).into_owned(),
+            _ => runtime.diverge("it asked for its machine's name at another point"),
+        }
+    })
+}
+
 /// Seconds on a recorded clock that never runs backwards.
-pub fn seconds() -> f64 { todo!() }
+pub fn seconds() -> f64 {
+    with(Runtime::read_clock).as_secs_f64()
+}
+
 /// Copies `payload` into the sender log. The send is then complete.
-pub fn send(_address: Address, _payload: &[u8]) { todo!() }
+pub fn send(address: Address, payload: &[u8]) {
+    with(|runtime| runtime.send(address, payload, false));
+}
+
 /// Like `send`, with a request that completes once a receive has matched the message.
-pub fn send_synchronous(_address: Address, _payload: &[u8]) -> Request { todo!() }
+pub fn send_synchronous(address: Address, payload: &[u8]) -> Request {
+    with(|runtime| runtime.send(address, payload, true)).expect("a synchronous send has a request")
+}
+
 /// Posts a receive.
 ///
 /// # Safety
 /// `buffer` must stay valid for writes of `capacity` bytes until the request completes.
-pub unsafe fn receive(_pattern: Pattern, _buffer: *mut u8, _capacity: usize) -> Request { todo!() }
+pub unsafe fn receive(pattern: Pattern, buffer: *mut u8, capacity: usize) -> Request {
+    // SAFETY: the caller's promise.
+    let buffer = unsafe { ProgramBuffer::new(buffer, capacity) };
+    with(|runtime| runtime.receive(pattern, buffer))
+}
+
 /// Waits for a request and uses it up. Returns at once if another call has reported it complete.
-pub fn wait(_request: Request) -> Status { todo!() }
+pub fn wait(request: Request) -> Status {
+    with(|runtime| runtime.call(|engine, link| engine.poll_wait(link, request))).0
+}
+
 /// The index of a complete request. `requests` must not be empty.
-pub fn wait_any(_requests: &[Request]) -> usize { todo!() }
+pub fn wait_any(requests: &[Request]) -> usize {
+    ask(requests, HowMany::One, None, true).index().expect("a wait does not miss")
+}
+
 /// The indices of one or more complete requests, ascending. `requests` must not be empty.
-pub fn wait_some(_requests: &[Request]) -> Vec<usize> { todo!() }
-pub fn test_any(_requests: &[Request]) -> Option<usize> { todo!() }
-pub fn test_some(_requests: &[Request]) -> Vec<usize> { todo!() }
-pub fn test_all(_requests: &[Request]) -> bool { todo!() }
-pub fn probe(_pattern: Pattern) -> Status { todo!() }
-pub fn try_probe(_pattern: Pattern) -> Option<Status> { todo!() }
+pub fn wait_some(requests: &[Request]) -> Vec<usize> {
+    ask(requests, HowMany::Several, None, true).indices()
+}
+
+pub fn test_any(requests: &[Request]) -> Option<usize> {
+    ask(requests, HowMany::One, None, false).index()
+}
+
+pub fn test_some(requests: &[Request]) -> Vec<usize> {
+    ask(requests, HowMany::Several, None, false).indices()
+}
+
+pub fn test_all(requests: &[Request]) -> bool {
+    ask(requests, HowMany::All, None, false) == Answer::All
+}
+
+pub fn probe(pattern: Pattern) -> Status {
+    ask(&[], HowMany::One, Some(pattern), true).probed().expect("a probe does not miss")
+}
+
+pub fn try_probe(pattern: Pattern) -> Option<Status> {
+    ask(&[], HowMany::One, Some(pattern), false).probed()
+}
+
 /// Waits until a request completes (`Err(index)`) or a message can be probed (`Ok(status)`).
-pub fn probe_or_wait_any(_pattern: Pattern, _requests: &[Request]) -> Result<Status, usize> { todo!() }
+pub fn probe_or_wait_any(pattern: Pattern, requests: &[Request]) -> Result<Status, usize> {
+    let answer = ask(requests, HowMany::One, Some(pattern), true);
+    answer.probed().ok_or_else(|| answer.index().expect("a wait does not miss"))
+}
+
 /// Cancels a receive that has not been matched. Either way, the request must still be waited for.
-pub fn cancel(_request: Request) { todo!() }
+pub fn cancel(request: Request) {
+    with(|runtime| runtime.call(|engine, link| engine.poll_cancel(link, request)));
+}
+
 /// Lets a request complete unobserved.
-pub fn forget(_request: Request) { todo!() }
+pub fn forget(request: Request) {
+    with(|runtime| runtime.forget(request));
+}
+
+fn ask(requests: &[Request], how_many: HowMany, probe: Option<Pattern>, blocking: bool) -> Answer {
+    with(|runtime| runtime.ask(Query { requests, how_many, probe, blocking }))
+}

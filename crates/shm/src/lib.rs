@@ -1,1 +1,42 @@
+//! The memory that a rank and its daemon share, and what they say to each other through it.
+//!
+//! Each word has one writer, apart from the two flags that say who is asleep. The daemon treats
+//! what it reads as untrusted: a program with a wild pointer may crash itself, but not its machine.
 
+mod bell;
+mod daemon_end;
+mod layout;
+mod rank_end;
+mod record;
+mod ring;
+
+pub use daemon_end::{DaemonEnd, Pages};
+pub use layout::Setup;
+pub use rank_end::RankEnd;
+pub use record::{Record, Span};
+pub use ring::Corrupt;
+
+use std::os::fd::RawFd;
+
+/// The descriptors that a rank inherits. They are high, so that the program's own are numbered as usual.
+pub mod fd {
+    use super::RawFd;
+
+    /// The shared memory.
+    pub const LINK: RawFd = 1000;
+    /// An eventfd that wakes the daemon.
+    pub const BELL: RawFd = 1001;
+    /// Where the rank puts its captures.
+    pub const STAGING: RawFd = 1002;
+    /// The receipts to replay.
+    pub const RECEIPTS: RawFd = 1003;
+    pub const ALL: [RawFd; 4] = [LINK, BELL, STAGING, RECEIPTS];
+    /// The checkpoint to restore, if there is one. The restored process does not have it.
+    pub const CHECKPOINT: RawFd = 1004;
+}
+
+/// The machine's own clock, which goes on while it is suspended. Both ends measure leases by it.
+pub fn clock() -> std::time::Duration {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    std::time::Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}

@@ -124,3 +124,18 @@ pub trait Port {
     /// on it without calling again, so the daemon makes the receipt itself when it reads output.
     fn missed(&mut self, call: Call);
 }
+
+impl Answer {
+    pub fn index(&self) -> Option<usize> {
+        if let Answer::One(index) = *self { Some(index as usize) } else { None }
+    }
+
+    pub fn indices(&self) -> Vec<usize> {
+        let Answer::Several(indices) = self else { return Vec::new() };
+        indices.iter().map(|&index| index as usize).collect()
+    }
+
+    pub fn probed(&self) -> Option<Status> {
+        if let Answer::Probed(status) = *self { Some(status) } else { None }
+    }
+}

@@ -1,0 +1,85 @@
+//! What a rank is connected to: its daemon, or nothing but itself.
+
+use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::{Mark, Rank};
+use regrow_shm::RankEnd;
+
+pub enum Link {
+    Daemon(Box<RankEnd>),
+    /// A job of one, started without a launcher. What it sends comes straight back.
+    Alone {
+        unread: Vec<u8>,
+        end: Mark,
+    },
+}
+
+impl Link {
+    pub fn open() -> Link {
+        match RankEnd::open() {
+            Ok(Some(daemon)) => Link::Daemon(Box::new(daemon)),
+            Ok(None) => Link::Alone { unread: Vec::new(), end: Mark::START },
+            Err(error) => die(&format!("this rank cannot reach its daemon: {error}")),
+        }
+    }
+
+    pub fn daemon(&mut self) -> Option<&mut RankEnd> {
+        if let Link::Daemon(daemon) = self { Some(daemon) } else { None }
+    }
+
+    /// This rank, and the number of ranks.
+    pub fn place(&self) -> (Rank, u32) {
+        match self {
+            Link::Daemon(daemon) => (daemon.setup().rank, daemon.setup().ranks),
+            Link::Alone { .. } => (0, 1),
+        }
+    }
+
+    pub fn machine_name(&self) -> String {
+        match self {
+            Link::Daemon(daemon) => daemon.setup().machine.clone(),
+            Link::Alone { .. } => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+        }
+    }
+}
+
+/// Ends the process, when there is no daemon to report to.
+pub fn die(reason: &str) -> ! {
+    eprintln!("regrow: {reason}");
+    // SAFETY: ending the process is always sound.
+    unsafe { libc::_exit(70) }
+}
+
+impl Port for Link {
+    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+        match self {
+            Link::Daemon(daemon) => daemon.take(consume),
+            Link::Alone { unread, .. } if unread.is_empty() => None,
+            Link::Alone { unread, end } => {
+                end.position += unread.len() as u64;
+                Some(consume(0, &std::mem::take(unread), *end))
+            }
+        }
+    }
+
+    fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize {
+        match self {
+            Link::Daemon(daemon) => daemon.append(to, parts),
+            Link::Alone { unread, .. } => {
+                parts.iter().for_each(|part| unread.extend_from_slice(part));
+                parts.iter().map(|part| part.len()).sum()
+            }
+        }
+    }
+
+    fn report(&mut self, report: Report) {
+        if let Link::Daemon(daemon) = self {
+            daemon.report(report);
+        }
+    }
+
+    fn missed(&mut self, call: u64) {
+        if let Link::Daemon(daemon) = self {
+            daemon.missed(call);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The daemon's end of the link to one rank.
+
+use crate::layout::{Header, Mapping, Setup, VERSION};
+use crate::record::{Record, Span, piece_label};
+use crate::ring::{Corrupt, Reader, Writer};
+use regrow_protocol::{Mark, Rank};
+use rustix::fs::{MemfdFlags, Mode, SealFlags};
+use rustix::thread::futex;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+pub struct DaemonEnd {
+    empty_pages: Writer,
+    inbox: Writer,
+    outbox: Reader,
+    /// Whether anything has been published that the rank may be waiting for.
+    has_news: bool,
+    pages: Pages,
+}
+
+/// Reads the sender log, from any thread.
+#[derive(Clone)]
+pub struct Pages {
+    mapping: Arc<Mapping>,
+    size: u32,
+}
+
+impl Pages {
+    /// The caller must know that the rank has finished writing these bytes, and has not been given
+    /// their page again. Otherwise they are garbage, though nothing worse happens.
+    pub fn bytes(&self, span: Span) -> &[u8] {
+        let offset = span.page as usize * self.size as usize + span.offset as usize;
+        // SAFETY: `log` checks the bounds, and any bytes are valid.
+        unsafe { std::slice::from_raw_parts(self.mapping.log(offset, span.len as usize), span.len as usize) }
+    }
+}
+
+impl DaemonEnd {
+    /// Also returns the file, for the rank to inherit as [`fd::LINK`](crate::fd::LINK).
+    pub fn create(setup: &Setup) -> io::Result<(DaemonEnd, File)> {
+        let file = File::from(rustix::fs::memfd_create(
+            "regrow-link",
+            MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING,
+        )?);
+        rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+        file.set_len(setup.file_size())?;
+        // A rank that shrank the file would make the daemon fault.
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        let mut encoded = [0; 512];
+        postcard::to_slice(setup, &mut encoded).map_err(io::Error::other)?;
+        file.write_all_at(&VERSION.to_le_bytes(), std::mem::offset_of!(Header, version) as u64)?;
+        file.write_all_at(&encoded, std::mem::offset_of!(Header, setup) as u64)?;
+
+        let mapping = Arc::new(Mapping::new(file.as_fd())?);
+        // SAFETY: the mapping is new, and is kept beside the rings.
+        let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
+        let end = DaemonEnd {
+            empty_pages: empty_pages.writer(),
+            inbox: inbox.writer(),
+            outbox: outbox.reader(),
+            has_news: false,
+            pages: Pages { mapping, size: setup.page_size },
+        };
+        Ok((end, file))
+    }
+
+    pub fn pages(&self) -> Pages {
+        self.pages.clone()
+    }
+
+    /// Says whether the rank has said anything. `next_record` gives what it had said by now.
+    pub fn look(&mut self) -> bool {
+        self.outbox.refresh()
+    }
+
+    pub fn next_record(&mut self) -> Result<Option<Record>, Corrupt> {
+        self.outbox.pop_seen(|bytes| postcard::from_bytes(bytes).map_err(|_| Corrupt))?.transpose()
+    }
+
+    /// Puts a piece of a stream in the inbox, if there is room. If not, the rank rings when it makes some.
+    pub fn deliver(&mut self, source: Rank, bytes: &[u8], end: Mark) -> bool {
+        let delivered = self.inbox.push([&piece_label(source, end), bytes]);
+        self.has_news = true;
+        if !delivered {
+            self.header().from_daemon.inbox_is_full.store(1, Relaxed);
+        }
+        delivered
+    }
+
+    /// Whether an inbox that was full is worth trying again.
+    pub fn inbox_has_emptied(&self) -> bool {
+        self.header().from_daemon.inbox_is_full.load(Relaxed) != 0 && self.inbox.unread() < 512 << 10
+    }
+
+    pub fn forget_inbox_was_full(&self) {
+        self.header().from_daemon.inbox_is_full.store(0, Relaxed);
+    }
+
+    /// Gives the rank an empty page, if it has room for another.
+    pub fn give_page(&mut self, page: u32) -> bool {
+        self.has_news = true;
+        self.empty_pages.push([&page.to_le_bytes()])
+    }
+
+    pub fn want_capture(&mut self) {
+        self.header().from_daemon.captures_wanted.fetch_add(1, Release);
+        self.has_news = true;
+    }
+
+    pub fn hear_pause(&mut self) {
+        self.header().from_daemon.pauses_heard.fetch_add(1, Release);
+        self.has_news = true;
+    }
+
+    /// `until` is by [`clock`](crate::clock).
+    pub fn permit_effect(&mut self, until: Duration) {
+        self.header().from_daemon.lease.store(until.as_nanos() as u64, Relaxed);
+        self.header().from_daemon.effects_permitted.fetch_add(1, Release);
+        self.has_news = true;
+    }
+
+    /// The latest poll that missed, or zero. Every receipt before it is in the outbox.
+    pub fn missed(&self) -> u64 {
+        self.header().from_rank.missed.load(Acquire)
+    }
+
+    pub fn progress(&self) -> u64 {
+        self.header().from_rank.progress.load(Relaxed)
+    }
+
+    /// Wakes the rank, if it sleeps and there is anything for it.
+    pub fn wake_rank(&mut self) {
+        if std::mem::take(&mut self.has_news) && self.header().rank_bell.ring() {
+            let _ = futex::wake(&self.header().rank_bell.0, futex::Flags::empty(), 1);
+        }
+    }
+
+    /// Asks the rank to write to [`fd::BELL`](crate::fd::BELL) when it next has news. Look once more after this.
+    pub fn doze(&self) {
+        self.header().daemon_bell.doze();
+    }
+
+    pub fn rise(&self) {
+        self.header().daemon_bell.rise();
+    }
+
+    fn header(&self) -> &Header {
+        self.pages.mapping.header()
+    }
+}

@@ -1,0 +1,147 @@
+//! The one memfd that a rank and its daemon share.
+//!
+//! ```text
+//! | header | empty pages     | inbox           | outbox          | sender log              |
+//! | 4 KiB  | ring, to rank   | ring, to rank   | ring, to daemon | pages, written by rank  |
+//! ```
+//!
+//! The daemon hands out empty pages. The rank fills one for each destination, and describes each
+//! append in the outbox, in order with its receipts. The daemon sends straight from the pages.
+
+use crate::bell::Bell;
+use crate::ring::{Positions, Ring};
+use regrow_protocol::{Incarnation, Rank};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+const HEADER: usize = 4 << 10;
+const EMPTY_PAGES: usize = 4 << 10;
+const INBOX: usize = 1 << 20;
+const OUTBOX: usize = 1 << 20;
+const LOG_START: usize = HEADER + EMPTY_PAGES + INBOX + OUTBOX;
+
+/// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow01");
+
+/// What the daemon tells a rank before it starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub rank: Rank,
+    pub incarnation: Incarnation,
+    pub ranks: u32,
+    pub protected: bool,
+    pub machine: String,
+    /// When the job was created, since 1970.
+    pub created: std::time::Duration,
+    /// The size of a page of the sender log, and how many there are.
+    pub page_size: u32,
+    pub pages: u32,
+}
+
+#[repr(C, align(128))]
+pub struct FromDaemon {
+    /// Counts requests for a capture.
+    pub captures_wanted: AtomicU32,
+    /// Counts the [`Record::Paused`](crate::Record::Paused) that have been dealt with.
+    pub pauses_heard: AtomicU32,
+    /// Counts the [`Record::Effect`](crate::Record::Effect) that have been permitted.
+    pub effects_permitted: AtomicU32,
+    /// Nonzero while the daemon has more for the inbox than fits.
+    pub inbox_is_full: AtomicU32,
+    /// When the lease ends, in nanoseconds of [`clock`](crate::clock).
+    pub lease: AtomicU64,
+}
+
+#[repr(C, align(128))]
+pub struct FromRank {
+    /// The latest poll that missed.
+    pub missed: AtomicU64,
+    /// Counts the program's sends and receives. It tells one crash from another.
+    pub progress: AtomicU64,
+}
+
+#[repr(C)]
+pub struct Header {
+    pub version: u64,
+    /// A [`Setup`], encoded. It never changes once the rank has started.
+    pub setup: [u8; 512],
+    pub from_daemon: FromDaemon,
+    pub from_rank: FromRank,
+    pub rank_bell: Bell,
+    pub daemon_bell: Bell,
+    rings: [Positions; 3],
+}
+
+const _: () = assert!(size_of::<Header>() <= HEADER);
+
+pub struct Mapping {
+    start: *mut u8,
+    len: usize,
+}
+
+// SAFETY: the mapping is plain memory, and what is shared in it is reached through atomics.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Setup {
+    /// Cuts `budget` bytes into pages, small enough that one begun for every rank takes a quarter at most.
+    pub fn paging(budget: u64, ranks: u32) -> (u32, u32) {
+        let page_size = 1 << (budget / 4 / u64::from(ranks.max(16))).clamp(1 << 10, 64 << 10).ilog2();
+        (page_size, (budget / u64::from(page_size)) as u32)
+    }
+
+    pub(crate) fn file_size(&self) -> u64 {
+        LOG_START as u64 + u64::from(self.page_size) * u64::from(self.pages)
+    }
+}
+
+impl Mapping {
+    pub fn new(file: BorrowedFd) -> io::Result<Mapping> {
+        let len = rustix::fs::fstat(file)?.st_size as usize;
+        if len < LOG_START {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses the address, so nothing is overwritten.
+        let start = unsafe { mmap(std::ptr::null_mut(), len, access, MapFlags::SHARED, file, 0) }?;
+        Ok(Mapping { start: start.cast(), len })
+    }
+
+    pub fn header(&self) -> &Header {
+        // SAFETY: the mapping starts with a header, for which any bytes are valid.
+        unsafe { &*self.start.cast() }
+    }
+
+    /// The rings of empty pages, the inbox and the outbox.
+    ///
+    /// # Safety
+    /// They must not outlive the mapping, and each end of each may have only one user.
+    pub unsafe fn rings(&self) -> [Ring; 3] {
+        let ring = |index: usize, offset, capacity| {
+            // SAFETY: these offsets lie before `LOG_START`, and the caller promises the rest.
+            unsafe { Ring::new(&self.header().rings[index], self.start.add(offset), capacity) }
+        };
+        [
+            ring(0, HEADER, EMPTY_PAGES),
+            ring(1, HEADER + EMPTY_PAGES, INBOX),
+            ring(2, LOG_START - OUTBOX, OUTBOX),
+        ]
+    }
+
+    /// The address of `len` bytes of the sender log.
+    pub fn log(&self, offset: usize, len: usize) -> *mut u8 {
+        assert!(LOG_START + offset + len <= self.len, "outside the sender log");
+        self.start.wrapping_add(LOG_START + offset)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: whatever points into the mapping is owned together with it.
+        let _ = unsafe { munmap(self.start.cast(), self.len) };
+    }
+}

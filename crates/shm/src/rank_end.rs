@@ -1,0 +1,215 @@
+//! A rank's end of the link to its daemon.
+
+use crate::bell::ASLEEP;
+use crate::fd;
+use crate::layout::{Header, Mapping, Setup, VERSION};
+use crate::record::{Record, Span, split_piece};
+use crate::ring::{Reader, Writer};
+use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::{Mark, Rank};
+use rustix::thread::futex;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+/// How long a waiting rank keeps looking, and offering its core to others, before it sleeps.
+const SPIN: Duration = Duration::from_micros(200);
+
+const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
+
+pub struct RankEnd {
+    setup: Setup,
+    empty_pages: Reader,
+    inbox: Reader,
+    outbox: Writer,
+    /// For each destination, the part of its page that is still empty.
+    open: Vec<Span>,
+    /// Whether the last append stopped for want of a page.
+    needs_page: bool,
+    /// Whether the daemon has something to hear.
+    has_news: bool,
+    /// Whether a receipt has been made since an effect was last permitted.
+    has_unsaved: bool,
+    captures: u32,
+    scratch: Vec<u8>,
+    mapping: Mapping,
+}
+
+impl RankEnd {
+    /// Opens the link that this process inherited. `None` if no daemon started it.
+    pub fn open() -> io::Result<Option<RankEnd>> {
+        let name = rustix::fs::readlink(format!("/proc/self/fd/{}", fd::LINK), Vec::new());
+        if !name.is_ok_and(|name| name.as_bytes().starts_with(b"/memfd:regrow-link")) {
+            return Ok(None);
+        }
+        // SAFETY: the descriptor is open, as its name shows.
+        let mapping = Mapping::new(unsafe { BorrowedFd::borrow_raw(fd::LINK) })?;
+        if mapping.header().version != VERSION {
+            return Err(io::Error::other("the library and the daemon are from different versions of Regrow"));
+        }
+        let setup: Setup = postcard::from_bytes(&mapping.header().setup).map_err(io::Error::other)?;
+        // SAFETY: the mapping is kept beside the rings, and one process at a time is the rank.
+        let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
+        Ok(Some(RankEnd {
+            empty_pages: empty_pages.reader(),
+            inbox: inbox.reader(),
+            outbox: outbox.writer(),
+            open: vec![Span { page: 0, offset: 0, len: 0 }; setup.ranks as usize],
+            needs_page: false,
+            has_news: false,
+            has_unsaved: setup.incarnation > 0,
+            captures: 0,
+            scratch: Vec::with_capacity(256),
+            setup,
+            mapping,
+        }))
+    }
+
+    /// Drops a link that was captured in a checkpoint. Its mapping did not come back, and its
+    /// address may belong to something else by now.
+    pub fn discard_after_restore(self) {
+        std::mem::forget(self.mapping);
+    }
+
+    pub fn setup(&self) -> &Setup {
+        &self.setup
+    }
+
+    /// Puts a record in the outbox, waiting for room. A short one allocates nothing.
+    pub fn tell(&mut self, record: &Record) {
+        self.scratch.clear();
+        postcard::to_io(record, &mut self.scratch).expect("a Vec accepts every write");
+        while !self.outbox.push([&self.scratch]) {
+            self.has_news = true;
+            self.wake_daemon();
+            let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
+        }
+        self.has_news = true;
+    }
+
+    /// Wakes the daemon, if it sleeps and there is anything for it.
+    pub fn wake_daemon(&mut self) {
+        if std::mem::take(&mut self.has_news) && self.header().daemon_bell.ring() {
+            // SAFETY: the descriptor was inherited with the link, and is never closed.
+            let _ = rustix::io::write(unsafe { BorrowedFd::borrow_raw(fd::BELL) }, &1u64.to_ne_bytes());
+        }
+    }
+
+    /// Waits for something that could let a pending call go on, or for a capture to be wanted and
+    /// the [`clock`](crate::clock) to have reached `capture_from`.
+    pub fn wait(&mut self, capture_from: Duration) {
+        self.wait_until(|end| {
+            end.inbox.refresh()
+                || end.needs_page && end.empty_pages.refresh()
+                || end.is_capture_wanted() && crate::clock() >= capture_from
+        });
+    }
+
+    pub fn is_capture_wanted(&self) -> bool {
+        self.header().from_daemon.captures_wanted.load(Acquire) != self.captures
+    }
+
+    /// Tells the daemon that no thread runs, and waits until it has read all output. Allocates nothing.
+    pub fn pause(&mut self) {
+        self.captures += 1;
+        self.tell(&Record::Paused);
+        self.wait_until(|end| end.header().from_daemon.pauses_heard.load(Acquire) == end.captures);
+    }
+
+    /// Waits until every receipt so far is saved, and this incarnation is sure to be the only one
+    /// that changes files for at least `slack`.
+    pub fn await_lease(&mut self, slack: Duration) {
+        while self.has_unsaved
+            || crate::clock() + slack >= Duration::from_nanos(self.header().from_daemon.lease.load(Relaxed))
+        {
+            let permitted = self.header().from_daemon.effects_permitted.load(Acquire);
+            self.tell(&Record::Effect);
+            self.wait_until(|end| end.header().from_daemon.effects_permitted.load(Acquire) != permitted);
+            self.has_unsaved = false;
+        }
+    }
+
+    pub fn note_progress(&self, progress: u64) {
+        self.header().from_rank.progress.store(progress, Relaxed);
+    }
+
+    fn wait_until(&mut self, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        self.wake_daemon();
+        let start = crate::clock();
+        while !is_ready(self) {
+            if crate::clock() < start + SPIN {
+                rustix::thread::sched_yield();
+                continue;
+            }
+            self.header().rank_bell.doze();
+            if !is_ready(self) {
+                // The timeout lets a capture that had to be put off be tried again.
+                let timeout = futex::Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
+                let _ =
+                    futex::wait(&self.header().rank_bell.0, futex::Flags::empty(), ASLEEP, Some(&timeout));
+            }
+            self.header().rank_bell.rise();
+        }
+    }
+
+    fn header(&self) -> &Header {
+        self.mapping.header()
+    }
+}
+
+impl Port for RankEnd {
+    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+        let taken = self.inbox.pop(|record| {
+            let (source, bytes, end) = split_piece(record).expect(CORRUPT);
+            consume(source, bytes, end)
+        });
+        self.has_news |= self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
+        taken.expect(CORRUPT)
+    }
+
+    fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {
+        let mut appended = 0;
+        self.needs_page = false;
+        while parts.iter().any(|part| !part.is_empty()) {
+            let open = &mut self.open[to as usize];
+            if open.len == 0 {
+                let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
+                let Some(page) = page.expect(CORRUPT) else {
+                    self.needs_page = true;
+                    break;
+                };
+                *open = Span { page, offset: 0, len: self.setup.page_size };
+            }
+            let start = open.offset;
+            for part in &mut parts {
+                let (now, later) = part.split_at(part.len().min(open.len as usize));
+                let at = open.page as usize * self.setup.page_size as usize + open.offset as usize;
+                // SAFETY: `log` checks the bounds, and the daemon reads only what it has been told of.
+                unsafe { self.mapping.log(at, now.len()).copy_from_nonoverlapping(now.as_ptr(), now.len()) };
+                open.offset += now.len() as u32;
+                open.len -= now.len() as u32;
+                *part = later;
+            }
+            let span = Span { page: open.page, offset: start, len: open.offset - start };
+            appended += span.len as usize;
+            self.tell(&Record::Appended { to, span });
+        }
+        appended
+    }
+
+    fn report(&mut self, report: Report) {
+        if let Report::Receipt(_) = report {
+            if !self.setup.protected {
+                return;
+            }
+            self.has_unsaved = true;
+        }
+        self.tell(&Record::Report(report));
+    }
+
+    fn missed(&mut self, call: u64) {
+        self.has_unsaved = true;
+        self.header().from_rank.missed.store(call, Release);
+    }
+}

@@ -1,0 +1,57 @@
+//! What goes through the outbox and the inbox.
+
+use regrow_protocol::rank::{Capture, Report};
+use regrow_protocol::{Mark, Rank};
+use serde::{Deserialize, Serialize};
+
+/// From a rank to its daemon.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Appended {
+        to: Rank,
+        span: Span,
+    },
+    Report(Report),
+    /// This process has called `MPI_Init`, or has been restored after it.
+    Initialized {
+        pid: u32,
+    },
+    Finalized,
+    /// The process is in `exit`. This matters only if it is not the one that the daemon started.
+    Exiting,
+    /// A capture is complete, and no thread runs. All output so far belongs to it.
+    Paused,
+    /// Follows `Paused`, with nothing in between.
+    Captured {
+        capture: Capture,
+        image_len: u64,
+    },
+    /// The rank waits for its receipts to be saved, and for a lease.
+    Effect,
+    Abort(i32),
+    /// Something that the user should know.
+    Warn(String),
+    /// The rank cannot be restored on this machine.
+    Unfit(String),
+    /// The rank cannot go on to a right answer anywhere.
+    Halt(String),
+}
+
+/// Some bytes of one page of the sender log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub page: u32,
+    pub offset: u32,
+    pub len: u32,
+}
+
+/// What precedes a piece of a stream in the inbox: its source, and the mark at its end.
+pub(crate) fn piece_label(source: Rank, end: Mark) -> [u8; 16] {
+    (u128::from(source) | u128::from(end.digest) << 32 | u128::from(end.position) << 64).to_le_bytes()
+}
+
+pub(crate) fn split_piece(record: &[u8]) -> Option<(Rank, &[u8], Mark)> {
+    let (label, bytes) = record.split_first_chunk()?;
+    let label = u128::from_le_bytes(*label);
+    Some((label as u32, bytes, Mark { digest: (label >> 32) as u32, position: (label >> 64) as u64 }))
+}

@@ -1,0 +1,175 @@
+//! A queue of records in shared memory, with one writer and one reader.
+//!
+//! ```text
+//!              read                                      written
+//!               v                                           v
+//! |   free      | len | record | len | record ... | len | record |     free      |
+//! ```
+//!
+//! Both positions only grow, and wrap by remainder. Records start at multiples of 8, and are never
+//! split: where one does not fit before the end, a marker sends the reader back to the start.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+const PREFIX: usize = 8;
+const WRAP: u64 = u64::MAX;
+
+/// The other side has overwritten the shared memory with nonsense.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Corrupt;
+
+#[repr(C, align(128))]
+pub struct Position(AtomicU64);
+
+#[repr(C)]
+pub struct Positions {
+    written: Position,
+    read: Position,
+}
+
+/// Where a ring is. It is valid for as long as its mapping, which its owner also holds.
+#[derive(Clone, Copy)]
+pub struct Ring {
+    positions: *const Positions,
+    bytes: *mut u8,
+    capacity: usize,
+}
+
+// SAFETY: a ring is only an address in a mapping that every thread may use.
+unsafe impl Send for Ring {}
+
+pub struct Writer {
+    ring: Ring,
+    written: u64,
+    /// The reader's position when it was last looked at, to spare its cache line.
+    read: u64,
+}
+
+pub struct Reader {
+    ring: Ring,
+    read: u64,
+    written: u64,
+}
+
+impl Ring {
+    /// # Safety
+    /// Both pointers must be aligned and stay valid while the ring is used, `bytes` for `capacity`
+    /// bytes, which is a power of two. At most one writer and one reader may be in use at a time.
+    pub unsafe fn new(positions: *const Positions, bytes: *mut u8, capacity: usize) -> Ring {
+        Ring { positions, bytes, capacity }
+    }
+
+    pub fn writer(self) -> Writer {
+        Writer { ring: self, written: self.written().load(Acquire), read: self.read().load(Acquire) }
+    }
+
+    pub fn reader(self) -> Reader {
+        let read = self.read().load(Acquire);
+        Reader { ring: self, read, written: read }
+    }
+
+    fn written(&self) -> &AtomicU64 {
+        // SAFETY: promised to `new`.
+        unsafe { &(*self.positions).written.0 }
+    }
+
+    fn read(&self) -> &AtomicU64 {
+        // SAFETY: promised to `new`.
+        unsafe { &(*self.positions).read.0 }
+    }
+
+    /// The address of a position, and how many bytes follow it before the end.
+    fn locate(&self, position: u64) -> (*mut u8, usize) {
+        let offset = position as usize & (self.capacity - PREFIX);
+        (self.bytes.wrapping_add(offset), self.capacity - offset)
+    }
+}
+
+fn footprint(len: usize) -> usize {
+    PREFIX + len.next_multiple_of(PREFIX)
+}
+
+impl Writer {
+    /// Publishes `parts` as one record, if there is room. Half of the capacity always fits eventually.
+    pub fn push<const N: usize>(&mut self, parts: [&[u8]; N]) -> bool {
+        let len = parts.iter().map(|part| part.len()).sum();
+        let size = footprint(len);
+        assert!(size <= self.ring.capacity / 2, "a record of {len} bytes is too long for its ring");
+        let (here, to_end) = self.ring.locate(self.written);
+        let skipped = if size > to_end { to_end } else { 0 };
+        let end = self.written + (skipped + size) as u64;
+        let fits = |read: u64| end.wrapping_sub(read) <= self.ring.capacity as u64;
+        if !fits(self.read) {
+            self.read = self.ring.read().load(Acquire);
+            if !fits(self.read) {
+                return false;
+            }
+        }
+        // SAFETY: everything from `written` to `end` is inside the ring, and the reader has left it.
+        unsafe {
+            let mut at = here;
+            if skipped > 0 {
+                here.cast::<u64>().write(WRAP);
+                at = self.ring.bytes;
+            }
+            at.cast::<u64>().write(len as u64);
+            at = at.add(PREFIX);
+            for part in parts {
+                at.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                at = at.add(part.len());
+            }
+        }
+        self.written = end;
+        self.ring.written().store(end, Release);
+        true
+    }
+
+    /// The room that unread records take.
+    pub fn unread(&self) -> u64 {
+        self.written.wrapping_sub(self.ring.read().load(Acquire))
+    }
+}
+
+impl Reader {
+    /// Looks at the writer's position, and says whether there is anything to read.
+    pub fn refresh(&mut self) -> bool {
+        self.written = self.ring.written().load(Acquire);
+        self.read != self.written
+    }
+
+    /// Passes the next record to `consume`, of those that the last `refresh` saw.
+    pub fn pop_seen<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Corrupt> {
+        if self.read == self.written {
+            return Ok(None);
+        }
+        let prefix = |position| {
+            let (at, to_end) = self.ring.locate(position);
+            // SAFETY: `locate` gives an aligned address with at least a prefix before the end.
+            (unsafe { at.cast::<u64>().read_volatile() }, at, to_end)
+        };
+        let mut start = self.read;
+        if let (WRAP, _, to_end) = prefix(start) {
+            start += to_end as u64;
+        }
+        let (len, at, to_end) = prefix(start);
+        let unread = self.written.wrapping_sub(start);
+        if len > (to_end - PREFIX) as u64
+            || !(footprint(len as usize)..=self.ring.capacity).contains(&(unread as usize))
+        {
+            return Err(Corrupt);
+        }
+        // SAFETY: the record is inside the ring, and the writer keeps off it until `read` moves on.
+        let consumed = consume(unsafe { std::slice::from_raw_parts(at.add(PREFIX), len as usize) });
+        self.read = start + footprint(len as usize) as u64;
+        self.ring.read().store(self.read, Release);
+        Ok(Some(consumed))
+    }
+
+    pub fn pop<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Corrupt> {
+        if self.read == self.written {
+            self.refresh();
+        }
+        self.pop_seen(consume)
+    }
+}
