@@ -52,6 +52,11 @@ pub enum What {
         rank: Rank,
         incarnation: Incarnation,
     },
+    /// Said once, for the first rank that it is true of.
+    Warning {
+        rank: Rank,
+        text: String,
+    },
     RedundancyRestored {
         can_lose: u32,
     },
@@ -78,6 +83,7 @@ impl fmt::Display for What {
                 write!(f, "rank {rank} replays from its checkpoint {checkpoint}")
             }
             What::RankCaughtUp { rank, .. } => write!(f, "rank {rank} has caught up"),
+            What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
             What::RedundancyRestored { can_lose } => {
                 write!(f, "redundancy is restored: any {can_lose} more machines may fail")
             }

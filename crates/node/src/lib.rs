@@ -1,1 +1,32 @@
+//! The daemon, one for each machine. It gives the protocol real sockets, disks and processes.
+//!
+//! | Thread | Does |
+//! |---|---|
+//! | courier | the data path: ranks, payloads, receipts, and every decision about checkpoints |
+//! | member | gossip and consensus, apart so that a busy machine is never taken for a dead one |
+//! | listener | authenticates callers |
+//! | spiller, and the vault's | everything that waits for a disk |
 
+mod checkpoint;
+mod clients;
+mod courier;
+mod life;
+mod log;
+mod member;
+mod process;
+mod site;
+mod start;
+mod tenant;
+
+pub use life::run;
+pub use process::restore;
+pub use start::{NodeOptions, StartError};
+
+/// Ends the name of each file of spilled sender log.
+const SPILL_SUFFIX: &str = ".spill";
+
+/// Drops something whose end takes long, such as a gigabyte of memory or a process, off the data path.
+fn drop_elsewhere(value: impl Send + 'static) {
+    // If no thread can be had, the closure is dropped here, and the value with it.
+    let _ = std::thread::Builder::new().name("dropper".into()).spawn(move || drop(value));
+}

@@ -94,6 +94,8 @@ pub enum Proposal {
     Deserted { life: Life },
     /// The rank cannot go on to a right answer. End the job with code 70.
     Halt { life: Life, reason: String },
+    /// The user should know this about the rank. `text` completes a sentence that starts with its name.
+    Warn { life: Life, text: String },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
     Interrupt { signal: i32 },
 }

@@ -62,6 +62,7 @@ pub enum Event {
     /// It is only for reading.
     Fetched {
         id: CheckpointId,
+        from: Option<MachineId>,
         file: File,
     },
     FetchFailed {

@@ -132,7 +132,7 @@ impl Vault {
         let inner = Arc::clone(&self.0);
         self.0.fetchers.submit(from.machine(), move |thread| {
             inner.store.emit(match started(thread).and_then(|()| inner.store.fetch(id, from)) {
-                Ok(file) => Event::Fetched { id, file },
+                Ok(file) => Event::Fetched { id, from: from.machine(), file },
                 Err(failure) => Event::FetchFailed { id, from: from.machine(), reason: failure.to_string() },
             });
         });

@@ -29,6 +29,9 @@ pub(super) struct RankNotes {
     restored: Option<Incarnation>,
 }
 
+/// Thousands of ranks may each have their own variant of one complaint.
+const MOST_WARNINGS: usize = 20;
+
 impl Ledger {
     /// Whether granting `proposal` would change anything.
     pub(super) fn is_open(&self, proposal: &Proposal) -> bool {
@@ -43,6 +46,12 @@ impl Ledger {
             | Proposal::Abort { life, .. }
             | Proposal::Deserted { life }
             | Proposal::Halt { life, .. } => holds(life, &|_| true),
+            Proposal::Warn { life, text } => holds(life, &|_| {
+                let is_same = |what: &What| matches!(what, What::Warning { text: said, .. } if said == text);
+                let warnings =
+                    || self.events.iter().filter(|event| matches!(event.what, What::Warning { .. }));
+                warnings().count() < MOST_WARNINGS && !warnings().any(|event| is_same(&event.what))
+            }),
             Proposal::Restored { life, .. } => holds(life, &|_| {
                 self.notes.get(&life.rank).is_none_or(|notes| notes.restored != Some(life.incarnation))
             }),
@@ -59,12 +68,17 @@ impl Ledger {
             Proposal::Crashed { life, signal, progress } => self.crashed(life.rank, signal, progress),
             Proposal::Unfit { life, ref reason } => self.unfit(life.rank, reason),
             Proposal::Restored { life: Life { rank, incarnation }, checkpoint } => {
-                let notes = self.notes.entry(rank).or_default();
-                notes.restored = Some(incarnation);
-                notes.unfit.clear();
+                self.notes.entry(rank).or_default().restored = Some(incarnation);
                 self.record(What::RankRestored { rank, incarnation, checkpoint });
             }
-            Proposal::CaughtUp { life } => self.caught_up(life),
+            Proposal::CaughtUp { life } => {
+                // Only now is the restore known to have worked.
+                self.notes.entry(life.rank).or_default().unfit.clear();
+                self.caught_up(life);
+            }
+            Proposal::Warn { life, ref text } => {
+                self.record(What::Warning { rank: life.rank, text: text.clone() })
+            }
             Proposal::Settled { life, set } => {
                 self.revise().ranks[life.rank as usize].sets.retain(|kept| kept.version >= set);
             }

@@ -83,7 +83,7 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn start(life: Life, inheritance: Inheritance, cx: &mut Context<impl World>) -> Host {
+    pub fn start(life: Life, inheritance: Inheritance, cx: &mut Context<impl World>) -> Option<Host> {
         let Inheritance { checkpoint, base, receipts } = inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
@@ -91,7 +91,9 @@ impl Host {
             checkpoint.map(|(id, manifest)| (CheckpointId { incarnation: life.incarnation, ..id }, manifest));
         let manifest = adopted.as_ref().map(|(_, manifest)| manifest);
         let script = &receipts[(manifest.map_or(ORIGIN, |manifest| manifest.receipts) - base) as usize..];
-        cx.world.start(life, adopted.as_ref().map(|&(id, _)| id), script);
+        if !cx.world.start(life, adopted.as_ref().map(|&(id, _)| id), script) {
+            return None;
+        }
 
         let to_replay =
             Receipt::all(script).filter(|(receipt, _)| matches!(receipt, Receipt::Delivery { .. }));
@@ -127,7 +129,7 @@ impl Host {
         if let Some(exit) = exit {
             host.handle_exit(exit, cx);
         }
-        host
+        Some(host)
     }
 
     pub fn status(&self) -> RankStatus {

@@ -102,8 +102,14 @@ struct Context<'a, W> {
 enum Tenant {
     Recovering(Box<Recovery>),
     Hosted(Box<Host>),
-    /// Recovery has failed, and the consensus group has been told.
+    /// It could not be recovered or started, and the consensus group has been told.
     Abandoned,
+}
+
+impl Tenant {
+    fn start(life: Life, inheritance: Inheritance, cx: &mut Context<impl World>) -> Tenant {
+        Host::start(life, inheritance, cx).map_or(Tenant::Abandoned, |host| Tenant::Hosted(Box::new(host)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -174,8 +180,7 @@ impl Machine {
                 None if cx.roster.end.is_some() => {}
                 None if life.incarnation == 0 => {
                     let nothing = Inheritance { checkpoint: None, base: ORIGIN, receipts: Vec::new() };
-                    self.tenants
-                        .insert(rank, (life, Tenant::Hosted(Box::new(Host::start(life, nothing, cx)))));
+                    self.tenants.insert(rank, (life, Tenant::start(life, nothing, cx)));
                 }
                 None => {
                     let recovery = Recovery::new(life, &placement.sets);
@@ -302,9 +307,7 @@ impl Machine {
             {
                 match recovery.advance(cx) {
                     Progress::Working => {}
-                    Progress::Done(inheritance) => {
-                        *tenant = Tenant::Hosted(Box::new(Host::start(life, inheritance, cx)))
-                    }
+                    Progress::Done(inheritance) => *tenant = Tenant::start(life, inheritance, cx),
                     Progress::Hopeless(reason) => {
                         cx.world.propose(Proposal::Halt { life, reason });
                         *tenant = Tenant::Abandoned;

@@ -36,7 +36,8 @@ pub trait World {
     /// Starts a rank, with the receipts that it must replay. With a checkpoint, which has been
     /// fetched, its tail becomes the sender log, and it is pinned under the new id. If that
     /// checkpoint was taken after the rank's exit, there is no process to start.
-    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]);
+    /// A driver that cannot do this proposes [`Proposal::Unfit`] itself, and returns false.
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool;
 
     /// Kills a rank, if it runs, and drops its sender log and whatever is pinned or fetched for it.
     fn stop(&mut self, rank: Rank);

@@ -111,7 +111,7 @@ impl Machine {
     fn fetch(&self, wanted: CheckpointId, place: Place) -> Result<Vec<u8>, String> {
         self.vault.fetch(wanted, place);
         match self.event() {
-            Event::Fetched { id, file } if id == wanted => Ok(contents(file)),
+            Event::Fetched { id, file, .. } if id == wanted => Ok(contents(file)),
             Event::FetchFailed { id, from, reason } if id == wanted && from == place.machine() => Err(reason),
             other => panic!("expected the end of a fetch, not {other:?}"),
         }

@@ -1,0 +1,109 @@
+//! A checkpoint as the vault sees it.
+//!
+//! ```text
+//! | length of the manifest | manifest | padding to 4 KiB | process image | tails, in the manifest's order |
+//! ```
+
+use crate::log::{Extents, LargeFile, Log, Page, Place};
+use regrow_protocol::Destination;
+use regrow_protocol::machine::Manifest;
+use regrow_vault::Source;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+const ALIGNMENT: usize = 4096;
+const MAX_MANIFEST: u64 = 64 << 20;
+
+/// A checkpoint that is being deposited.
+pub struct Pinned {
+    bytes: Extents,
+    revoked: AtomicBool,
+}
+
+/// A checkpoint that has been fetched from a vault.
+pub struct Fetched {
+    pub manifest: Manifest,
+    pub file: Arc<LargeFile>,
+    pub image_offset: u64,
+}
+
+impl Pinned {
+    pub fn new(manifest: &Manifest, staging: &Arc<LargeFile>, log: &Log) -> Arc<Pinned> {
+        let encoded = postcard::to_stdvec(manifest).expect("a Vec accepts every write");
+        let mut head = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
+        head.resize(head.len().next_multiple_of(ALIGNMENT), 0);
+
+        let mut bytes = Extents::starting_at(0);
+        let head_len = head.len() as u64;
+        bytes.push(&Page::new(Place::Heap(head)), 0, head_len);
+        bytes.push(&Page::new(Place::File(staging.clone())), 0, manifest.image_len);
+        for tail in manifest.tails.iter().filter(|tail| tail.base.position < tail.end) {
+            bytes
+                .extend(log.stream(tail.stream).expect("a tail is in the log"), tail.base.position..tail.end);
+        }
+        Arc::new(Pinned { bytes, revoked: AtomicBool::new(false) })
+    }
+
+    /// Call before the staging memory is used again. A deposit that is still reading it then fails.
+    pub fn revoke(&self) {
+        self.revoked.store(true, Ordering::SeqCst);
+    }
+}
+
+impl Source for Pinned {
+    fn len(&self) -> u64 {
+        self.bytes.size()
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.bytes.read_into(offset, buffer)?;
+        if self.revoked.load(Ordering::SeqCst) {
+            Err(io::Error::other("it is no longer wanted"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Fetched {
+    pub fn open(file: File) -> io::Result<Fetched> {
+        let malformed = || io::Error::new(io::ErrorKind::InvalidData, "the checkpoint is malformed");
+        let mut len = [0; 8];
+        file.read_exact_at(&mut len, 0)?;
+        let len = Some(u64::from_le_bytes(len)).filter(|&len| len <= MAX_MANIFEST).ok_or_else(malformed)?;
+        let mut encoded = vec![0; len as usize];
+        file.read_exact_at(&mut encoded, 8)?;
+        let manifest: Manifest = postcard::from_bytes(&encoded).map_err(|_| malformed())?;
+
+        let image_offset = (8 + len).next_multiple_of(ALIGNMENT as u64);
+        let size =
+            manifest.tails.iter().try_fold(image_offset.saturating_add(manifest.image_len), |size, tail| {
+                size.checked_add(tail.end.checked_sub(tail.base.position)?)
+            });
+        if size != Some(file.metadata()?.len()) {
+            return Err(malformed());
+        }
+        Ok(Fetched { manifest, file: LargeFile::new(file), image_offset })
+    }
+
+    pub fn tails(&self) -> impl Iterator<Item = (Destination, Extents)> {
+        let page = Page::new(Place::File(self.file.clone()));
+        let mut offset = self.image_offset + self.manifest.image_len;
+        self.manifest.tails.iter().map(move |tail| {
+            let mut extents = Extents::starting_at(tail.base.position);
+            extents.push(&page, offset, tail.end - tail.base.position);
+            offset += extents.size();
+            (tail.stream, extents)
+        })
+    }
+
+    /// The same bytes, to be stored again by the incarnation that adopts them.
+    pub fn pin(&self) -> Arc<Pinned> {
+        let mut bytes = Extents::starting_at(0);
+        bytes.push(&Page::new(Place::File(self.file.clone())), 0, self.image_offset + self.manifest.bytes());
+        Arc::new(Pinned { bytes, revoked: AtomicBool::new(false) })
+    }
+}

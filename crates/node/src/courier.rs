@@ -1,0 +1,288 @@
+//! The daemon's main loop. It feeds the protocol with what ranks, peers and the other threads have done.
+//!
+//! Each round gathers everything that has happened, and then writes once to each peer. The busier
+//! the machine, the more messages share a system call.
+
+use crate::checkpoint::Fetched;
+use crate::clients::Clients;
+use crate::log::Spiller;
+use crate::site::{Site, Surroundings};
+use crate::tenant::News;
+use mio::{Events, Poll, Token};
+use regrow_control::View;
+use regrow_job::RankReport;
+use regrow_protocol::machine::{Machine, Peer, TICK, VaultEvent};
+use regrow_protocol::message::Message;
+use regrow_protocol::{Rank, Time};
+use regrow_vault::Event;
+use regrow_wire::{Connection, Lane, Mesh};
+use std::io;
+use std::ops::Range;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+pub const WAKER: Token = Token(0);
+pub const BELL: Token = Token(1);
+pub const PEERS: Range<usize> = 1 << 10..1 << 20;
+pub const CLIENTS: Range<usize> = 1 << 20..1 << 21;
+/// Plus the rank.
+pub const RANKS: usize = 1 << 21;
+
+/// How long after its last work the loop keeps looking, and offering its core to others, before it sleeps.
+const SPIN: Duration = Duration::from_micros(200);
+/// How long it sleeps while a logger is being waited for, and may have to be passed over.
+const DOZE: Duration = Duration::from_millis(4);
+
+/// From the daemon's other threads.
+pub enum Notice {
+    Accepted(Box<Connection>),
+    Vault(Event),
+    ViewChanged,
+}
+
+pub struct Courier {
+    pub poll: Poll,
+    pub events: Events,
+    pub notices: Receiver<Notice>,
+    pub machine: Machine,
+    pub site: Site,
+    pub peers: Mesh,
+    pub clients: Clients,
+    pub spiller: Spiller,
+    pub view: View,
+    pub news: News,
+    /// The loopback buffer that is not being filled.
+    pub spare: Vec<u8>,
+    pub last_work: Time,
+}
+
+/// Borrows the courier's world, leaving its machine free.
+macro_rules! world {
+    ($courier:ident) => {
+        &mut Surroundings {
+            site: &mut $courier.site,
+            peers: &mut $courier.peers,
+            clients: &mut $courier.clients.mesh,
+        }
+    };
+}
+
+impl Courier {
+    /// Works for one [`TICK`].
+    pub fn run_for_a_tick(&mut self) -> io::Result<()> {
+        let mut now = self.site.clock.now();
+        let end = now + TICK;
+        self.machine.tick(now, world!(self));
+        self.peers.tick(Instant::now());
+        self.clients.mesh.tick(Instant::now());
+        while now < end {
+            let has_worked = self.round(now);
+            now = self.site.clock.now();
+            if has_worked {
+                self.last_work = now;
+            }
+            if self.wait(now, end.saturating_sub(now), has_worked)? {
+                now = self.site.clock.now();
+                self.last_work = now;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn leave_output(&mut self) {
+        self.machine.leave_output(self.site.clock.now(), world!(self));
+    }
+
+    /// Says whether any rank had news.
+    fn round(&mut self, now: Time) -> bool {
+        while let Ok(notice) = self.notices.try_recv() {
+            self.handle_notice(notice, now);
+        }
+        self.peers.receive(|peers, from, frame| {
+            let Some((message, body)) = Message::decode(frame) else { return };
+            let world = &mut Surroundings { site: &mut self.site, peers, clients: &mut self.clients.mesh };
+            self.machine.handle_message(Peer::Machine(from), &message, body, now, world);
+        });
+        self.wake_ranks();
+        self.clients.serve(&mut self.machine, &mut self.site, &mut self.peers, &self.view, now);
+        let has_worked = self.attend_ranks(now);
+
+        // Leases are reckoned from this moment, so it must not be earlier than what was just heard.
+        let now = self.site.clock.now();
+        loop {
+            self.machine.flush(now, world!(self));
+            self.peers.flush();
+            if !self.loop_back(now) {
+                break;
+            }
+        }
+        self.clients.mesh.flush();
+        self.tend_logs(now);
+        self.wake_ranks();
+        for failure in self.peers.drain_failures() {
+            tracing::debug!("lost a connection: {failure:?}");
+            failure.peer.into_iter().for_each(|peer| self.site.member.unreachable(peer));
+        }
+        has_worked
+    }
+
+    /// Waits for something to happen, and says whether anything did.
+    fn wait(&mut self, now: Time, most: Duration, has_worked: bool) -> io::Result<bool> {
+        let has_backlog =
+            self.peers.has_backlog() || self.clients.mesh.has_backlog() || !self.site.loopback.is_empty();
+        let is_drowsy = !has_backlog && now >= self.last_work + SPIN;
+        let mut timeout = Duration::ZERO;
+        if is_drowsy {
+            self.site.tenants.values().for_each(|tenant| tenant.link.doze());
+            let machine = &self.machine;
+            if !self
+                .site
+                .tenants
+                .iter_mut()
+                .any(|(&rank, tenant)| tenant.has_news() && !machine.is_congested(rank))
+            {
+                timeout = if machine.is_waiting() { most.min(DOZE) } else { most };
+            }
+        } else if !has_backlog && !has_worked {
+            std::thread::yield_now();
+        }
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        if is_drowsy {
+            self.site.tenants.values().for_each(|tenant| tenant.link.rise());
+        }
+        for event in &self.events {
+            if !self.peers.ready(event)
+                && !self.clients.mesh.ready(event)
+                && let Some(rank) = event.token().0.checked_sub(RANKS)
+                && let Some(tenant) = self.site.tenants.get_mut(&(rank as Rank))
+            {
+                tenant.stirred = true;
+            }
+        }
+        Ok(!self.events.is_empty())
+    }
+
+    fn handle_notice(&mut self, notice: Notice, now: Time) {
+        match notice {
+            Notice::Accepted(connection) if connection.lane() == Lane::Data => self.peers.adopt(*connection),
+            Notice::Accepted(connection) => self.clients.mesh.adopt(*connection),
+            Notice::Vault(event) => self.handle_vault(event, now),
+            Notice::ViewChanged => {
+                let view = self.site.member.view();
+                if view == self.view {
+                    return;
+                }
+                self.view = view;
+                self.site.roster = self.view.roster.clone();
+                self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
+                for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
+                    self.peers.forget(id);
+                }
+                self.clients.show(&self.view);
+            }
+        }
+    }
+
+    fn handle_vault(&mut self, event: Event, now: Time) {
+        tracing::debug!("vault: {event:?}");
+        let me = self.site.me;
+        let event = match event {
+            Event::Arrived(id) => VaultEvent::Arrived(id),
+            Event::Damaged(id) => VaultEvent::Damaged(id),
+            Event::DepositFailed { id, to, reason } => {
+                VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason }
+            }
+            Event::FetchFailed { id, from, reason } => {
+                VaultEvent::FetchFailed { id, from: from.unwrap_or(me), reason }
+            }
+            Event::Fetched { id, from, file } => match Fetched::open(file) {
+                Ok(fetched) => {
+                    if self.machine.handle_fetched(id, &fetched.manifest) {
+                        self.site.fetched.insert(id.rank, fetched);
+                    }
+                    return;
+                }
+                Err(error) => {
+                    VaultEvent::FetchFailed { id, from: from.unwrap_or(me), reason: error.to_string() }
+                }
+            },
+        };
+        self.machine.handle_vault(event, now, world!(self));
+    }
+
+    fn attend_ranks(&mut self, now: Time) -> bool {
+        let mut has_worked = false;
+        let mut next = 0;
+        while let Some((&rank, tenant)) = self.site.tenants.range_mut(next..).next() {
+            next = rank + 1;
+            if (tenant.has_news() || tenant.stirred) && !self.machine.is_congested(rank) {
+                tenant.attend(&mut self.news, &self.site.registry);
+                has_worked |= self.pass_on_news(rank, now);
+            }
+        }
+        has_worked
+    }
+
+    fn tend_logs(&mut self, now: Time) {
+        let mut next = 0;
+        while let Some((&rank, tenant)) = self.site.tenants.range_mut(next..).next() {
+            next = rank + 1;
+            tenant.tend_log(&self.spiller, now, &mut self.news);
+            self.pass_on_news(rank, now);
+        }
+    }
+
+    fn pass_on_news(&mut self, rank: Rank, now: Time) -> bool {
+        let has_news = !self.news.events.is_empty();
+        for event in self.news.events.drain(..) {
+            self.machine.handle_rank(rank, event, now, world!(self));
+        }
+        self.news.proposals.drain(..).for_each(|proposal| self.site.member.propose(proposal));
+        has_news
+    }
+
+    /// Hands over what this machine has sent to itself. Says whether there was anything.
+    fn loop_back(&mut self, now: Time) -> bool {
+        if self.site.loopback.is_empty() {
+            return false;
+        }
+        let mut frames = std::mem::replace(&mut self.site.loopback, std::mem::take(&mut self.spare));
+        let mut rest = &frames[..];
+        while let Some((len, after)) = rest.split_first_chunk() {
+            let frame;
+            (frame, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
+            let (message, body) = Message::decode(frame).expect("this machine encoded it");
+            self.machine.handle_message(Peer::Machine(self.site.me), &message, body, now, world!(self));
+        }
+        frames.clear();
+        frames.shrink_to(1 << 20);
+        self.spare = frames;
+        true
+    }
+
+    fn wake_ranks(&mut self) {
+        self.site.tenants.values_mut().for_each(|tenant| tenant.link.wake_rank());
+    }
+}
+
+/// The counters of this machine's ranks.
+pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
+    let report = |status: regrow_protocol::machine::RankStatus| {
+        let tenant = site.tenants.get(&status.life.rank)?;
+        let (log_bytes, spilled_bytes) = tenant.log.usage();
+        Some(RankReport {
+            rank: status.life.rank,
+            incarnation: status.life.incarnation,
+            pid: tenant.pid(),
+            checkpoints: status.checkpoints,
+            log_bytes,
+            spilled_bytes,
+            deliveries: status.deliveries,
+            receipts_saved: status.receipts_saved,
+        })
+    };
+    machine.statuses().filter_map(report).collect()
+}

@@ -1,0 +1,130 @@
+//! A daemon's life: it serves until the job ends, it is given up for lost, or it is told to go.
+
+use crate::courier::{Courier, reports};
+use crate::start::{NodeOptions, StartError, start};
+use crate::tenant::Tenant;
+use regrow_control::Standing;
+use regrow_job::{Farewell, JobDir};
+use regrow_protocol::roster::End;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+/// How long the last output gets to reach a console, before it is left in the job's directory.
+const LINGER: Duration = Duration::from_secs(3);
+/// After a failure, other machines may need this one as a logger to release their last output.
+const LINGER_AS_LOGGER: Duration = Duration::from_millis(200);
+/// How long other machines get to hear of the end from this one.
+const SPREAD: Duration = Duration::from_secs(10);
+/// How often a machine without a quorum looks whether the job has ended without it.
+const LOOK_FOR_FAREWELL: Duration = Duration::from_secs(2);
+
+enum Parting {
+    Ended(End),
+    /// The others ended the job while this machine was away.
+    Missed(End),
+    CutOff(End),
+    Lost,
+    Signalled(i32),
+}
+
+/// Runs this machine's daemon, and returns the code to exit with.
+pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
+    let signal = Arc::new(AtomicUsize::new(0));
+    for number in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
+    }
+    let (mut courier, serving) = start(job, &options)?;
+    tracing::info!("machine {} is up as {:?}", options.name, courier.site.me);
+
+    let parting = serve(&mut courier, &signal)?;
+    courier.site.tenants.values_mut().for_each(Tenant::evict);
+    let code = match parting {
+        Parting::Ended(end) => {
+            linger(&mut courier, &end)?;
+            Some(say_farewell(&mut courier, end, true))
+        }
+        Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
+        Parting::Missed(end) => Some(end.code),
+        Parting::Signalled(number) => Some(128 + number),
+        Parting::Lost => None,
+    };
+    courier.site.member.stop();
+    courier.site.vault.close();
+    drop((courier, serving));
+    code.map_or_else(return_as_spare, Ok)
+}
+
+fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
+    let mut looked = Instant::now();
+    loop {
+        courier.run_for_a_tick()?;
+        match (&courier.view.standing, &courier.view.roster.end, signal.load(Ordering::Relaxed)) {
+            (Standing::Lost, Some(end), _) => return Ok(Parting::Missed(end.clone())),
+            (_, Some(end), _) => return Ok(Parting::Ended(end.clone())),
+            (_, None, number @ 1..) => return Ok(Parting::Signalled(number as i32)),
+            (Standing::Lost, ..) => return Ok(Parting::Lost),
+            (Standing::CutOff(end), ..) => return Ok(Parting::CutOff(end.clone())),
+            _ => {}
+        }
+        if courier.view.has_quorum {
+            looked = Instant::now();
+        } else if looked.elapsed() > LOOK_FOR_FAREWELL {
+            looked = Instant::now();
+            if let Some(farewell) = courier.site.job.last_farewell().filter(|farewell| farewell.committed) {
+                return Ok(Parting::Missed(farewell.end));
+            }
+        }
+    }
+}
+
+fn linger(courier: &mut Courier, end: &End) -> io::Result<()> {
+    let since = Instant::now();
+    let least = if end.code == 0 { Duration::ZERO } else { LINGER_AS_LOGGER };
+    loop {
+        let has_output =
+            courier.machine.has_output() || courier.site.tenants.values().any(Tenant::is_running);
+        let is_needed = courier.view.standing == Standing::Member;
+        let most = if is_needed {
+            SPREAD
+        } else if has_output {
+            LINGER
+        } else {
+            least
+        };
+        if since.elapsed() >= most {
+            return Ok(());
+        }
+        courier.run_for_a_tick()?;
+    }
+}
+
+fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
+    courier.leave_output();
+    let (code, site) = (end.code, &courier.site);
+    if end.report.is_empty() {
+        tracing::info!("the job has ended with code {code}");
+    } else {
+        tracing::warn!("{}", end.report);
+    }
+    let ranks = reports(&courier.machine, site);
+    let farewell = Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, end, committed };
+    if let Err(error) = site.job.say_farewell(&farewell) {
+        tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
+    }
+    code
+}
+
+/// Starts again as a new daemon, which remembers nothing and has a new identity.
+fn return_as_spare() -> Result<i32, StartError> {
+    tracing::warn!(
+        "the others have declared this machine lost, and replaced its ranks. It returns as a spare"
+    );
+    let mut args = std::env::args_os();
+    let name = args.next().unwrap_or_default();
+    Err(Command::new(std::env::current_exe()?).arg0(name).args(args).exec().into())
+}

@@ -1,0 +1,206 @@
+//! Where the bytes of one rank's sender log are. The protocol decides what is kept; this decides where.
+//!
+//! As the log grows it first asks receivers to checkpoint, then spills, and last has no page to give,
+//! which stops the sender.
+
+mod page;
+mod spill;
+
+pub use page::{Extents, LargeFile, Page, Place};
+pub use spill::Spiller;
+
+use page::{Borrowed, Pool};
+use regrow_protocol::message::Pressure;
+use regrow_protocol::{Destination, ORIGIN, Rank, Time};
+use regrow_shm::{Corrupt, DaemonEnd, Setup, Span};
+use spill::SpillFile;
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+/// The most empty pages that wait with the rank.
+const READY: usize = 64;
+/// Output that no console has taken stays in memory up to this size, and then it spills.
+const OUTPUT_IN_MEMORY: u64 = 1 << 20;
+const SPILL_RETRY: Duration = Duration::from_secs(1);
+
+struct Stream {
+    extents: Extents,
+    /// The page that is being filled, and how far.
+    open: Option<(Arc<Page>, u32)>,
+}
+
+pub struct Log {
+    page_size: u32,
+    pages: usize,
+    pool: Arc<Pool>,
+    /// The pages that the rank has been given and has not begun, in the order in which it will.
+    ready: VecDeque<u32>,
+    streams: BTreeMap<Destination, Stream>,
+    /// The bytes kept for ranks, and for the console.
+    backlog: u64,
+    output: u64,
+    /// Full pages in memory, oldest first. Some have been freed since.
+    spillable: VecDeque<Weak<Page>>,
+    output_spillable: VecDeque<Weak<Page>>,
+    spill: Arc<SpillFile>,
+    spill_from: Time,
+}
+
+impl Log {
+    pub fn new(setup: &Setup, link: &DaemonEnd, spill_path: PathBuf, spill_limit: u64) -> Log {
+        Log {
+            page_size: setup.page_size,
+            pages: setup.pages as usize,
+            pool: Arc::new(Pool { pages: link.pages(), free: Mutex::new((0..setup.pages).rev().collect()) }),
+            ready: VecDeque::new(),
+            streams: BTreeMap::new(),
+            backlog: 0,
+            output: 0,
+            spillable: VecDeque::new(),
+            output_spillable: VecDeque::new(),
+            spill: SpillFile::new(spill_path, setup.page_size.into(), spill_limit),
+            spill_from: Time::ZERO,
+        }
+    }
+
+    pub fn stream(&self, to: Destination) -> Option<&Extents> {
+        self.streams.get(&to).map(|stream| &stream.extents)
+    }
+
+    /// The bytes in memory and on disk.
+    pub fn usage(&self) -> (u64, u64) {
+        let in_use = self.pages - self.ready.len() - self.pool.free.lock().unwrap().len();
+        (in_use as u64 * u64::from(self.page_size), self.spill.bytes())
+    }
+
+    /// Starts a stream with the tail from a checkpoint.
+    pub fn inherit(&mut self, to: Destination, extents: Extents) {
+        *self.total(to) += extents.size();
+        self.streams.insert(to, Stream { extents, open: None });
+    }
+
+    /// Takes note of what the rank has written to its pages.
+    pub fn appended(&mut self, to: Rank, span: Span) -> Result<(), Corrupt> {
+        let stream = self.streams.entry(Destination::Rank(to)).or_insert_with(Stream::new);
+        if stream.open.is_none() {
+            let index = self.ready.pop_front().filter(|&index| index == span.page).ok_or(Corrupt)?;
+            stream.open = Some((Page::new(Place::Shared(Borrowed { pool: self.pool.clone(), index })), 0));
+        }
+        if stream
+            .open
+            .as_ref()
+            .is_none_or(|&(_, filled)| filled != span.offset || span.len > self.page_size - filled)
+        {
+            return Err(Corrupt);
+        }
+        self.backlog += u64::from(span.len);
+        self.spillable.extend(stream.advance(span.len, self.page_size));
+        Ok(())
+    }
+
+    pub fn append_output(&mut self, to: Destination, mut bytes: &[u8]) {
+        self.output += bytes.len() as u64;
+        let stream = self.streams.entry(to).or_insert_with(Stream::new);
+        while !bytes.is_empty() {
+            let (page, filled) = stream.open.get_or_insert_with(|| (Page::new(Place::Heap(Vec::new())), 0));
+            let (part, rest) = bytes.split_at(bytes.len().min((self.page_size - *filled) as usize));
+            if let Place::Heap(page) = &mut *page.0.write().unwrap() {
+                page.extend_from_slice(part);
+            }
+            self.output_spillable.extend(stream.advance(part.len() as u32, self.page_size));
+            bytes = rest;
+        }
+    }
+
+    /// Whether the rank should wait before it prints more.
+    pub fn is_output_full(&self) -> bool {
+        self.output_in_memory() > 4 * OUTPUT_IN_MEMORY
+    }
+
+    pub fn free(&mut self, to: Destination, end: u64) {
+        let extents = &mut self.streams.get_mut(&to).expect("what is freed was written").extents;
+        let before = extents.size();
+        extents.free_before(end);
+        let freed = before - extents.size();
+        *self.total(to) -= freed;
+        for spillable in [&mut self.spillable, &mut self.output_spillable] {
+            while spillable.pop_front_if(|page| page.strong_count() == 0).is_some() {}
+        }
+    }
+
+    /// Keeps the rank supplied with pages, spilling if need be, and says how full the log is.
+    pub fn tend(&mut self, link: &mut DaemonEnd, spiller: &Spiller, now: Time) -> Pressure {
+        let wanted = READY.min(self.pages / 16).max(1);
+        let budget = self.pages as u64 * u64::from(self.page_size);
+        if self.ready.len() == wanted && self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2) {
+            return Pressure::None;
+        }
+        let free = {
+            let mut free = self.pool.free.lock().unwrap();
+            while self.ready.len() < wanted
+                && let Some(page) = free.pop_if(|&mut page| link.give_page(page))
+            {
+                self.ready.push_back(page);
+            }
+            free.len()
+        };
+        self.spill_as_needed(free, spiller, now);
+        if self.ready.is_empty() && self.spill.under_way.load(Relaxed) == 0 {
+            Pressure::Full
+        } else if self.backlog > budget / 2 || free < self.pages / 8 {
+            Pressure::Filling
+        } else {
+            Pressure::None
+        }
+    }
+
+    fn spill_as_needed(&mut self, free: usize, spiller: &Spiller, now: Time) {
+        if self.spillable.len() > 2 * self.pages {
+            self.spillable.retain(|page| page.strong_count() > 0);
+        }
+        for page in self.spill.take_unwritten() {
+            self.spill_from = now + SPILL_RETRY;
+            let is_output =
+                page.upgrade().is_some_and(|page| matches!(*page.0.read().unwrap(), Place::Heap(_)));
+            if is_output { &mut self.output_spillable } else { &mut self.spillable }.push_front(page);
+        }
+        while now >= self.spill_from {
+            let under_way = self.spill.under_way.load(Relaxed) as usize;
+            let queue =
+                if free + under_way < (self.pages / 16).clamp(1, 4 * READY) && !self.spillable.is_empty() {
+                    &mut self.spillable
+                } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < READY {
+                    &mut self.output_spillable
+                } else {
+                    return;
+                };
+            let Some(slot) = self.spill.reserve() else { return };
+            spiller.spill(queue.pop_front().expect("it was just seen to have pages"), slot);
+        }
+    }
+
+    fn output_in_memory(&self) -> u64 {
+        self.output_spillable.len() as u64 * u64::from(self.page_size)
+    }
+
+    fn total(&mut self, to: Destination) -> &mut u64 {
+        if let Destination::Rank(_) = to { &mut self.backlog } else { &mut self.output }
+    }
+}
+
+impl Stream {
+    fn new() -> Stream {
+        Stream { extents: Extents::starting_at(ORIGIN), open: None }
+    }
+
+    /// Adds the next `len` bytes of the open page. Returns the page if that fills it.
+    fn advance(&mut self, len: u32, page_size: u32) -> Option<Weak<Page>> {
+        let (page, filled) = self.open.as_mut().expect("a page is open");
+        self.extents.push(page, (*filled).into(), len.into());
+        *filled += len;
+        self.open.take_if(|&mut (_, filled)| filled == page_size).map(|(page, _)| Arc::downgrade(&page))
+    }
+}

@@ -1,0 +1,226 @@
+//! A rank's process: starting it, or restoring it; its pipes; and how it ended.
+
+use crate::checkpoint::Fetched;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use regrow_job::Description;
+use regrow_shm::{RankEnd, Record, fd};
+use rustix::event::EventfdFlags;
+use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+/// What the daemon starts every rank with.
+pub struct Launcher {
+    executable: PathBuf,
+    lib: PathBuf,
+    /// The limit on descriptors that the daemon had before it raised its own.
+    descriptors: Rlimit,
+}
+
+/// The files that a rank inherits, apart from its bell.
+pub struct Inherited<'a> {
+    pub link: &'a File,
+    pub staging: &'a File,
+    pub receipts: &'a File,
+    pub checkpoint: Option<&'a Fetched>,
+}
+
+pub struct Process {
+    /// `None` once it has been waited for.
+    child: Option<Child>,
+    pidfd: OwnedFd,
+    /// The rank itself, if the child is only a script around it.
+    inner: Option<(u32, OwnedFd)>,
+    bell: OwnedFd,
+    /// Stdout and stderr.
+    pipes: [File; 2],
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Death {
+    Exited(i32),
+    Killed(i32),
+}
+
+impl Launcher {
+    pub fn new() -> io::Result<Launcher> {
+        let executable = std::env::current_exe()?;
+        let lib = executable.ancestors().nth(2).ok_or(io::ErrorKind::NotFound)?.join("lib");
+        let descriptors = rustix::process::getrlimit(Resource::Nofile);
+        rustix::process::setrlimit(Resource::Nofile, Rlimit { current: descriptors.maximum, ..descriptors })?;
+        Ok(Launcher { executable, lib, descriptors })
+    }
+
+    /// Every event of the process is reported under `token`.
+    pub fn spawn(
+        &self,
+        job: &Description,
+        files: &Inherited,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Process> {
+        let mut command = match files.checkpoint {
+            Some(checkpoint) => {
+                let mut command = Command::new(&self.executable);
+                command.arg("__restore").arg(checkpoint.image_offset.to_string());
+                command
+            }
+            None => self.program(job),
+        };
+        let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let mut inherited = vec![
+            (files.link.as_fd(), fd::LINK),
+            (bell.as_fd(), fd::BELL),
+            (files.staging.as_fd(), fd::STAGING),
+            (files.receipts.as_fd(), fd::RECEIPTS),
+        ];
+        inherited.extend(files.checkpoint.map(|checkpoint| (checkpoint.file.file().as_fd(), fd::CHECKPOINT)));
+        // A daemon with many connections may have its own descriptors at the very numbers that it hands down.
+        let lift = |(file, to)| Ok((rustix::io::fcntl_dupfd_cloexec(file, fd::CHECKPOINT + 1)?, to));
+        let inherited = inherited.into_iter().map(lift).collect::<io::Result<Vec<(OwnedFd, RawFd)>>>()?;
+
+        let (daemon, descriptors) = (rustix::process::getpid(), self.descriptors);
+        let prepare = move || {
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            if rustix::process::getppid() != Some(daemon) {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            }
+            // What the daemon's own parent leaked would count as the rank's, and could not be restored.
+            // SAFETY: this only marks descriptors. A kernel too old for it does nothing.
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+            for (file, to) in &inherited {
+                // SAFETY: whatever this replaces was about to be closed by exec.
+                if unsafe { libc::dup2(file.as_raw_fd(), *to) } < 0 {
+                    return Err(io::Error::last_os_error());
+                }
+            }
+            Ok(rustix::process::setrlimit(Resource::Nofile, descriptors)?)
+        };
+        // SAFETY: `prepare` makes only system calls, which are safe between fork and exec.
+        unsafe { command.pre_exec(prepare) };
+        let mut child = command
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()?;
+
+        let pipes: [OwnedFd; 2] =
+            [child.stdout.take().expect("piped").into(), child.stderr.take().expect("piped").into()];
+        let pidfd = rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        let process = Process { child: Some(child), pidfd, inner: None, bell, pipes: pipes.map(File::from) };
+        for pipe in &process.pipes {
+            rustix::io::ioctl_fionbio(pipe, true)?;
+        }
+        for source in [process.pidfd.as_fd(), process.pipes[0].as_fd(), process.pipes[1].as_fd()] {
+            registry.register(&mut SourceFd(&source.as_raw_fd()), token, Interest::READABLE)?;
+        }
+        // Each write to an eventfd is an edge, so the bell never has to be read.
+        registry.register(
+            &mut SourceFd(&process.bell.as_raw_fd()),
+            crate::courier::BELL,
+            Interest::READABLE,
+        )?;
+        Ok(process)
+    }
+
+    fn program(&self, job: &Description) -> Command {
+        let mut command = Command::new(&job.program);
+        command.args(&job.args).current_dir(&job.cwd).env_clear().envs(&job.environment);
+        for (variable, ours) in
+            [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.lib.join("libmpi.so.12"))]
+        {
+            let mut value = ours.into_os_string();
+            if let Some(theirs) = job.environment.get(variable).filter(|theirs| !theirs.is_empty()) {
+                value.push(format!(":{theirs}"));
+            }
+            command.env(variable, value);
+        }
+        command
+    }
+}
+
+impl Process {
+    pub fn pid(&self) -> Option<u32> {
+        self.inner.as_ref().map(|&(pid, _)| pid).or(self.child.as_ref().map(Child::id))
+    }
+
+    /// Notes which process called `MPI_Init`. Says whether that is another than the one that was started.
+    pub fn follow(&mut self, pid: u32, registry: &Registry, token: Token) -> bool {
+        if self.pid().is_none_or(|own| own == pid) {
+            return false;
+        }
+        let pidfd = Pid::from_raw(pid as i32)
+            .and_then(|pid| rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok());
+        if let Some(pidfd) = pidfd {
+            let _ = registry.register(&mut SourceFd(&pidfd.as_raw_fd()), token, Interest::READABLE);
+            self.inner = Some((pid, pidfd));
+        }
+        true
+    }
+
+    /// Whether the rank has ended inside a script that goes on.
+    pub fn has_lost_inner(&self) -> bool {
+        self.inner.as_ref().is_some_and(|(_, pidfd)| {
+            let mut ended = [rustix::event::PollFd::new(pidfd, rustix::event::PollFlags::IN)];
+            rustix::event::poll(&mut ended, Some(&rustix::event::Timespec::default()))
+                .is_ok_and(|ready| ready > 0)
+        })
+    }
+
+    /// Appends what is in stdout (0) or stderr (1), up to a limit. Says whether there may be more.
+    pub fn read_output(&mut self, pipe: usize, output: &mut Vec<u8>) -> bool {
+        const LIMIT: u64 = 1 << 20;
+        matches!((&self.pipes[pipe]).take(LIMIT).read_to_end(output), Ok(read) if read as u64 == LIMIT)
+    }
+
+    /// Says once how the process ended, and ends whatever it left running.
+    pub fn reap(&mut self) -> Option<Death> {
+        self.child.as_ref()?;
+        // It stays a zombie for now, so that its group's number cannot go to a stranger before the kill.
+        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), peek).ok()??;
+        self.kill();
+        let status = self.child.take()?.wait().ok()?;
+        status.code().map(Death::Exited).or(status.signal().map(Death::Killed))
+    }
+
+    pub fn kill(&self) {
+        if let Some(child) = &self.child {
+            let _ = rustix::process::kill_process_group(Pid::from_child(child), Signal::KILL);
+            let _ = rustix::process::pidfd_send_signal(&self.pidfd, Signal::KILL);
+        }
+        if let Some((_, pidfd)) = &self.inner {
+            let _ = rustix::process::pidfd_send_signal(pidfd, Signal::KILL);
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+        if let Some(mut child) = self.child.take() {
+            let _ = child.wait();
+        }
+    }
+}
+
+/// `regrow __restore OFFSET`: becomes the rank in the checkpoint that this process inherited.
+pub fn restore() -> ! {
+    let offset = std::env::args().nth(2).and_then(|offset| offset.parse().ok());
+    let (Some(offset), Ok(Some(_))) = (offset, RankEnd::open()) else {
+        eprintln!("regrow: only a daemon restores ranks");
+        std::process::exit(2);
+    };
+    // SAFETY: the daemon, whose link this process has, put the checkpoint there, and nothing else owns it.
+    let error = regrow_snapshot::restore(unsafe { File::from_raw_fd(fd::CHECKPOINT) }, offset);
+    if let Ok(Some(mut daemon)) = RankEnd::open() {
+        daemon.tell(&Record::Unfit(error.to_string()));
+    }
+    std::process::exit(regrow_snapshot::RESTORE_FAILED)
+}

@@ -1,0 +1,270 @@
+//! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
+
+use crate::checkpoint::{Fetched, Pinned};
+use crate::member::Member;
+use crate::process::Launcher;
+use crate::tenant::{Premises, Tenant};
+use mio::Registry;
+use regrow_job::{JobDir, Reply};
+use regrow_protocol::machine::{Manifest, Peer, World};
+use regrow_protocol::message::Message;
+use regrow_protocol::roster::{Proposal, Roster};
+use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
+use regrow_vault::{Place, Vault};
+use regrow_wire::Mesh;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+/// Counts from the job's creation, so that checkpoints fall due together on all machines.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    /// The machine's clock, and the job's age, when the daemon started.
+    started: Duration,
+    age: Duration,
+}
+
+pub struct Site {
+    pub me: MachineId,
+    pub name: String,
+    pub job: JobDir,
+    pub store: PathBuf,
+    pub clock: Clock,
+    pub launcher: Launcher,
+    pub registry: Registry,
+    pub member: Member,
+    pub vault: Vault,
+    pub roster: Arc<Roster>,
+    pub tenants: BTreeMap<Rank, Tenant>,
+    pub fetched: BTreeMap<Rank, Fetched>,
+    pub console: Option<MachineId>,
+    /// Frames from this machine to itself, each after its length.
+    pub loopback: Vec<u8>,
+}
+
+/// The site with its two meshes, which are lent out separately while their frames are handled.
+pub struct Surroundings<'a> {
+    pub site: &'a mut Site,
+    pub peers: &'a mut Mesh,
+    pub clients: &'a mut Mesh,
+}
+
+impl Clock {
+    pub fn new(created: SystemTime) -> Clock {
+        Clock { started: regrow_shm::clock(), age: created.elapsed().unwrap_or_default() }
+    }
+
+    pub fn now(&self) -> Time {
+        regrow_shm::clock() - self.started + self.age
+    }
+
+    fn on_machine(&self, time: Time) -> Duration {
+        (time + self.started).saturating_sub(self.age)
+    }
+}
+
+impl Site {
+    fn place(&self, machine: MachineId) -> Option<Place> {
+        if machine == self.me {
+            Some(Place::Here)
+        } else {
+            Some(Place::There(machine, self.roster.machines.get(&machine)?.address))
+        }
+    }
+
+    /// Reads the sender log. A failure means that this machine's disk has lost part of it.
+    fn read(
+        tenants: &BTreeMap<Rank, Tenant>,
+        rank: Rank,
+        stream: Destination,
+        range: Range<u64>,
+        visit: impl FnMut(&[u8]),
+    ) {
+        let Some(extents) = tenants.get(&rank).and_then(|tenant| tenant.log.stream(stream)) else { return };
+        if let Err(error) = extents.read(range, visit) {
+            // Crashing is the one failure that the other machines are certain to handle.
+            panic!("cannot read the sender log of rank {rank} back from the store: {error}");
+        }
+    }
+}
+
+impl Surroundings<'_> {
+    fn frame(
+        &mut self,
+        to: Peer,
+        message: &Message,
+        body: impl FnOnce(&BTreeMap<Rank, Tenant>, &mut Vec<u8>),
+    ) {
+        let site = &mut *self.site;
+        let fill = |frame: &mut Vec<u8>| {
+            message.encode(frame);
+            body(&site.tenants, frame);
+        };
+        match to {
+            Peer::Machine(machine) if machine == site.me => {
+                let start = site.loopback.len() + 4;
+                site.loopback.resize(start, 0);
+                fill(&mut site.loopback);
+                let len = (site.loopback.len() - start) as u32;
+                site.loopback[start - 4..start].copy_from_slice(&len.to_le_bytes());
+            }
+            Peer::Machine(machine) => {
+                match site.roster.machines.get(&machine) {
+                    Some(known) => !known.lost && self.peers.send(machine, known.address, fill),
+                    None => self.peers.reply(machine, fill),
+                };
+            }
+            Peer::Console => {
+                if let Some(console) = site.console {
+                    self.clients.reply(console, |frame| {
+                        Reply::Output.encode(frame);
+                        fill(frame);
+                    });
+                }
+            }
+        }
+    }
+
+    fn tenant(&mut self, rank: Rank) -> Option<&mut Tenant> {
+        self.site.tenants.get_mut(&rank)
+    }
+}
+
+impl World for Surroundings<'_> {
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        self.frame(to, message, |_, frame| frame.extend_from_slice(body));
+    }
+
+    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+        self.frame(to, &Message::Payload { from, to: stream, at: range.start }, |tenants, frame| {
+            Site::read(tenants, from.rank, stream, range, |bytes| frame.extend_from_slice(bytes));
+        });
+    }
+
+    fn digest(&mut self, rank: Rank, stream: Destination, mut mark: Mark, end: u64) -> Mark {
+        Site::read(&self.site.tenants, rank, stream, mark.position..end, |bytes| mark = mark.after(bytes));
+        mark
+    }
+
+    fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
+        if let Some(tenant) = self.tenant(rank) {
+            tenant.log.free(stream, end);
+        }
+    }
+
+    fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        const PART: u64 = 16 << 20;
+        let left: io::Result<()> = range.clone().step_by(PART as usize).try_for_each(|start| {
+            let mut bytes = Vec::new();
+            Site::read(&self.site.tenants, rank, stream, start..range.end.min(start + PART), |part| {
+                bytes.extend(part)
+            });
+            self.site.job.leave_output(rank, stream, start, &bytes)
+        });
+        left.inspect_err(|error| {
+            tracing::warn!("cannot keep the output of rank {rank} with the job: {error}")
+        })
+        .is_ok()
+    }
+
+    fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
+        self.tenant(rank).is_some_and(|tenant| tenant.link.deliver(source, bytes, end))
+    }
+
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
+        let site = &mut *self.site;
+        let fetched = site.fetched.remove(&life.rank);
+        assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
+        let premises = Premises {
+            job: site.job.description(),
+            machine: &site.name,
+            store: &site.store,
+            launcher: &site.launcher,
+            registry: &site.registry,
+        };
+        match Tenant::start(&premises, life, fetched.as_ref(), receipts) {
+            Ok(tenant) => {
+                tracing::debug!("started {life:?} as process {}, from {checkpoint:?}", tenant.pid());
+                site.tenants.insert(life.rank, tenant);
+                true
+            }
+            Err(error) => {
+                let reason = format!("cannot start {}: {error}", premises.job.program.display());
+                site.member.propose(Proposal::Unfit { life, reason });
+                false
+            }
+        }
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        self.unpin(rank);
+        self.site.fetched.remove(&rank);
+        if let Some(mut tenant) = self.site.tenants.remove(&rank) {
+            tenant.evict();
+            crate::drop_elsewhere(tenant);
+        }
+    }
+
+    fn permit_effect(&mut self, rank: Rank, until: Time) {
+        let until = self.site.clock.on_machine(until);
+        if let Some(tenant) = self.tenant(rank) {
+            tenant.link.permit_effect(until);
+        }
+    }
+
+    fn request_capture(&mut self, rank: Rank) {
+        if let Some(tenant) = self.tenant(rank) {
+            tenant.link.want_capture();
+        }
+    }
+
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        tracing::debug!(
+            "captured {id:?}: {} bytes of image, {} in all",
+            manifest.image_len,
+            manifest.bytes()
+        );
+        if let Some(tenant) = self.tenant(id.rank) {
+            tenant.pinned = Some(Pinned::new(manifest, &tenant.staging, &tenant.log));
+        }
+    }
+
+    fn unpin(&mut self, rank: Rank) {
+        tracing::debug!("let go of the checkpoint of rank {rank}");
+        if let Some(pinned) = self.tenant(rank).and_then(|tenant| tenant.pinned.take()) {
+            pinned.revoke();
+        }
+        self.site.vault.cancel(rank);
+    }
+
+    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+        let pinned = self.tenant(id.rank).and_then(|tenant| tenant.pinned.clone());
+        if let (Some(pinned), Some(place)) = (pinned, self.site.place(to)) {
+            self.site.vault.deposit(id, pinned, place);
+        }
+    }
+
+    fn forward(&mut self, id: CheckpointId, to: MachineId) {
+        if let Some(place) = self.site.place(to) {
+            self.site.vault.forward(id, place);
+        }
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+        if let Some(place) = self.site.place(from) {
+            self.site.vault.fetch(id, place);
+        }
+    }
+
+    fn remove(&mut self, id: CheckpointId) {
+        self.site.vault.remove(id);
+    }
+
+    fn propose(&mut self, proposal: Proposal) {
+        tracing::debug!("proposes {proposal:?}");
+        self.site.member.propose(proposal);
+    }
+}

@@ -1,0 +1,140 @@
+//! Takes the machine's port and store, and starts the daemon's threads.
+
+use crate::clients::Clients;
+use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
+use crate::log::Spiller;
+use crate::member::Member;
+use crate::process::Launcher;
+use crate::site::{Clock, Site};
+use mio::{Events, Poll, Waker};
+use regrow_job::JobDir;
+use regrow_protocol::machine::{Config, Limits, Machine};
+use regrow_protocol::roster;
+use regrow_vault::Vault;
+use regrow_wire::{Connection, Credentials, Lane, Listener, Mesh, Serving};
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub name: String,
+    /// These three override the job's description.
+    pub address: Option<SocketAddr>,
+    pub rack: Option<String>,
+    pub store: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the job lists no machine of that name. To join as a spare, give --address and --rack.")]
+    NoAddress,
+    #[error(transparent)]
+    Port(#[from] regrow_wire::Error),
+    #[error("cannot use UDP port {0}: {1}. Free it, or give the machine another port.")]
+    Datagrams(SocketAddr, io::Error),
+    #[error("cannot use the store {}: {}. Give a directory on this machine's own disk with --store.", .0.display(), .1)]
+    Store(PathBuf, io::Error),
+    #[error("the system refused: {0}")]
+    System(#[from] io::Error),
+}
+
+/// The daemon is reachable for as long as the [`Serving`] is kept.
+pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), StartError> {
+    let description = job.description();
+    let listed = description.host(&options.name);
+    let address = options.address.or(listed.map(|host| host.address)).ok_or(StartError::NoAddress)?;
+    let rack =
+        options.rack.clone().or(listed.map(|host| host.rack.clone())).unwrap_or_else(|| options.name.clone());
+    let store = description.store_of(&options.name, options.store.as_deref());
+    let credentials = Credentials { source: Some(address.ip()), ..job.credentials() };
+    let me = credentials.me;
+
+    let launcher = Launcher::new()?;
+    let listener = Listener::bind(address)?;
+    let udp = UdpSocket::bind(address).map_err(|error| StartError::Datagrams(address, error))?;
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+    let (sender, notices) = mpsc::channel();
+    let wake = move || drop(waker.wake());
+    let spiller = Spiller::spawn(wake.clone())?;
+    let notify = move |notice| {
+        if sender.send(notice).is_ok() {
+            wake();
+        }
+    };
+
+    let notify_of_vault = notify.clone();
+    let vault = Vault::open(&store, credentials.clone(), move |event| notify_of_vault(Notice::Vault(event)))
+        .map_err(|error| StartError::Store(store.clone(), error))?;
+    remove_old_spills(&store);
+
+    let name = options.name.clone();
+    let platform = regrow_snapshot::platform();
+    let machine =
+        roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
+    let notify_of_view = notify.clone();
+    let config = description.config(me, machine, job.claim(&name));
+    let member =
+        Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;
+
+    let (control, bulk) = (member.clone(), vault.clone());
+    let serving =
+        listener.serve(credentials.clone(), move |connection: Connection| match connection.lane() {
+            Lane::Control => control.adopt(connection),
+            Lane::Bulk => bulk.adopt(connection),
+            Lane::Data | Lane::Client => notify(Notice::Accepted(Box::new(connection))),
+        })?;
+
+    let mesh = |lane, tokens| {
+        io::Result::Ok(Mesh::new(credentials.clone(), lane, poll.registry().try_clone()?, tokens))
+    };
+    let clock = Clock::new(description.created);
+    let courier = Courier {
+        peers: mesh(Lane::Data, PEERS)?,
+        clients: Clients::new(mesh(Lane::Client, CLIENTS)?),
+        machine: Machine::new(Config {
+            me,
+            replicas: description.k as usize,
+            protected: description.protection,
+            checkpoint_every: description.checkpoint_every,
+            wait_for_machines: description.wait_for_machines,
+            limits: Limits::default(),
+        }),
+        view: member.view(),
+        site: Site {
+            me,
+            name,
+            job: job.clone(),
+            store,
+            clock,
+            launcher,
+            registry: poll.registry().try_clone()?,
+            member,
+            vault,
+            roster: Arc::default(),
+            tenants: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+            console: None,
+            loopback: Vec::new(),
+        },
+        poll,
+        events: Events::with_capacity(256),
+        notices,
+        spiller,
+        news: Default::default(),
+        spare: Vec::new(),
+        last_work: clock.now(),
+    };
+    Ok((courier, serving))
+}
+
+fn remove_old_spills(store: &Path) {
+    for entry in std::fs::read_dir(store).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().ends_with(crate::SPILL_SUFFIX) {
+            let _ = std::fs::remove_file(entry.path());
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
+//!
+//! It turns what the rank does, through three different channels, into one ordered list of events.
+
+use crate::checkpoint::{Fetched, Pinned};
+use crate::log::{LargeFile, Log, Spiller};
+use crate::process::{Death, Inherited, Launcher, Process};
+use mio::{Registry, Token};
+use regrow_job::Description;
+use regrow_protocol::machine::{Exit, RankEvent};
+use regrow_protocol::message::Pressure;
+use regrow_protocol::rank::Report;
+use regrow_protocol::receipt::Receipt;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Destination, Life, Time};
+use regrow_shm::{Corrupt, DaemonEnd, Record, Setup};
+use rustix::fs::{MemfdFlags, Mode};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
+
+/// How far the program has come, which decides what its death means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Starting,
+    Restoring,
+    Initialized,
+    Finalized,
+    Aborted(i32),
+    /// Its fate has been reported, or the job is over.
+    Accounted,
+}
+
+/// What a rank has done since the last look.
+#[derive(Default)]
+pub struct News {
+    pub events: Vec<RankEvent>,
+    pub proposals: Vec<Proposal>,
+}
+
+/// What all tenants of a daemon are started with.
+pub struct Premises<'a> {
+    pub job: &'a Description,
+    pub machine: &'a str,
+    pub store: &'a Path,
+    pub launcher: &'a Launcher,
+    pub registry: &'a Registry,
+}
+
+pub struct Tenant {
+    pub life: Life,
+    pub link: DaemonEnd,
+    pub log: Log,
+    pub staging: Arc<LargeFile>,
+    pub pinned: Option<Arc<Pinned>>,
+    /// Something has happened to the process or its pipes, which has not been looked at.
+    pub stirred: bool,
+    process: Option<Process>,
+    pid: u32,
+    ranks: u32,
+    phase: Phase,
+    is_exiting: bool,
+    /// Between `Paused` and `Captured`. Output from then on is not part of the capture.
+    is_capturing: bool,
+    missed: u64,
+    pressure: Pressure,
+}
+
+impl Tenant {
+    pub fn start(
+        premises: &Premises,
+        life: Life,
+        checkpoint: Option<&Fetched>,
+        receipts: &[u8],
+    ) -> io::Result<Tenant> {
+        let job = premises.job;
+        let (page_size, pages) = Setup::paging(job.log_memory, job.ranks);
+        let setup = Setup {
+            rank: life.rank,
+            incarnation: life.incarnation,
+            ranks: job.ranks,
+            protected: job.protection,
+            machine: premises.machine.to_owned(),
+            created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
+            page_size,
+            pages,
+        };
+        let (link, link_file) = DaemonEnd::create(&setup)?;
+        let spill = premises.store.join(format!("{}.{}{}", life.rank, life.incarnation, crate::SPILL_SUFFIX));
+        let mut log = Log::new(&setup, &link, spill, job.log_spill);
+        checkpoint.into_iter().flat_map(Fetched::tails).for_each(|(to, tail)| log.inherit(to, tail));
+
+        let staging = LargeFile::new(private_memory("regrow-staging")?);
+        let mut receipts_file = private_memory("regrow-receipts")?;
+        receipts_file.write_all(receipts)?;
+        let inherited =
+            Inherited { link: &link_file, staging: staging.file(), receipts: &receipts_file, checkpoint };
+        let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
+        let spawn = || premises.launcher.spawn(job, &inherited, premises.registry, token(life));
+        let process = (!has_exited).then(spawn).transpose()?;
+        Ok(Tenant {
+            life,
+            link,
+            log,
+            staging,
+            pinned: checkpoint.map(Fetched::pin),
+            stirred: false,
+            pid: process.as_ref().and_then(Process::pid).unwrap_or(0),
+            process,
+            ranks: job.ranks,
+            phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
+            is_exiting: false,
+            is_capturing: false,
+            missed: 0,
+            pressure: Pressure::None,
+        })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    /// Ends the process, without that counting as a crash.
+    pub fn evict(&mut self) {
+        self.phase = Phase::Accounted;
+        self.process.iter().for_each(Process::kill);
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Whether `attend` has something to do that no further event will announce.
+    pub fn has_news(&mut self) -> bool {
+        self.process.is_some() && (self.link.look() || self.stirred && self.may_read())
+            || self.link.inbox_has_emptied()
+    }
+
+    pub fn attend(&mut self, news: &mut News, registry: &Registry) {
+        if self.link.inbox_has_emptied() {
+            self.link.forget_inbox_was_full();
+            news.events.push(RankEvent::InboxHasRoom);
+        }
+        let Some(process) = &mut self.process else { return };
+        // Death is looked for first, so that everything the process did is read after it.
+        let (death, lost_inner) =
+            if self.stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        let with_output = death.is_some() || self.stirred && self.may_read();
+        if let Err(Corrupt) = self.listen(with_output, news, registry) {
+            tracing::warn!(
+                "rank {} has overwritten the memory that it shares with its daemon",
+                self.life.rank
+            );
+            self.bury(Death::Killed(libc::SIGSEGV), news);
+        } else if lost_inner && !self.is_exiting && !matches!(self.phase, Phase::Aborted(_)) {
+            self.bury(Death::Killed(libc::SIGKILL), news);
+        } else if let Some(death) = death {
+            self.bury(death, news);
+        }
+    }
+
+    /// Supplies pages, and reports a change in the log's pressure.
+    pub fn tend_log(&mut self, spiller: &Spiller, now: Time, news: &mut News) {
+        let pressure = self.log.tend(&mut self.link, spiller, now);
+        if std::mem::replace(&mut self.pressure, pressure) != pressure {
+            news.events.push(RankEvent::Pressure(pressure));
+        }
+    }
+
+    fn may_read(&self) -> bool {
+        !self.is_capturing && !self.log.is_output_full()
+    }
+
+    /// Output may depend on any receipt made before it was written. So the pipes are read first,
+    /// then the outbox, and the output takes its place behind all that the outbox held.
+    fn listen(&mut self, with_output: bool, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
+        let mut output = [Vec::new(), Vec::new()];
+        if with_output {
+            self.stirred = self.read_pipes(&mut output);
+        }
+        let missed = if with_output { self.link.missed() } else { self.missed };
+        let mut is_paused = false;
+        self.link.look();
+        while let Some(record) = self.link.next_record()? {
+            is_paused |= record == Record::Paused;
+            self.handle(record, news, registry)?;
+        }
+        if is_paused {
+            while self.read_pipes(&mut output) {}
+            self.is_capturing = true;
+            self.link.hear_pause();
+        }
+        if output.iter().any(|bytes| !bytes.is_empty()) {
+            self.record_misses(missed, news);
+        }
+        for (to, bytes) in OUTPUTS.into_iter().zip(output).filter(|(_, bytes)| !bytes.is_empty()) {
+            self.log.append_output(to, &bytes);
+            news.events.push(RankEvent::Appended { to, len: bytes.len() as u64 });
+        }
+        Ok(())
+    }
+
+    fn record_misses(&mut self, through: u64, news: &mut News) {
+        if through > self.missed {
+            self.missed = through;
+            news.events.push(RankEvent::Report(Report::Receipt(Receipt::Missed { through })));
+        }
+    }
+
+    fn read_pipes(&mut self, output: &mut [Vec<u8>; 2]) -> bool {
+        let Some(process) = &mut self.process else { return false };
+        process.read_output(0, &mut output[0]) | process.read_output(1, &mut output[1])
+    }
+
+    fn handle(&mut self, record: Record, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
+        let life = self.life;
+        match record {
+            Record::Appended { to, .. } if to >= self.ranks => return Err(Corrupt),
+            Record::Appended { to, span } => {
+                self.log.appended(to, span)?;
+                news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
+            }
+            Record::Report(report) => news.events.push(RankEvent::Report(report)),
+            Record::Paused => {}
+            Record::Captured { capture, image_len } => {
+                self.is_capturing = false;
+                news.events.push(RankEvent::Captured { capture, image_len });
+            }
+            Record::Effect => {
+                self.record_misses(self.link.missed(), news);
+                news.events.push(RankEvent::Effect);
+            }
+            Record::Initialized { pid } => {
+                self.enter(Phase::Initialized);
+                self.pid = pid;
+                if self.process.as_mut().is_some_and(|process| process.follow(pid, registry, token(life))) {
+                    let text = "is started by a script that does not `exec` it. If it has to be restored, \
+                                the rest of that script will not run";
+                    news.proposals.push(Proposal::Warn { life, text: text.into() });
+                }
+            }
+            Record::Finalized => self.enter(Phase::Finalized),
+            Record::Abort(code) => self.enter(Phase::Aborted(code)),
+            Record::Exiting => self.is_exiting = true,
+            Record::Warn(text) => news.proposals.push(Proposal::Warn { life, text }),
+            Record::Halt(reason) => news.events.push(RankEvent::Halt(reason)),
+            Record::Unfit(reason) => {
+                self.enter(Phase::Accounted);
+                news.proposals.push(Proposal::Unfit { life, reason });
+            }
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        if self.phase != Phase::Accounted {
+            self.phase = phase;
+        }
+    }
+
+    fn bury(&mut self, death: Death, news: &mut News) {
+        let life = self.life;
+        crate::drop_elsewhere(self.process.take().inspect(Process::kill));
+        let exit = match (std::mem::replace(&mut self.phase, Phase::Accounted), death) {
+            (Phase::Accounted, _) => return,
+            (Phase::Aborted(code), _) => Exit::Abort(code),
+            (_, Death::Killed(signal)) => {
+                tracing::warn!("rank {} was killed by signal {signal}", life.rank);
+                return news.proposals.push(Proposal::Crashed {
+                    life,
+                    signal,
+                    progress: self.link.progress(),
+                });
+            }
+            (Phase::Restoring, Death::Exited(code)) => {
+                let reason = format!("its checkpoint could not be restored (exit code {code})");
+                return news.proposals.push(Proposal::Unfit { life, reason });
+            }
+            (Phase::Initialized, Death::Exited(code)) => Exit::Early(code),
+            // Ranks that did call `MPI_Init` would wait for this one for ever.
+            (Phase::Starting, Death::Exited(code)) if code != 0 => Exit::Early(code),
+            (Phase::Starting | Phase::Finalized, Death::Exited(code)) => Exit::Orderly(code),
+        };
+        // The exit code may depend on a missed poll, just as output may.
+        self.record_misses(self.link.missed(), news);
+        news.events.push(RankEvent::Exited(exit));
+    }
+}
+
+fn token(life: Life) -> Token {
+    Token(crate::courier::RANKS + life.rank as usize)
+}
+
+fn private_memory(name: &str) -> io::Result<File> {
+    let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC)?;
+    rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+    Ok(file.into())
+}
