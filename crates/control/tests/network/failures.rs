@@ -152,3 +152,19 @@ fn eighty_four_losses_wear_nothing_away() {
         assert_eq!(cluster.view().roster.machines.values().filter(|machine| machine.lost).count(), 84);
     }
 }
+
+#[test]
+fn a_cut_that_heals_one_machine_at_a_time_loses_none_of_them() {
+    for_seeds(10, |seed| {
+        let mut cluster = Cluster::new(seed, 10, 1, 3).started();
+        cluster.isolate(&[6, 7, 8]);
+        cluster.run(10 * SECOND);
+        for still_cut in [&[7, 8][..], &[8], &[]] {
+            cluster.cuts.clear();
+            cluster.isolate(still_cut);
+            cluster.run(400 * MS);
+        }
+        cluster.until_whole();
+        assert!(cluster.lost().is_empty(), "{}", cluster.describe());
+    });
+}

@@ -1,0 +1,74 @@
+# Failure detection
+
+**Problem.** A silent machine must be replaced within 5 s at 512 machines, and a busy one never. `lost` is
+final, so a wrong verdict costs a machine, and several could cost the job.
+
+## Design
+
+1. **Anybody suspects**: SWIM's random probes, heartbeats to the next two machines by id, and hints of broken
+   connections. A report to the voters proves nothing, since the reporter may be the one that is cut off.
+2. **Each voter holds an inquest.** It pings the machine five times a second, itself and through two random
+   others. One round trip by any path clears it. Thirty ticks (3 s) without one make it overdue.
+3. **A refused knock shortens that to three ticks.** The voter opens a TCP connection. The kernel accepts it
+   for a daemon that is busy or paused, and refuses it for one that is gone. A reset alone is not trusted.
+4. **The leader proposes, and the rules decide.** The overdue are lost only if the job can do without every
+   machine that is silent. Otherwise it waits, and halts after `--wait-for-machines`.
+
+Time is counted in ticks that the observer really ran, so one that was paused finds nobody late.
+
+## What each part buys
+
+Simulated: 16 machines, one powered off (the leader in half of the runs), 400 seeds, time until all know.
+Each row removes one part.
+
+| | Least | Median | Most | Test that then fails |
+|---|---|---|---|---|
+| All parts | 3.31 s | 3.61 s | 3.80 s | |
+| SWIM without heartbeats | 3.32 s | 3.71 s | 6.00 s | none, with their 30 seeds |
+| Only the leader holds inquests | 3.31 s | 3.93 s | 4.22 s | a killed daemon is lost within 1 s, even if it led |
+| No pings through others | 3.31 s | 3.61 s | 3.80 s | one bad link to the leader loses nobody |
+| No adjournment when a cut begins to heal | 3.31 s | 3.61 s | 3.80 s | a cut that heals one machine at a time loses none |
+
+SWIM alone is as quick on average, but has a tail past the 5 s target.
+
+## At size
+
+Simulated: four ranks a machine, links of 0.2 to 1.2 ms, no CPU time, one seed, sampled every 5 ms.
+
+    MACHINES=1000 cargo test --release -p regrow-control --test network scale -- --nocapture
+
+| Machines | 32 | 512 | 1,000 |
+|---|---|---|---|
+| Start, after the last daemon | 5 ms | 5 ms | 5 ms |
+| Idle, the busiest machine's messages a second | 45 | 44 | 44 |
+| and bytes a second, before sealing | 2,692 | 2,632 | 2,658 |
+| A proposal is known to all | 5 ms | 5 ms | 5 ms |
+| A killed daemon is known to all as lost | 0.28 s | 0.31 s | 0.25 s |
+| A silent machine | 3.78 s | 3.50 s | 3.54 s |
+| A silent leader | 3.60 s | 3.56 s | 3.54 s |
+| A silent rack (8, 32 and 32 machines) | 3.73 s | 3.73 s | 3.70 s |
+| Most connections that any machine ever had | 0 | 19 | 19 |
+| All have left, after the end | 10 ms | 15 ms | 20 ms |
+
+Measured, one run each: the test in `crates/node/src/member.rs` with its size changed. These are real member
+threads in one process, with encrypted sockets on loopback and a roster of 4,096 ranks, but no data path.
+
+| | 512 members on 32 shared cores | 64 members and 32 busy loops on 2 cores |
+|---|---|---|
+| Start | 0.57 s | 0.22 s |
+| The killed leader is known to all as lost | 0.80 s | 0.49 s |
+| Another killed daemon | 0.32 s | 1.03 s |
+| A silent machine | 3.65 s | 3.58 s |
+| Healthy machines lost | 0 in 6 s | 0 in 32 s |
+
+## Limits
+
+- One bad link between two machines that others can reach gets neither replaced. Ranks that talk across it
+  wait until it heals.
+- Only the member thread is watched. A daemon whose other threads hang still answers.
+- A firewall that rejects, rather than drops, looks like a dead daemon: a machine behind it is replaced in
+  under a second, if the job can do without it.
+- Without a quorum nothing can be decided, so each machine waits the whole `--wait-for-machines`, even if the
+  missing voters are known to be dead.
+- Recorded datagrams can be replayed. That is harmless, but for the hello of a daemon that the roster does not
+  list (never admitted, or lost over 128 losses ago), which displaces the present holder of its name.
