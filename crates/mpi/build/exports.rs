@@ -1,0 +1,233 @@
+//! Writes the exported entry points. Each converts its language's arguments and calls the implementation.
+
+use crate::emit;
+use crate::kinds::{Integer, Kind, Width};
+use crate::table::{Call, Home, Parameter, Returns, Section};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Binding {
+    C,
+    /// `mpif.h` and `use mpi`.
+    Fortran,
+    F08,
+}
+
+pub fn rust(sections: &[Section]) -> String {
+    let mut text = String::new();
+    for section in sections {
+        for call in &section.calls {
+            let classic = call.width == Width::Classic;
+            for (binding, present) in [
+                (Binding::C, call.in_c),
+                (Binding::Fortran, call.in_fortran && classic),
+                (Binding::F08, call.in_f08),
+            ] {
+                if present {
+                    Entry { call, home: &section.home, binding }.write(&mut text);
+                }
+            }
+        }
+    }
+    text
+}
+
+/// Every name that a Fortran compiler may give `MPI_name` and `PMPI_name`.
+pub fn fortran_manglings(name: &str) -> Vec<String> {
+    let manglings = |prefix| {
+        let lower = format!("{prefix}_{name}").to_lowercase();
+        [format!("{lower}_"), format!("{lower}__"), lower.to_uppercase(), lower]
+    };
+    ["mpi", "pmpi"].into_iter().flat_map(manglings).collect()
+}
+
+/// Exports one body under several names. They are real functions because a cdylib does not export aliases.
+pub fn export(text: &mut String, symbols: &[String], inputs: &[(String, &str)], output: &str, body: &str) {
+    let names: Vec<_> = inputs.iter().map(|(name, _)| name.as_str()).collect();
+    let inputs: Vec<_> = inputs.iter().map(|(name, rust)| format!("{name}: {rust}")).collect();
+    let (signature, names) = (format!("({}) -> {output}", inputs.join(", ")), names.join(", "));
+    let shared = format!("body_of_{}", symbols[0]);
+    emit!(text, "#[inline(never)] unsafe extern \"C\" fn {shared}{signature} {{ unsafe {{ {body} }} }}");
+    for symbol in symbols {
+        emit!(text, "#[unsafe(no_mangle)]");
+        emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{ {shared}({names}) }} }}");
+    }
+}
+
+/// One call in one binding.
+struct Entry<'a> {
+    call: &'a Call,
+    home: &'a Home,
+    binding: Binding,
+}
+
+impl Entry<'_> {
+    fn write(&self, text: &mut String) {
+        let (output, body) = match (&self.call.returns, self.binding) {
+            (Returns::Value(Kind::Double), _) => ("f64", self.invocation()),
+            (Returns::Value(kind), _) => (self.integer(kind).rust(), format!("{}.into()", self.invocation())),
+            (Returns::Nothing, _) => ("i32", format!("{}; 0", self.invocation())),
+            (Returns::ErrorCode, Binding::C) => ("i32", self.checked_invocation()),
+            (Returns::ErrorCode, _) => {
+                ("()", format!("fortran::report({{ {} }}, ierror)", self.with_sections()))
+            }
+        };
+        export(text, &self.symbols(), &self.inputs(), output, &body);
+    }
+
+    fn symbols(&self) -> Vec<String> {
+        match self.binding {
+            Binding::C => ["MPI", "PMPI"].map(|prefix| format!("{prefix}_{}", self.call.c_name())).into(),
+            Binding::Fortran => fortran_manglings(&self.call.name),
+            Binding::F08 => ["mpi", "pmpir"]
+                .map(|prefix| format!("{prefix}_{}_", self.call.f08_name().to_lowercase()))
+                .into(),
+        }
+    }
+
+    fn in_fortran(&self) -> bool {
+        self.binding != Binding::C
+    }
+
+    fn integer(&self, kind: &Kind) -> Integer {
+        kind.integer(self.call.width, self.in_fortran())
+    }
+
+    fn by_value(&self, parameter: &Parameter) -> bool {
+        use Kind::{Attribute, Handle, Index, Int, Logical, Wide};
+        let scalar =
+            matches!(parameter.kind, Int | Index | Logical | Wide { .. } | Handle(_) | Attribute { .. });
+        scalar && !parameter.written && !parameter.array && !self.in_fortran()
+    }
+
+    fn inputs(&self) -> Vec<(String, &'static str)> {
+        let input = |parameter: &Parameter| {
+            let rust =
+                if self.by_value(parameter) { self.integer(&parameter.kind).rust() } else { "*mut u8" };
+            (format!("p_{}", parameter.name), rust)
+        };
+        if !self.in_fortran() {
+            return self.call.parameters.iter().map(input).collect();
+        }
+        let mut inputs: Vec<_> = self.call.fortran_parameters().map(input).collect();
+        if self.call.returns == Returns::ErrorCode {
+            inputs.push(("ierror".into(), "*mut i32"));
+        }
+        let texts = self.call.parameters.iter().filter(|parameter| parameter.kind == Kind::Text);
+        inputs.extend(texts.map(|parameter| (format!("p_{}_len", parameter.name), "usize")));
+        inputs
+    }
+
+    /// `mpi_f08` passes buffers by descriptor, and they may be array sections that need a contiguous copy.
+    fn with_sections(&self) -> String {
+        let buffers: Vec<_> = self.call.parameters.iter().filter(|p| p.kind == Kind::Buffer).collect();
+        if self.binding != Binding::F08 || buffers.is_empty() {
+            return self.checked_invocation();
+        }
+        let mut body = String::new();
+        for Parameter { name, written, .. } in &buffers {
+            emit!(body, "let (p_{name}, section_{name}) = Section::of(p_{name}, {written});");
+        }
+        let request = self.call.parameters.iter().find(|p| p.kind == Kind::Handle("Request"));
+        emit!(body, "let code = {};", self.checked_invocation());
+        for Parameter { name, .. } in &buffers {
+            let request =
+                request.map_or("None".into(), |p| format!("(code == 0).then(|| {})", self.argument(p)));
+            emit!(body, "if let Some(section) = section_{name} {{ section.after_call({request}); }}");
+        }
+        body + "code"
+    }
+
+    fn checked_invocation(&self) -> String {
+        let (name, owner) = (format!("MPI_{}", self.call.c_name()), self.owner());
+        match self.home {
+            Home::Unsupported { why } => format!("entry::unsupported({name:?}, {owner}, {why:?})"),
+            Home::Module(_) if self.call.anytime => {
+                format!("entry::anytime({name:?}, {owner}, || {})", self.invocation())
+            }
+            Home::Module(_) => format!("entry::call({name:?}, {owner}, || {})", self.invocation()),
+        }
+    }
+
+    /// The object whose error handler hears of a failure.
+    fn owner(&self) -> String {
+        if self.call.name.starts_with("T_") {
+            return "Owner::Tool".into();
+        }
+        if matches!(self.call.name.as_str(), "File_open" | "File_delete" | "Register_datarep") {
+            return "Owner::File(Handle::NULL)".into();
+        }
+        let owner = |parameter: &Parameter| match parameter.kind {
+            Kind::Handle(handle @ ("Comm" | "Win" | "File")) if !parameter.written => {
+                Some(format!("Owner::{handle}({})", self.argument(parameter)))
+            }
+            // A call that frees its object has no other parameter.
+            Kind::Handle(handle @ ("Win" | "File")) if self.call.parameters.len() == 1 => Some(format!(
+                "Owner::{handle}({}.handle().unwrap_or(Handle::NULL))",
+                self.argument(parameter)
+            )),
+            _ => None,
+        };
+        self.call.parameters.iter().find_map(owner).unwrap_or("Owner::Nobody".into())
+    }
+
+    fn invocation(&self) -> String {
+        let Home::Module(module) = self.home else {
+            panic!("calls.txt: {} has no error code, so it cannot be unsupported", self.call.name);
+        };
+        let arguments: Vec<_> = self.call.fortran_parameters().map(|p| self.argument(p)).collect();
+        let (own, of_plan) =
+            arguments.split_at(arguments.len() - self.call.plan.map_or(0, |(_, taken)| taken));
+        let invocation = format!("crate::{module}::{}({})", self.call.function, own.join(", "));
+        match self.call.plan {
+            Some((method, _)) => format!("{invocation}?.{method}({})", of_plan.join(", ")),
+            None => invocation,
+        }
+    }
+
+    fn argument(&self, parameter: &Parameter) -> String {
+        let raw = format!("p_{}", parameter.name);
+        let integer = self.integer(&parameter.kind);
+        let value = match self.by_value(parameter) {
+            true => raw.clone(),
+            false => format!("{raw}.cast::<{}>().read_unaligned()", integer.rust()),
+        };
+        let ints = format!("Ints::of_{}({raw})", integer.rust());
+        let language = match (self.binding, &parameter.kind) {
+            (Binding::C, _) => "Language::C",
+            (_, Kind::Attribute { fortran: Integer::Int }) => "Language::Fortran77",
+            _ => "Language::Fortran",
+        };
+        let from = if self.in_fortran() { "fortran" } else { "c" };
+        let text = if self.in_fortran() { format!("{raw}, {raw}_len") } else { raw.clone() };
+        match &parameter.kind {
+            Kind::Location if self.binding == Binding::F08 => {
+                format!("Buffer::from_fortran(Section::start({raw}))")
+            }
+            Kind::Buffer | Kind::Location => format!("Buffer::from_{from}({raw})"),
+            Kind::Status => format!("Statuses::from_{from}({raw})"),
+            Kind::Text if parameter.written => format!("OutText::from_{from}({text})"),
+            Kind::Text => format!("text::from_{from}({text})"),
+            Kind::Weights => format!("sentinel::weights({raw})"),
+            Kind::Ranges => ints,
+            // Outside mpi_f08 this is the buffer itself, not a place for its address.
+            Kind::Address if self.binding == Binding::Fortran && self.call.name == "Buffer_detach" => {
+                "Out::new(Ints::of_i64((&mut 0_i64 as *mut i64).cast()))".into()
+            }
+            Kind::Function(_) => format!("Callback::new({raw})"),
+            Kind::Attribute { .. } if parameter.written => {
+                format!("OutWord {{ out: Out::new({ints}), language: {language} }}")
+            }
+            Kind::Attribute { .. } => format!("Word {{ value: {value}.into(), language: {language} }}"),
+            Kind::Handle(_) if parameter.array => format!("Handles::new({ints})"),
+            Kind::Handle(handle) if parameter.written => format!("Slot::<{handle}>::new({ints})"),
+            Kind::Handle(handle) => format!("Handle::<{handle}>::new({value} as i32)"),
+            Kind::Index if self.in_fortran() && parameter.array => format!("{ints}.counting_from_one()"),
+            Kind::Index if self.in_fortran() => format!("Out::new({ints}.counting_from_one())"),
+            _ if parameter.array => ints,
+            _ if parameter.written => format!("Out::new({ints})"),
+            Kind::Logical => format!("{value} != 0"),
+            Kind::Wide { .. } => format!("i64::from({value})"),
+            _ => value,
+        }
+    }
+}

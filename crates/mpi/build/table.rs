@@ -1,0 +1,149 @@
+//! Reads `table/calls.txt`, whose opening comment gives the format.
+
+use crate::kinds::{Kind, Width};
+
+pub struct Section {
+    pub title: String,
+    pub home: Home,
+    pub calls: Vec<Call>,
+}
+
+pub enum Home {
+    Module(String),
+    Unsupported { why: String },
+}
+
+#[derive(Clone)]
+pub struct Call {
+    /// Without `MPI_`, and without the `_c` of a large-count form.
+    pub name: String,
+    pub width: Width,
+    pub parameters: Vec<Parameter>,
+    pub returns: Returns,
+    pub function: String,
+    /// For a collective: the method of `Plan` to call, and how many of the last parameters it takes.
+    pub plan: Option<(&'static str, usize)>,
+    pub anytime: bool,
+    pub in_c: bool,
+    pub in_fortran: bool,
+    pub in_f08: bool,
+}
+
+#[derive(Clone)]
+pub struct Parameter {
+    pub name: String,
+    pub kind: Kind,
+    pub written: bool,
+    pub array: bool,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Returns {
+    ErrorCode,
+    Nothing,
+    Value(Kind),
+}
+
+impl Call {
+    /// The name in C, without `MPI_`.
+    pub fn c_name(&self) -> String {
+        format!("{}{}", self.name, if self.width == Width::Large { "_c" } else { "" })
+    }
+
+    pub fn fortran_parameters(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| !matches!(parameter.kind, Kind::OnlyC(_)))
+    }
+
+    /// The name of the specific procedure behind `mpi_f08`'s generic one, as MPICH spells it.
+    pub fn f08_name(&self) -> String {
+        let described = self.parameters.iter().any(|p| matches!(p.kind, Kind::Buffer | Kind::Location));
+        let large = if self.width == Width::Large { "_large" } else { "" };
+        format!("{}_f08{}{large}", self.name, if described { "ts" } else { "" })
+    }
+}
+
+pub fn parse(text: &str) -> Vec<Section> {
+    let mut sections: Vec<Section> = Vec::new();
+    for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        if let Some((title, home)) = line.strip_prefix('[').and_then(|rest| rest.split_once("] ")) {
+            let home = match home.strip_prefix("unsupported: ") {
+                Some(why) => Home::Unsupported { why: why.into() },
+                None => Home::Module(home.into()),
+            };
+            sections.push(Section { title: title.into(), home, calls: Vec::new() });
+        } else {
+            let section = sections.last_mut().expect("calls.txt starts with a [section]");
+            section.calls.extend(calls_of(line).into_iter().flat_map(with_large_form));
+        }
+    }
+    sections
+}
+
+fn calls_of(line: &str) -> Vec<Call> {
+    let Some((name, (parameters, rest))) =
+        line.split_once('(').and_then(|(name, rest)| Some((name, rest.split_once(')')?)))
+    else {
+        panic!("calls.txt: expected `Name(parameters)`, found `{line}`");
+    };
+    let mut call = Call {
+        name: name.strip_suffix("_c").unwrap_or(name).into(),
+        width: if name.ends_with("_c") { Width::Large } else { Width::Classic },
+        parameters: parameters.split(", ").filter(|text| !text.is_empty()).map(parameter).collect(),
+        returns: Returns::ErrorCode,
+        function: name.to_lowercase(),
+        plan: None,
+        anytime: false,
+        in_c: true,
+        in_fortran: true,
+        in_f08: true,
+    };
+    let mut words = rest.split_whitespace();
+    while let Some(word) = words.next() {
+        match word {
+            "->" => match words.next().expect("a kind follows `->`") {
+                "nothing" => call.returns = Returns::Nothing,
+                kind => call.returns = Returns::Value(Kind::named(kind)),
+            },
+            "=" => call.function = words.next().expect("a function follows `=`").into(),
+            "+collective" => call.plan = Some(("run", 0)),
+            "+anytime" => call.anytime = true,
+            "+no_f08" => call.in_f08 = false,
+            "+c_only" => (call.in_fortran, call.in_f08) = (false, false),
+            "+fortran_only" => call.in_c = false,
+            _ => panic!("calls.txt: `{word}` means nothing in `{line}`"),
+        }
+    }
+    if call.plan.is_none() {
+        return vec![call];
+    }
+    let variant = |name: String, method, extra: &[&str]| Call {
+        name,
+        parameters: call.parameters.iter().cloned().chain(extra.iter().copied().map(parameter)).collect(),
+        plan: Some((method, extra.len())),
+        ..call.clone()
+    };
+    let nonblocking = variant(format!("I{}", name.to_lowercase()), "start", &["request: out request"]);
+    let persistent = variant(format!("{name}_init"), "persist", &["info: info", "request: out request"]);
+    vec![call, nonblocking, persistent]
+}
+
+fn with_large_form(call: Call) -> Vec<Call> {
+    if !call.parameters.iter().any(|parameter| parameter.kind.widens()) {
+        return vec![call];
+    }
+    vec![call.clone(), Call { width: Width::Large, ..call }]
+}
+
+fn parameter(text: &str) -> Parameter {
+    let Some((name, kind)) = text.split_once(": ") else {
+        panic!("calls.txt: expected `name: kind`, found `{text}`");
+    };
+    let output = kind.strip_prefix("out ").or(kind.strip_prefix("inout "));
+    let element = output.unwrap_or(kind).strip_suffix("[]");
+    Parameter {
+        name: name.into(),
+        kind: Kind::named(element.or(output).unwrap_or(kind)),
+        written: output.is_some(),
+        array: element.is_some(),
+    }
+}

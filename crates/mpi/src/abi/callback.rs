@@ -1,0 +1,53 @@
+//! Functions of the program, and the words that the library keeps for them.
+
+use super::Out;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Language {
+    C,
+    Fortran,
+    /// Fortran's attribute calls from MPI-1, whose values are default integers.
+    Fortran77,
+}
+
+/// A function of the program, or null.
+#[derive(Clone, Copy)]
+pub struct Callback {
+    address: *mut u8,
+}
+
+impl Callback {
+    /// # Safety
+    /// `address` is null, or a function with the signature that MPI gives this parameter in the caller's language.
+    pub unsafe fn new(address: *mut u8) -> Self {
+        Self { address }
+    }
+
+    pub fn address(self) -> *mut u8 {
+        self.address
+    }
+
+    pub fn is_null(self) -> bool {
+        self.address.is_null()
+    }
+
+    /// # Safety
+    /// `F` is the function's type, and the callback is not null.
+    pub unsafe fn function<F: Copy>(self) -> F {
+        const { assert!(size_of::<F>() == size_of::<*mut u8>()) };
+        // SAFETY: the caller's promise.
+        unsafe { std::mem::transmute_copy(&self.address) }
+    }
+}
+
+/// An attribute's value or a callback's extra state: a pointer in C, and an integer in Fortran.
+#[derive(Clone, Copy)]
+pub struct Word {
+    pub value: i64,
+    pub language: Language,
+}
+
+pub struct OutWord {
+    pub out: Out,
+    pub language: Language,
+}

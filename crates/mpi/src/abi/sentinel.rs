@@ -1,0 +1,88 @@
+//! Variables that mean something by their address alone, such as Fortran's `MPI_IN_PLACE`.
+//!
+//! A Fortran executable defines the common blocks too, and its definitions win. So these must be reached
+//! through the dynamic symbol table: linking with `-Bsymbolic` would silently break them.
+
+#![allow(non_upper_case_globals)]
+
+use super::Ints;
+
+/// As aligned as gfortran makes a common block, or the linker warns.
+#[repr(C, align(16))]
+struct Block<const INTEGERS: usize>([i32; INTEGERS]);
+
+macro_rules! variables {
+    ($($name:ident: $integers:literal,)*) => {
+        $(#[unsafe(no_mangle)] static mut $name: Block<$integers> = Block([0; $integers]);)*
+    };
+}
+
+variables! {
+    // MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE.
+    mpipriv1_: 7,
+    // MPI_STATUSES_IGNORE, MPI_ERRCODES_IGNORE.
+    mpipriv2_: 6,
+    // MPI_ARGVS_NULL, MPI_ARGV_NULL.
+    mpiprivc_: 1,
+    // MPI_UNWEIGHTED.
+    mpifcmb5_: 1,
+    // MPI_WEIGHTS_EMPTY.
+    mpifcmb9_: 1,
+    MPIR_F08_MPI_BOTTOM: 1,
+    MPIR_F08_MPI_IN_PLACE: 1,
+    MPIR_F08_MPI_STATUS_IGNORE_OBJ: 5,
+    MPIR_F08_MPI_STATUSES_IGNORE_OBJ: 5,
+    __mpi_f08_link_constants_MOD_mpi_unweighted: 1,
+    __mpi_f08_link_constants_MOD_mpi_weights_empty: 1,
+    __mpi_f08_link_constants_MOD_mpi_errcodes_ignore: 1,
+    __mpi_f08_link_constants_MOD_mpi_argv_null: 1,
+    __mpi_f08_link_constants_MOD_mpi_argvs_null: 1,
+}
+
+macro_rules! integer {
+    ($block:ident[$index:literal]) => {
+        (&raw mut $block).cast::<i32>().wrapping_add($index).cast::<u8>()
+    };
+}
+
+/// C's names for some of the same addresses.
+macro_rules! pointers {
+    ($($name:ident = $target:expr;)*) => {
+        $(#[unsafe(no_mangle)] static mut $name: *mut u8 = $target;)*
+    };
+}
+
+pointers! {
+    MPI_UNWEIGHTED = integer!(mpifcmb5_[0]);
+    MPI_WEIGHTS_EMPTY = integer!(mpifcmb9_[0]);
+    MPI_F_STATUS_IGNORE = integer!(mpipriv1_[2]);
+    MPI_F_STATUSES_IGNORE = integer!(mpipriv2_[0]);
+    MPI_F08_STATUS_IGNORE = integer!(MPIR_F08_MPI_STATUS_IGNORE_OBJ[0]);
+    MPI_F08_STATUSES_IGNORE = integer!(MPIR_F08_MPI_STATUSES_IGNORE_OBJ[0]);
+    MPI_T_PVAR_ALL_HANDLES = std::ptr::dangling_mut();
+}
+
+pub fn is_bottom(address: *mut u8) -> bool {
+    address == integer!(mpipriv1_[0]) || address == integer!(MPIR_F08_MPI_BOTTOM[0])
+}
+
+pub fn is_in_place(address: *mut u8) -> bool {
+    address == integer!(mpipriv1_[1]) || address == integer!(MPIR_F08_MPI_IN_PLACE[0])
+}
+
+pub fn is_status_ignore(address: *mut u8) -> bool {
+    address == integer!(mpipriv1_[2])
+        || address == integer!(mpipriv2_[0])
+        || address == integer!(MPIR_F08_MPI_STATUS_IGNORE_OBJ[0])
+        || address == integer!(MPIR_F08_MPI_STATUSES_IGNORE_OBJ[0])
+}
+
+/// The weights of a graph's edges, or `None` for `MPI_UNWEIGHTED` in any language.
+///
+/// # Safety
+/// As for [`Ints::of_i32`].
+pub unsafe fn weights(address: *mut u8) -> Option<Ints> {
+    let unweighted = [integer!(mpifcmb5_[0]), integer!(__mpi_f08_link_constants_MOD_mpi_unweighted[0])];
+    // SAFETY: the caller's promise.
+    (!unweighted.contains(&address)).then(|| unsafe { Ints::of_i32(address) })
+}

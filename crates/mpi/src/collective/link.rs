@@ -1,0 +1,120 @@
+//! How an algorithm reaches the other members.
+
+use std::cell::Cell;
+
+use regrow_rank::{Address, Pattern};
+
+use crate::comm::Comm;
+use crate::datatype::Data;
+use crate::error::{Error, Result};
+use crate::group::Group;
+use crate::point::{Incoming, truncated};
+use crate::progress;
+
+/// The messages of one collective.
+pub struct Channel {
+    context: u64,
+    tag: i32,
+    /// A rank whose buffer is too short still plays its part, or the others would wait for ever.
+    failure: Cell<Option<Error>>,
+}
+
+/// A channel to the members of one group, who are numbered from some root.
+#[derive(Clone, Copy)]
+pub struct Link<'a> {
+    channel: &'a Channel,
+    comm: &'a Comm,
+    peers: &'a Group,
+    root: usize,
+}
+
+impl Channel {
+    pub fn new(context: u64, tag: i32) -> Self {
+        Self { context, tag, failure: Cell::new(None) }
+    }
+
+    /// To this rank's own group.
+    pub fn link<'a>(&'a self, comm: &'a Comm) -> Link<'a> {
+        Link { channel: self, comm, peers: &comm.group, root: 0 }
+    }
+
+    pub fn outcome(self) -> Result<()> {
+        self.failure.into_inner().map_or(Ok(()), Err)
+    }
+}
+
+impl Link<'_> {
+    /// This rank's number in its own group.
+    pub fn rank(self) -> usize {
+        if self.comm.rank >= self.root {
+            self.comm.rank - self.root
+        } else {
+            self.comm.rank + self.size() - self.root
+        }
+    }
+
+    pub fn size(self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn is_inter(self) -> bool {
+        self.comm.remote.is_some()
+    }
+
+    /// To the other group of an intercommunicator, and to the only group of any other.
+    pub fn across(self) -> Self {
+        Self { peers: self.comm.peers(), root: 0, ..self }
+    }
+
+    /// With the members numbered round from `root`, which becomes 0.
+    pub fn rooted_at(self, root: usize) -> Self {
+        Self { root, ..self }
+    }
+
+    /// A member's rank in the communicator. Numbers wrap round.
+    pub fn rank_of(self, member: usize) -> usize {
+        (member + self.root) % self.size()
+    }
+
+    pub fn send(self, to: usize, payload: &[u8]) {
+        let Channel { context, tag, .. } = *self.channel;
+        regrow_rank::send(Address { to: self.peers.world_rank(self.rank_of(to)), context, tag }, payload);
+    }
+
+    /// Returns how much of `buffer` was filled.
+    pub async fn receive(self, from: usize, buffer: &mut [u8]) -> usize {
+        // SAFETY: `buffer` is borrowed until the receive completes, and operations are never dropped midway.
+        let request = unsafe { regrow_rank::receive(self.pattern(from), buffer.as_mut_ptr(), buffer.len()) };
+        self.fit(progress::completion(request).await.len as usize, buffer.len())
+    }
+
+    pub fn post(self, from: usize, data: &Data) -> Incoming {
+        Incoming::post(self.pattern(from), data)
+    }
+
+    pub async fn finish(self, posted: impl IntoIterator<Item = Incoming>) {
+        for incoming in posted {
+            let matched = progress::completion(incoming.request).await;
+            self.fit(matched.len as usize, incoming.capacity);
+            incoming.finish(matched);
+        }
+    }
+
+    /// Puts a payload that this rank already has into `data`, as a receive would.
+    pub fn deliver(self, payload: &[u8], data: &Data) {
+        data.unpack(&payload[..self.fit(payload.len(), data.len())]);
+    }
+
+    /// How much of `len` bytes there is room for. The collective fails if that is not all.
+    pub fn fit(self, len: usize, capacity: usize) -> usize {
+        if len > capacity {
+            self.channel.failure.set(Some(truncated(len as u64, capacity)));
+        }
+        len.min(capacity)
+    }
+
+    fn pattern(self, from: usize) -> Pattern {
+        let source = Some(self.peers.world_rank(self.rank_of(from)));
+        Pattern { source, context: self.channel.context, tag: Some(self.channel.tag) }
+    }
+}

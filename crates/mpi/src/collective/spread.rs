@@ -1,0 +1,193 @@
+//! Barrier, broadcast and allgather: in about log2(members) rounds, every member hears of everything.
+
+use std::ops::Range;
+
+use super::blocks::Blocks;
+use super::{Link, powers_of_two_below};
+use crate::datatype::Data;
+use crate::scratch::Scratch;
+
+/// From here on a broadcast is cut into pieces. Whole, the root would send and log it once per round.
+const LONG_BROADCAST: usize = 64 << 10;
+
+/// The binomial tree rooted at member 0, in which each member's descendants follow it.
+pub fn descendants(member: usize, size: usize) -> Range<usize> {
+    member..if member == 0 { size } else { size.min(member + (1 << member.trailing_zeros())) }
+}
+
+pub fn parent(member: usize) -> Option<usize> {
+    Some(member & member.checked_sub(1)?)
+}
+
+/// The nearest, which has the fewest descendants, comes first.
+pub fn children(member: usize, size: usize) -> impl DoubleEndedIterator<Item = usize> {
+    powers_of_two_below(descendants(member, size).len()).map(move |distance| member + distance)
+}
+
+/// Dissemination.
+pub async fn barrier(link: Link<'_>) {
+    for distance in powers_of_two_below(link.size()) {
+        link.send(link.rank() + distance, &[]);
+        link.receive(link.rank() + link.size() - distance, &mut []).await;
+    }
+}
+
+/// How a broadcast of `len` bytes is cut up among `size` members.
+#[derive(Clone, Copy)]
+struct Pieces {
+    len: usize,
+    size: usize,
+}
+
+impl Pieces {
+    fn are_used(self) -> bool {
+        self.len >= LONG_BROADCAST && self.size > 4
+    }
+
+    fn boundary(self, member: usize) -> usize {
+        self.len.min(member * self.len.div_ceil(self.size))
+    }
+
+    /// What `member` gets from its parent in the tree.
+    fn handed_to(self, member: usize) -> Range<usize> {
+        let members = descendants(member, self.size);
+        if self.are_used() { self.boundary(members.start)..self.boundary(members.end) } else { 0..self.len }
+    }
+
+    fn hand_down(self, link: Link<'_>, bytes: &[u8]) {
+        children(link.rank(), self.size)
+            .rev()
+            .for_each(|child| link.send(child, &bytes[self.handed_to(child)]));
+    }
+}
+
+/// From member 0.
+pub async fn broadcast(link: Link<'_>, bytes: &mut [u8]) {
+    let Some(parent) = parent(link.rank()) else { return broadcast_from_root(link, bytes) };
+    let pieces = Pieces { len: bytes.len(), size: link.size() };
+    link.receive(parent, &mut bytes[pieces.handed_to(link.rank())]).await;
+    pieces.hand_down(link, bytes);
+    for round in rounds(link).filter(|_| pieces.are_used()) {
+        if round.to != 0 {
+            round.send(link, bytes, |member| pieces.boundary(member));
+        }
+        round.receive(link, bytes, |member| pieces.boundary(member)).await;
+    }
+}
+
+/// Member 0's part. It hears nothing, since its buffer may be a constant in read-only memory.
+pub fn broadcast_from_root(link: Link<'_>, bytes: &[u8]) {
+    let pieces = Pieces { len: bytes.len(), size: link.size() };
+    pieces.hand_down(link, bytes);
+    for round in rounds(link).filter(|_| pieces.are_used()) {
+        round.send(link, bytes, |member| pieces.boundary(member));
+    }
+}
+
+/// A round of Bruck's allgather, in which each member doubles how many members' pieces it has.
+/// The piece of member `m` is the bytes from `boundary(m)` to `boundary(m + 1)`.
+struct Round {
+    to: usize,
+    from: usize,
+    pieces: usize,
+}
+
+fn rounds(link: Link<'_>) -> impl Iterator<Item = Round> {
+    let (rank, size) = (link.rank(), link.size());
+    powers_of_two_below(size).map(move |distance| Round {
+        to: (rank + size - distance) % size,
+        from: (rank + distance) % size,
+        pieces: distance.min(size - distance),
+    })
+}
+
+impl Round {
+    /// What `sender` sends: its own piece and those after it. They make two runs if they wrap round.
+    fn runs(
+        &self,
+        sender: usize,
+        size: usize,
+        boundary: impl Fn(usize) -> usize,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let end = sender + self.pieces;
+        let runs = [boundary(sender)..boundary(end.min(size)), 0..boundary(end.saturating_sub(size))];
+        runs.into_iter().filter(|run| !run.is_empty())
+    }
+
+    fn send(&self, link: Link<'_>, bytes: &[u8], boundary: impl Fn(usize) -> usize) {
+        self.runs(link.rank(), link.size(), boundary).for_each(|run| link.send(self.to, &bytes[run]));
+    }
+
+    async fn receive(&self, link: Link<'_>, bytes: &mut [u8], boundary: impl Fn(usize) -> usize) {
+        for run in self.runs(self.from, link.size(), boundary) {
+            link.receive(self.from, &mut bytes[run]).await;
+        }
+    }
+}
+
+async fn share_pieces(link: Link<'_>, bytes: &mut [u8], boundary: impl Fn(usize) -> usize) {
+    for round in rounds(link) {
+        round.send(link, bytes, &boundary);
+        round.receive(link, bytes, &boundary).await;
+    }
+}
+
+/// Everyone's `own`, which are equally long, in rank order.
+pub async fn allgather_bytes(link: Link<'_>, own: &[u8]) -> Vec<u8> {
+    let mut all = own.repeat(link.size());
+    share_pieces(link, &mut all, |member| member * own.len()).await;
+    all
+}
+
+/// `own` is `None` if this rank's block is in place already.
+pub async fn allgather(link: Link<'_>, own: Option<&Data>, all: &Blocks) {
+    let (rank, size) = (link.rank(), link.size());
+    if let Some(own) = own {
+        link.deliver(&own.packed(), &all.of(rank));
+    }
+    match all {
+        Blocks::Even(first) => {
+            let whole = first.items(0, first.count() * size);
+            let mut bytes = whole.packed();
+            share_pieces(link, &mut bytes, |member| member * first.len()).await;
+            bytes.store();
+        }
+        Blocks::Listed(blocks) => {
+            let mut boundaries = vec![0];
+            boundaries.extend(blocks.iter().scan(0, |end, block| {
+                *end += block.len();
+                Some(*end)
+            }));
+            let mut bytes = Scratch::zeroed(boundaries[size]);
+            blocks[rank].pack_into(&mut bytes[boundaries[rank]..]);
+            share_pieces(link, &mut bytes, |member| boundaries[member]).await;
+            blocks.iter().zip(&boundaries).for_each(|(block, &start)| block.unpack(&bytes[start..]));
+        }
+    }
+}
+
+/// On an intercommunicator, gives every member what the other group's member 0 passed as `ours`.
+pub async fn swap_between_groups(link: Link<'_>, ours: &[u8], theirs: &mut [u8]) {
+    if link.rank() == 0 {
+        link.across().send(0, ours);
+        link.across().receive(0, theirs).await;
+    }
+    broadcast(link, theirs).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tree_reaches_each_member_once_at_any_size() {
+        for size in (1..70).chain([1000, 4096]) {
+            for member in 0..size {
+                let below: Vec<_> =
+                    children(member, size).flat_map(|child| descendants(child, size)).collect();
+                assert_eq!(below, descendants(member, size).skip(1).collect::<Vec<_>>());
+                assert!(children(member, size).all(|child| parent(child) == Some(member)));
+            }
+        }
+    }
+}

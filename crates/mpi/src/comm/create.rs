@@ -1,0 +1,143 @@
+//! Making and freeing communicators.
+
+use std::rc::Rc;
+
+use super::{Comm, Context};
+use crate::abi::Slot;
+use crate::collective::{self, Channel, Link, Plan};
+use crate::constants::*;
+use crate::error::{Result, bail, ensure, natural};
+use crate::group::Group;
+use crate::handle::Handle;
+use crate::info::Info;
+use crate::request::Request;
+use crate::{attribute, environment, progress};
+
+/// A fresh context for a child of `parent`. Collective.
+pub fn agree_on_context(parent: &Comm) -> Result<Context> {
+    collective::run(parent, Context::agree)
+}
+
+/// A duplicate that still lacks its own context.
+fn duplicate(handle: Handle<Comm>, hints: Handle<Info>) -> Result<Rc<Comm>> {
+    let comm = handle.get()?;
+    let child = comm.child(comm.context.get(), comm.group.clone()).expect("a member of its own communicator");
+    let (remote, topology) = (comm.remote.clone(), comm.topology.clone());
+    let child = Comm { remote, topology, hints: Info::hints(hints)?, ..child };
+    attribute::copy_all(handle, &child)?;
+    Ok(Rc::new(child))
+}
+
+pub fn comm_dup(comm: Handle<Comm>, out: Slot<Comm>) -> Result<()> {
+    comm_dup_with_info(comm, Handle::NULL, out)
+}
+
+pub fn comm_dup_with_info(comm: Handle<Comm>, hints: Handle<Info>, out: Slot<Comm>) -> Result<()> {
+    // First, since copying an attribute may fail on some ranks only, and the others must not wait for them.
+    let context = agree_on_context(&*comm.get()?)?;
+    let child = duplicate(comm, hints)?;
+    child.context.set(context);
+    Comm::give(Some(child), out)
+}
+
+pub fn comm_idup(comm: Handle<Comm>, out: Slot<Comm>, request: Slot<Request>) -> Result<()> {
+    comm_idup_with_info(comm, Handle::NULL, out, request)
+}
+
+pub fn comm_idup_with_info(
+    comm: Handle<Comm>,
+    hints: Handle<Info>,
+    out: Slot<Comm>,
+    request: Slot<Request>,
+) -> Result<()> {
+    let child = duplicate(comm, hints)?;
+    Comm::give(Some(child.clone()), out)?;
+    Plan::new(comm.get()?, async move |link| child.context.set(Context::agree(link).await)).start(request)
+}
+
+fn subgroup(comm: &Comm, group: Handle<Group>) -> Result<Rc<Group>> {
+    let group = group.get()?;
+    ensure!(group.is_within(&comm.group), ERR_GROUP, "The group has ranks that are not in the communicator.");
+    Ok(group)
+}
+
+pub fn comm_create(handle: Handle<Comm>, group: Handle<Group>, out: Slot<Comm>) -> Result<()> {
+    let comm = handle.get()?;
+    let group = subgroup(&comm, group)?;
+    match (&comm.remote, group.rank_of(environment::world_rank())) {
+        (None, _) => Comm::give(comm.child(agree_on_context(&comm)?, group), out),
+        (Some(_), Some(rank)) => comm_split(handle, 0, rank as i32, out),
+        (Some(_), None) => comm_split(handle, UNDEFINED, 0, out),
+    }
+}
+
+pub fn comm_create_group(comm: Handle<Comm>, group: Handle<Group>, tag: i32, out: Slot<Comm>) -> Result<()> {
+    let comm = Comm::intra(comm)?;
+    natural(tag, ERR_TAG, "The tag")?;
+    let Some(child) = comm.child(comm.context.get(), subgroup(&comm, group)?) else {
+        return out.set(Handle::NULL);
+    };
+    let channel = Channel::new(comm.context.get().construction(), tag);
+    child.context.set(progress::block_on(Context::agree(channel.link(&child))));
+    channel.outcome()?;
+    Comm::give(Some(child), out)
+}
+
+/// The members of `group` that chose `color`, ordered by key and then by rank.
+fn of_color(group: &Group, choices: &[u8], color: i32) -> Rc<Group> {
+    let numbers: Vec<_> = choices.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes)).collect();
+    let choices = numbers.as_chunks::<2>().0.iter().zip(group.members());
+    let mut chosen: Vec<_> =
+        choices.filter(|([theirs, _], _)| *theirs == color && color != UNDEFINED).collect();
+    chosen.sort_by_key(|([_, key], _)| *key);
+    Rc::new(chosen.into_iter().map(|(_, member)| member).collect())
+}
+
+pub fn comm_split(comm: Handle<Comm>, color: i32, key: i32, out: Slot<Comm>) -> Result<()> {
+    let comm = comm.get()?;
+    ensure!(
+        color >= 0 || color == UNDEFINED,
+        ERR_ARG,
+        "The color is {color}. Use MPI_UNDEFINED to stay out."
+    );
+    let choice = [color, key].map(i32::to_le_bytes).concat();
+    let child = collective::run(&comm, async |link: Link<'_>| {
+        let context = Context::agree(link).await;
+        let choices = collective::allgather_bytes(link, &choice).await;
+        let child = comm.child(context, of_color(&comm.group, &choices, color));
+        let Some(remote) = &comm.remote else { return child };
+        let mut theirs = vec![0; remote.len() * choice.len()];
+        collective::swap_between_groups(link, &choices, &mut theirs).await;
+        let remote = Some(of_color(remote, &theirs, color)).filter(|remote| remote.len() > 0)?;
+        Some(Comm { remote: Some(remote), ..child? })
+    })?;
+    Comm::give(child, out)
+}
+
+/// Each rank is its own shared-memory domain, wherever it runs: see `crate::window`.
+pub fn comm_split_type(
+    comm: Handle<Comm>,
+    kind: i32,
+    _key: i32,
+    hints: Handle<Info>,
+    out: Slot<Comm>,
+) -> Result<()> {
+    let comm = Comm::intra(comm)?;
+    let by_memory = match kind {
+        COMM_TYPE_SHARED => true,
+        COMM_TYPE_HW_GUIDED => {
+            Info::hints(hints)?.value("mpi_hw_resource_type").is_some_and(|name| name == "mpi_shared_memory")
+        }
+        COMM_TYPE_HW_UNGUIDED | UNDEFINED => false,
+        _ => bail!(ERR_ARG, "{kind} is not a type of split."),
+    };
+    let alone = || comm.child(Context::fresh(), Rc::new(Group::from_iter([environment::world_rank()])));
+    Comm::give(by_memory.then(alone).flatten(), out)
+}
+
+pub fn comm_free(comm: Slot<Comm>) -> Result<()> {
+    if !comm.handle()?.is_predefined() {
+        attribute::delete_all(comm.handle()?)?;
+    }
+    comm.free()
+}

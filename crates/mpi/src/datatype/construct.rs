@@ -1,0 +1,172 @@
+//! The constructors of derived datatypes.
+
+use std::rc::Rc;
+
+use super::Argument::{Address, Count};
+use super::shape::product;
+use super::{Argument, Datatype, Shape};
+use crate::abi::{Handles, Ints, Slot};
+use crate::attribute;
+use crate::constants::*;
+use crate::error::{Result, natural};
+use crate::handle::Handle;
+
+type Old = Handle<Datatype>;
+type New = Slot<Datatype>;
+
+/// What strides and displacements are counted in.
+#[derive(Clone, Copy)]
+enum Unit {
+    Extents,
+    Bytes,
+}
+
+impl Unit {
+    fn bytes(self, value: i64, old: &Datatype) -> Result<i64> {
+        product(value, if matches!(self, Self::Extents) { old.shape.extent() } else { 1 })
+    }
+
+    fn argument(self, value: i64) -> Argument {
+        if matches!(self, Self::Extents) { Count(value) } else { Address(value) }
+    }
+}
+
+enum Lengths {
+    Same(i64),
+    Each(Ints),
+}
+
+fn block(old: &Datatype, len: i64) -> Result<Shape> {
+    old.shape.contiguous(natural(len, ERR_ARG, "A block's length")?)
+}
+
+pub fn type_contiguous(count: i64, old: Old, new: New) -> Result<()> {
+    let old = old.get()?;
+    let shape = old.shape.contiguous(natural(count, ERR_COUNT, "The count")?)?;
+    new.create(Datatype::new(shape, COMBINER_CONTIGUOUS, vec![Count(count)], vec![old]))
+}
+
+fn vector(combiner: i32, unit: Unit, count: i64, len: i64, stride: i64, old: Old) -> Result<Datatype> {
+    let old = old.get()?;
+    let shape =
+        block(&old, len)?.repeated(natural(count, ERR_COUNT, "The count")?, unit.bytes(stride, &old)?)?;
+    Ok(Datatype::new(shape, combiner, vec![Count(count), Count(len), unit.argument(stride)], vec![old]))
+}
+
+pub fn type_vector(count: i64, len: i64, stride: i64, old: Old, new: New) -> Result<()> {
+    new.create(vector(COMBINER_VECTOR, Unit::Extents, count, len, stride, old)?)
+}
+
+pub fn type_create_hvector(count: i64, len: i64, stride: i64, old: Old, new: New) -> Result<()> {
+    new.create(vector(COMBINER_HVECTOR, Unit::Bytes, count, len, stride, old)?)
+}
+
+/// Blocks at listed places. There is one length and one datatype for each block, or one for all.
+fn listed(
+    combiner: i32,
+    unit: Unit,
+    count: i64,
+    lengths: Lengths,
+    places: Ints,
+    olds: Vec<Rc<Datatype>>,
+) -> Result<Datatype> {
+    let places = places.read(count)?;
+    let lengths = match lengths {
+        Lengths::Same(len) => vec![len],
+        Lengths::Each(lengths) => lengths.read(count)?,
+    };
+    let blocks = places.iter().zip(lengths.iter().cycle()).zip(olds.iter().cycle());
+    let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
+    let shape = Shape::joined(&blocks.collect::<Result<Vec<_>>>()?);
+    let counts = std::iter::once(count).chain(lengths).map(Count);
+    let arguments = counts.chain(places.into_iter().map(|place| unit.argument(place))).collect();
+    Ok(Datatype::new(
+        if combiner == COMBINER_STRUCT { shape.padded() } else { shape },
+        combiner,
+        arguments,
+        olds,
+    ))
+}
+
+pub fn type_indexed(count: i64, lengths: Ints, places: Ints, old: Old, new: New) -> Result<()> {
+    new.create(listed(
+        COMBINER_INDEXED,
+        Unit::Extents,
+        count,
+        Lengths::Each(lengths),
+        places,
+        vec![old.get()?],
+    )?)
+}
+
+pub fn type_create_hindexed(count: i64, lengths: Ints, places: Ints, old: Old, new: New) -> Result<()> {
+    new.create(listed(
+        COMBINER_HINDEXED,
+        Unit::Bytes,
+        count,
+        Lengths::Each(lengths),
+        places,
+        vec![old.get()?],
+    )?)
+}
+
+pub fn type_create_indexed_block(count: i64, len: i64, places: Ints, old: Old, new: New) -> Result<()> {
+    new.create(listed(
+        COMBINER_INDEXED_BLOCK,
+        Unit::Extents,
+        count,
+        Lengths::Same(len),
+        places,
+        vec![old.get()?],
+    )?)
+}
+
+pub fn type_create_hindexed_block(count: i64, len: i64, places: Ints, old: Old, new: New) -> Result<()> {
+    new.create(listed(
+        COMBINER_HINDEXED_BLOCK,
+        Unit::Bytes,
+        count,
+        Lengths::Same(len),
+        places,
+        vec![old.get()?],
+    )?)
+}
+
+pub fn type_create_struct(
+    count: i64,
+    lengths: Ints,
+    places: Ints,
+    olds: Handles<Datatype>,
+    new: New,
+) -> Result<()> {
+    let olds = (0..natural(count, ERR_COUNT, "The count")?).map(|index| olds.get(index)?.get());
+    let olds = olds.collect::<Result<_>>()?;
+    new.create(listed(COMBINER_STRUCT, Unit::Bytes, count, Lengths::Each(lengths), places, olds)?)
+}
+
+pub fn type_create_resized(old: Old, lower_bound: i64, extent: i64, new: New) -> Result<()> {
+    let old = old.get()?;
+    let shape = old.shape.resized(product(lower_bound, 1)?, product(extent, 1)?);
+    new.create(Datatype::new(shape, COMBINER_RESIZED, vec![Address(lower_bound), Address(extent)], vec![old]))
+}
+
+pub fn type_dup(handle: Old, new: New) -> Result<()> {
+    let old = handle.get()?;
+    let duplicate = Datatype::new(old.shape.clone(), COMBINER_DUP, Vec::new(), vec![old.clone()]);
+    duplicate.committed.set(old.committed.get());
+    attribute::copy_all(handle, &duplicate)?;
+    new.create(duplicate)
+}
+
+pub fn type_commit(datatype: Slot<Datatype>) -> Result<()> {
+    datatype.handle()?.get()?.committed.set(true);
+    Ok(())
+}
+
+pub fn type_free(datatype: Slot<Datatype>) -> Result<()> {
+    let handle = datatype.handle()?;
+    if !handle.is_predefined() && handle.is_last_copy() {
+        attribute::delete_all(handle)?;
+    }
+    datatype.free()
+}

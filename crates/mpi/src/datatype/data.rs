@@ -1,0 +1,184 @@
+//! A buffer, a count and a datatype: some of the program's memory, and the way to and from its packed form.
+
+use std::ops::{ControlFlow, Deref, DerefMut};
+use std::rc::Rc;
+
+use super::Datatype;
+use super::layout::Layout;
+use super::shape::product;
+use crate::abi::Buffer;
+use crate::constants::{ERR_BUFFER, ERR_COUNT};
+use crate::error::{Result, ensure, natural};
+use crate::handle::Handle;
+use crate::scratch::Scratch;
+
+#[derive(Clone)]
+pub struct Data {
+    buffer: Buffer,
+    count: usize,
+    datatype: Rc<Datatype>,
+}
+
+/// Data as packed bytes: the program's own memory if that is contiguous, and otherwise a copy.
+pub struct Packed<'a>(Storage<'a>);
+
+enum Storage<'a> {
+    Direct { start: *mut u8, len: usize },
+    Copy { bytes: Scratch, of: &'a Data },
+}
+
+impl Data {
+    #[inline]
+    pub fn new(buffer: Buffer, count: i64, datatype: Handle<Datatype>) -> Result<Self> {
+        Self::of(buffer, natural(count, ERR_COUNT, "The count")?, Datatype::committed(datatype)?)
+    }
+
+    #[inline]
+    pub fn of(buffer: Buffer, count: usize, datatype: Rc<Datatype>) -> Result<Self> {
+        let len =
+            product(count as i64, datatype.shape.size as i64).map_err(|error| error.with_class(ERR_COUNT))?;
+        if len > 0 {
+            ensure!(!buffer.is_in_place(), ERR_BUFFER, "MPI_IN_PLACE is not allowed for this buffer.");
+            let addressed = !buffer.address().is_null() || datatype.shape.true_lower_bound() != 0;
+            ensure!(addressed, ERR_BUFFER, "A buffer of {len} bytes is a null pointer.");
+        }
+        Ok(Self { buffer, count, datatype })
+    }
+
+    /// The `count` items that start `first` items into this buffer, for a call that says that they exist.
+    pub fn items(&self, first: usize, count: usize) -> Self {
+        let buffer = self.buffer.offset(first as i64 * self.datatype.shape.extent());
+        Self { buffer, count, datatype: self.datatype.clone() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn datatype(&self) -> &Rc<Datatype> {
+        &self.datatype
+    }
+
+    /// Packed, in bytes.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.count * self.datatype.shape.size
+    }
+
+    /// Where the bytes start, if they are in memory just as they are packed. Never null.
+    #[inline]
+    pub fn contiguous(&self) -> Option<*mut u8> {
+        let shape = &self.datatype.shape;
+        match shape.layout {
+            _ if self.len() == 0 => Some(std::ptr::dangling_mut()),
+            Layout::Block { offset, len } if self.count == 1 || len as i64 == shape.extent() => {
+                Some(self.buffer.offset(offset).address())
+            }
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn packed(&self) -> Packed<'_> {
+        let mut packed = self.room();
+        if let Storage::Copy { bytes, .. } = &mut packed.0 {
+            self.pack_into(bytes);
+        }
+        packed
+    }
+
+    /// Room for the packed form, all of which is to be written. Call [`Packed::store`] afterwards.
+    #[inline]
+    pub fn room(&self) -> Packed<'_> {
+        Packed(match self.contiguous() {
+            Some(start) => Storage::Direct { start, len: self.len() },
+            None => Storage::Copy { bytes: Scratch::zeroed(self.len()), of: self },
+        })
+    }
+
+    /// A packed copy, which stays as it is when the program's memory changes.
+    pub fn to_scratch(&self) -> Scratch {
+        let mut bytes = Scratch::zeroed(self.len());
+        self.pack_into(&mut bytes);
+        bytes
+    }
+
+    /// Packs as much as fits.
+    pub fn pack_into(&self, packed: &mut [u8]) {
+        let start = packed.as_mut_ptr();
+        // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
+        self.each_piece(packed.len(), |block, position, len| unsafe {
+            copy(block, start.add(position), len)
+        });
+    }
+
+    /// Unpacks as much as there is, and as fits.
+    pub fn unpack(&self, packed: &[u8]) {
+        let start = packed.as_ptr();
+        // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
+        self.each_piece(packed.len(), |block, position, len| unsafe {
+            copy(start.add(position), block, len)
+        });
+    }
+
+    /// Gives `visit` the address, packed position and length of each block in the first `limit` packed bytes.
+    fn each_piece(&self, limit: usize, visit: impl Fn(*mut u8, usize, usize)) {
+        if let Some(start) = self.contiguous() {
+            return visit(start, 0, limit.min(self.len()));
+        }
+        let (shape, origin, mut position) = (&self.datatype.shape, self.buffer.address(), 0);
+        let _ = shape.layout.each_block_of_many(0, self.count, shape.extent(), &mut |offset, len| {
+            let len = len.min(limit - position);
+            visit(origin.wrapping_offset(offset as isize), position, len);
+            position += len;
+            if position == limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+    }
+}
+
+/// # Safety
+/// Both are valid for `len` bytes.
+#[inline(always)]
+unsafe fn copy(from: *const u8, to: *mut u8, len: usize) {
+    // SAFETY: the caller's promise. A constant length makes a move where there would be a call.
+    unsafe {
+        match len {
+            4 => from.copy_to(to, 4),
+            8 => from.copy_to(to, 8),
+            16 => from.copy_to(to, 16),
+            _ => from.copy_to(to, len),
+        }
+    }
+}
+
+impl Packed<'_> {
+    /// Makes what was written reach the program's memory.
+    pub fn store(self) {
+        if let Storage::Copy { bytes, of } = self.0 {
+            of.unpack(&bytes);
+        }
+    }
+}
+
+impl Deref for Packed<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match &self.0 {
+            // SAFETY: the buffer's promise. The program leaves it alone while the operation lasts.
+            Storage::Direct { start, len } => unsafe { std::slice::from_raw_parts(*start, *len) },
+            Storage::Copy { bytes, .. } => bytes,
+        }
+    }
+}
+
+impl DerefMut for Packed<'_> {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match &mut self.0 {
+            // SAFETY: as for reading, and MPI forbids a buffer that is written to overlap any other.
+            Storage::Direct { start, len } => unsafe { std::slice::from_raw_parts_mut(*start, *len) },
+            Storage::Copy { bytes, .. } => bytes,
+        }
+    }
+}

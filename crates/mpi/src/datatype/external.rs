@@ -1,0 +1,61 @@
+//! MPI's portable representation, `external32`: big-endian, with a `long` of four bytes and a
+//! `long double` in IEEE's quadruple format.
+
+use rustc_apfloat::ieee::{Quad, X87DoubleExtended};
+use rustc_apfloat::{Float, FloatConvert};
+
+use super::Element;
+use super::signature::Signature;
+
+fn size_of_part(part: Element) -> usize {
+    if matches!(part, Element::Long | Element::UnsignedLong) { 4 } else { part.size() }
+}
+
+fn parts_in(element: Element) -> usize {
+    element.size() / element.part().size()
+}
+
+pub fn size(signature: &Signature) -> usize {
+    signature.total(|element| (parts_in(element) * size_of_part(element.part())) as u64) as usize
+}
+
+/// Gives `visit` each real number or integer, with its place in the native and in the external bytes.
+fn each_part(signature: &Signature, mut visit: impl FnMut(Element, usize, usize)) {
+    let (mut native, mut external) = (0, 0);
+    signature.each_element(&mut |element| {
+        for _ in 0..parts_in(element) {
+            visit(element.part(), native, external);
+            native += element.part().size();
+            external += size_of_part(element.part());
+        }
+    });
+}
+
+fn convert<From: FloatConvert<To>, To: Float>(bits: u128) -> u128 {
+    From::from_bits(bits).convert(&mut false).value.to_bits()
+}
+
+pub fn encode(signature: &Signature, native: &[u8], external: &mut [u8]) {
+    each_part(signature, |part, from, to| {
+        let mut bits =
+            native[from..][..part.size()].iter().rfold(0, |bits, &byte| bits << 8 | u128::from(byte));
+        if part == Element::F80 {
+            bits = convert::<X87DoubleExtended, Quad>(bits & ((1 << 80) - 1));
+        }
+        let len = size_of_part(part);
+        external[to..][..len].copy_from_slice(&bits.to_be_bytes()[16 - len..]);
+    });
+}
+
+pub fn decode(signature: &Signature, external: &[u8], native: &mut [u8]) {
+    each_part(signature, |part, to, from| {
+        let bits =
+            external[from..][..size_of_part(part)].iter().fold(0, |bits, &byte| bits << 8 | u128::from(byte));
+        let bits = match part {
+            Element::F80 => convert::<Quad, X87DoubleExtended>(bits),
+            Element::Long => i128::from(bits as i32) as u128,
+            _ => bits,
+        };
+        native[to..][..part.size()].copy_from_slice(&bits.to_le_bytes()[..part.size()]);
+    });
+}

@@ -1,0 +1,82 @@
+//! Datatypes. A payload is always packed: the bytes of the elements, in order, with no gaps.
+
+pub mod array;
+pub mod construct;
+mod data;
+mod element;
+mod external;
+pub mod inspect;
+mod layout;
+pub mod pack;
+pub mod predefined;
+mod shape;
+mod signature;
+#[cfg(test)]
+mod tests;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+pub use data::Data;
+pub use element::Element;
+pub use shape::Shape;
+
+use crate::attribute::{Attributes, HasAttributes};
+use crate::constants::{DATATYPE_NULL, ERR_TYPE};
+use crate::error::{Result, ensure};
+use crate::handle::{Handle, object};
+
+pub struct Datatype {
+    pub shape: Shape,
+    recipe: Recipe,
+    committed: Cell<bool>,
+    name: RefCell<String>,
+    attributes: Attributes,
+}
+
+/// How a datatype was made, for `MPI_Type_get_contents`.
+struct Recipe {
+    combiner: i32,
+    /// In the order of the constructor's parameters.
+    arguments: Vec<Argument>,
+    datatypes: Vec<Rc<Datatype>>,
+}
+
+#[derive(Clone, Copy)]
+enum Argument {
+    Int(i64),
+    Count(i64),
+    Address(i64),
+}
+
+object!(Datatype, "datatype", DATATYPE_NULL, ERR_TYPE, predefined::named);
+
+impl HasAttributes for Datatype {
+    fn attributes(&self) -> &Attributes {
+        &self.attributes
+    }
+}
+
+impl Datatype {
+    fn new(shape: Shape, combiner: i32, arguments: Vec<Argument>, datatypes: Vec<Rc<Self>>) -> Self {
+        Self {
+            shape,
+            recipe: Recipe { combiner, arguments, datatypes },
+            committed: Cell::new(false),
+            name: RefCell::default(),
+            attributes: Attributes::default(),
+        }
+    }
+
+    /// The datatype, if it is ready to describe data.
+    #[inline]
+    pub fn committed(handle: Handle<Self>) -> Result<Rc<Self>> {
+        let datatype = handle.get()?;
+        ensure!(
+            datatype.committed.get(),
+            ERR_TYPE,
+            "The datatype is not committed. Call MPI_Type_commit on it."
+        );
+        Ok(datatype)
+    }
+}

@@ -1,0 +1,157 @@
+//! A datatype's type map and bounds. Every constructor is a combination of repeating, joining and resizing.
+
+use super::Element;
+use super::layout::Layout;
+use super::signature::Signature;
+use crate::constants::ERR_ARG;
+use crate::error::{Result, ensure};
+
+/// Far above any real datatype, and far enough below 2^63 that adding a few never overflows.
+const LARGEST: i128 = 1 << 60;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub layout: Layout,
+    pub signature: Signature,
+    /// Packed, in bytes.
+    pub size: usize,
+    alignment: i64,
+    /// Of the bytes themselves.
+    data: Bounds,
+    /// Of the parts, with their padding.
+    natural: Bounds,
+    /// Set by resizing. These win over the natural ones, in every datatype made from this one too.
+    marked: Bounds,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Bounds {
+    lower: Option<i64>,
+    upper: Option<i64>,
+}
+
+impl Bounds {
+    fn of(lower: i64, upper: i64) -> Self {
+        Self { lower: Some(lower), upper: Some(upper) }
+    }
+
+    fn moved(self, lower_by: i64, upper_by: i64) -> Self {
+        Self {
+            lower: self.lower.map(|bound| bound + lower_by),
+            upper: self.upper.map(|bound| bound + upper_by),
+        }
+    }
+
+    fn union(self, other: Self) -> Self {
+        Self {
+            lower: self.lower.into_iter().chain(other.lower).min(),
+            upper: self.upper.into_iter().chain(other.upper).max(),
+        }
+    }
+}
+
+/// A number of bytes, refused if it is absurd.
+pub fn product(count: i64, bytes: i64) -> Result<i64> {
+    let product = i128::from(count) * i128::from(bytes);
+    ensure!(product.abs() <= LARGEST, ERR_ARG, "{count} times {bytes} bytes is more than memory can hold.");
+    Ok(product as i64)
+}
+
+impl Shape {
+    pub fn empty() -> Self {
+        Self::joined(&[])
+    }
+
+    pub fn of(element: Element) -> Self {
+        let size = element.size();
+        Self {
+            layout: Layout::Block { offset: 0, len: size },
+            signature: Signature::Uniform { element, count: 1 },
+            size,
+            alignment: element.part().size() as i64,
+            data: Bounds::of(0, size as i64),
+            natural: Bounds::of(0, size as i64),
+            marked: Bounds::default(),
+        }
+    }
+
+    /// `MPI_LB` or `MPI_UB`.
+    pub fn marker(lower: Option<i64>, upper: Option<i64>) -> Self {
+        Self { natural: Bounds::of(0, 0), marked: Bounds { lower, upper }, ..Self::empty() }
+    }
+
+    pub fn lower_bound(&self) -> i64 {
+        self.marked.lower.or(self.natural.lower).unwrap_or(0)
+    }
+
+    pub fn upper_bound(&self) -> i64 {
+        self.marked.upper.or(self.natural.upper).unwrap_or(0)
+    }
+
+    #[inline]
+    pub fn extent(&self) -> i64 {
+        self.upper_bound() - self.lower_bound()
+    }
+
+    pub fn true_lower_bound(&self) -> i64 {
+        self.data.lower.unwrap_or(0)
+    }
+
+    pub fn true_extent(&self) -> i64 {
+        self.data.upper.unwrap_or(0) - self.true_lower_bound()
+    }
+
+    pub fn shifted(&self, by: i64) -> Self {
+        Self { layout: self.layout.shifted(by), ..self.with_bounds_moved(by, by) }
+    }
+
+    pub fn repeated(&self, times: usize, stride: i64) -> Result<Self> {
+        if times == 0 {
+            return Ok(Self::empty());
+        }
+        let (size, last) = (product(times as i64, self.size as i64)?, product(times as i64 - 1, stride)?);
+        Ok(Self {
+            layout: self.layout.repeated(times, stride),
+            signature: self.signature.repeated(times),
+            size: size as usize,
+            ..self.with_bounds_moved(last.min(0), last.max(0))
+        })
+    }
+
+    pub fn contiguous(&self, times: usize) -> Result<Self> {
+        self.repeated(times, self.extent())
+    }
+
+    pub fn joined(parts: &[Self]) -> Self {
+        let union =
+            |bounds: fn(&Self) -> Bounds| parts.iter().map(bounds).fold(Bounds::default(), Bounds::union);
+        Self {
+            layout: Layout::joined(parts.iter().map(|part| part.layout.clone())),
+            signature: Signature::joined(parts.iter().map(|part| part.signature.clone())),
+            size: parts.iter().map(|part| part.size).sum(),
+            alignment: parts.iter().map(|part| part.alignment).max().unwrap_or(1),
+            data: union(|part| part.data),
+            natural: union(|part| part.natural),
+            marked: union(|part| part.marked),
+        }
+    }
+
+    /// With the padding that a C compiler puts at the end of a struct.
+    pub fn padded(mut self) -> Self {
+        if self.marked.upper.is_none() {
+            self.natural = self.natural.moved(0, (-self.extent()).rem_euclid(self.alignment));
+        }
+        self
+    }
+
+    pub fn resized(&self, lower_bound: i64, extent: i64) -> Self {
+        let bounds = Bounds::of(lower_bound, lower_bound + extent);
+        Self { natural: bounds, marked: bounds, ..self.clone() }
+    }
+
+    fn with_bounds_moved(&self, lower_by: i64, upper_by: i64) -> Self {
+        let [data, natural, marked] =
+            [self.data, self.natural, self.marked].map(|b| b.moved(lower_by, upper_by));
+        Self { data, natural, marked, ..self.clone() }
+    }
+}

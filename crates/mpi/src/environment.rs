@@ -1,0 +1,149 @@
+//! Starting and ending, and what a program may ask about its surroundings.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
+
+use crate::abi::{Buffer, Out, OutText};
+use crate::comm::Comm;
+use crate::constants::*;
+use crate::error::{Result, ensure, natural};
+use crate::handle::Handle;
+use crate::info::Info;
+use crate::{attribute, progress};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Unstarted,
+    Running,
+    Finalized,
+}
+
+// Atomic because any thread may ask for these at any time.
+static PHASE: AtomicU8 = AtomicU8::new(Phase::Unstarted as u8);
+static WORLD_RANK: AtomicU32 = AtomicU32::new(0);
+static WORLD_SIZE: AtomicU32 = AtomicU32::new(0);
+static THREAD_LEVEL: AtomicI32 = AtomicI32::new(THREAD_SINGLE);
+static MAIN_THREAD: AtomicU64 = AtomicU64::new(0);
+
+#[inline]
+pub fn phase() -> Phase {
+    match PHASE.load(Acquire) {
+        0 => Phase::Unstarted,
+        1 => Phase::Running,
+        _ => Phase::Finalized,
+    }
+}
+
+pub fn world_rank() -> u32 {
+    WORLD_RANK.load(Relaxed)
+}
+
+pub fn world_size() -> u32 {
+    WORLD_SIZE.load(Relaxed)
+}
+
+/// The address of the thread's control block which, unlike its id, survives a restore.
+fn this_thread() -> u64 {
+    // SAFETY: has no preconditions.
+    unsafe { libc::pthread_self() }
+}
+
+fn start(thread_level: i32) -> Result<()> {
+    ensure!(phase() == Phase::Unstarted, ERR_OTHER, "MPI was initialized before, and can be only once.");
+    let (rank, size) = regrow_rank::init();
+    WORLD_RANK.store(rank, Relaxed);
+    WORLD_SIZE.store(size, Relaxed);
+    THREAD_LEVEL.store(thread_level, Relaxed);
+    MAIN_THREAD.store(this_thread(), Relaxed);
+    PHASE.store(Phase::Running as u8, Release);
+    Ok(())
+}
+
+pub fn init() -> Result<()> {
+    start(THREAD_SINGLE)
+}
+
+pub fn init_thread(required: i32, provided: Out) -> Result<()> {
+    // Threads that race inside MPI would make choices that no receipt records.
+    start(required.clamp(THREAD_SINGLE, THREAD_SERIALIZED))?;
+    query_thread(provided)
+}
+
+pub fn initialized(flag: Out) -> Result<()> {
+    flag.set(phase() != Phase::Unstarted)
+}
+
+pub fn finalize() -> Result<()> {
+    // Libraries hang their clean-up on these attributes, and it may still communicate.
+    for comm in [COMM_SELF, COMM_WORLD] {
+        attribute::delete_all(Handle::<Comm>::new(comm))?;
+    }
+    progress::poll_background();
+    regrow_rank::finalize();
+    PHASE.store(Phase::Finalized as u8, Release);
+    Ok(())
+}
+
+pub fn finalized(flag: Out) -> Result<()> {
+    flag.set(phase() == Phase::Finalized)
+}
+
+pub fn abort(_: Handle<Comm>, code: i32) -> Result<()> {
+    crate::error::end_job(code, &format!("the program called MPI_Abort with code {code}."))
+}
+
+pub fn abort_job(code: i32) -> ! {
+    // SAFETY: a null stream means all of them. What the program printed last usually says why it gave up.
+    unsafe { libc::fflush(std::ptr::null_mut()) };
+    regrow_rank::abort(code)
+}
+
+pub fn query_thread(provided: Out) -> Result<()> {
+    provided.set(THREAD_LEVEL.load(Relaxed))
+}
+
+pub fn is_thread_main(flag: Out) -> Result<()> {
+    flag.set(MAIN_THREAD.load(Relaxed) == this_thread())
+}
+
+pub fn get_version(version: Out, subversion: Out) -> Result<()> {
+    version.set(VERSION)?;
+    subversion.set(SUBVERSION)
+}
+
+pub fn get_library_version(version: OutText, len: Out) -> Result<()> {
+    let text = concat!("Regrow ", env!("CARGO_PKG_VERSION"), ", with the ABI of MPICH 4.0");
+    version.set_with_len(text, MAX_LIBRARY_VERSION_STRING, len)
+}
+
+pub fn get_processor_name(name: OutText, len: Out) -> Result<()> {
+    name.set_with_len(&regrow_rank::machine_name(), MAX_PROCESSOR_NAME, len)
+}
+
+pub fn wtime() -> f64 {
+    if phase() == Phase::Unstarted { 0.0 } else { regrow_rank::seconds() }
+}
+
+pub fn wtick() -> f64 {
+    1e-9
+}
+
+/// For profilers to intercept.
+pub fn pcontrol(_level: i32) {}
+
+/// Works by being opaque to the Fortran compiler.
+pub fn f_sync_reg(_: Buffer) {}
+
+pub fn alloc_mem(size: i64, _: Handle<Info>, address: Out) -> Result<()> {
+    let size = natural(size, ERR_ARG, "The size")?;
+    // SAFETY: has no preconditions.
+    let memory = unsafe { libc::malloc(size.max(1)) };
+    ensure!(!memory.is_null(), ERR_NO_MEM, "{size} bytes could not be allocated.");
+    address.set(memory.expose_provenance())
+}
+
+pub fn free_mem(memory: Buffer) -> Result<()> {
+    // SAFETY: MPI demands that it came from `alloc_mem`.
+    unsafe { libc::free(memory.address().cast()) };
+    Ok(())
+}

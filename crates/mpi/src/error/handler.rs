@@ -1,0 +1,95 @@
+//! Error handlers.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::{Result, codes, end_job, ensure};
+use crate::abi::{Callback, Slot};
+use crate::constants::*;
+use crate::handle::{Handle, Object, object};
+
+/// C++'s way in: the kind of object, its handle, the code, and the program's function.
+pub type ErrhandlerProxy = unsafe extern "C" fn(i32, *mut i64, *mut i32, *mut u8);
+
+/// MPICH's handler for C++, whose bindings throw when a code is returned.
+const ERRORS_THROW_EXCEPTIONS: i32 = 0x5400_0002;
+
+pub enum Errhandler {
+    Fatal,
+    Return,
+    Program { function: Callback, proxy: Cell<Option<ErrhandlerProxy>> },
+}
+
+object!(Errhandler, "error handler", ERRHANDLER_NULL, ERR_ARG, |raw| match raw {
+    ERRORS_ARE_FATAL | ERRORS_ABORT => Some(Errhandler::Fatal),
+    ERRORS_RETURN | ERRORS_THROW_EXCEPTIONS => Some(Errhandler::Return),
+    _ => None,
+});
+
+pub trait HasErrhandler: Object {
+    fn with_errhandler<R>(handle: Handle<Self>, visit: impl FnOnce(&mut Rc<Errhandler>) -> R) -> Result<R>;
+}
+
+impl Errhandler {
+    /// `MPI_ERRORS_ARE_FATAL` or `MPI_ERRORS_RETURN`.
+    pub fn named(raw: i32) -> Rc<Self> {
+        Handle::new(raw).get().expect("a predefined error handler")
+    }
+
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Fatal)
+    }
+
+    pub fn call_through(&self, through: ErrhandlerProxy) {
+        if let Self::Program { proxy, .. } = self {
+            proxy.set(Some(through));
+        }
+    }
+
+    pub fn invoke(&self, object: i32, mut code: i32) {
+        let (function, proxy) = match self {
+            Self::Fatal => end_job(codes::class_of(code).clamp(1, 127), &codes::describe(code)),
+            Self::Return => return,
+            Self::Program { function, proxy } => (function, proxy.get()),
+        };
+        let kind_for_proxy = if object & 0x3c00_0000 == WIN_NULL { 2 } else { 0 };
+        // Wide enough for C's MPI_File. Read as an int, it gives any other handle on a little-endian machine.
+        let mut object = i64::from(object);
+        // SAFETY: a handler takes a handle and a code by reference in every language, and is not null.
+        unsafe {
+            match proxy {
+                Some(proxy) => proxy(kind_for_proxy, &mut object, &mut code, function.address()),
+                None => function.function::<unsafe extern "C" fn(*mut i64, *mut i32, ...)>()(
+                    &mut object,
+                    &mut code,
+                ),
+            }
+        }
+    }
+}
+
+pub fn create_errhandler(function: Callback, errhandler: Slot<Errhandler>) -> Result<()> {
+    ensure!(!function.is_null(), ERR_ARG, "The handler's function is a null pointer.");
+    errhandler.create(Errhandler::Program { function, proxy: Cell::new(None) })
+}
+
+pub fn set_errhandler<T: HasErrhandler>(object: Handle<T>, errhandler: Handle<Errhandler>) -> Result<()> {
+    let errhandler = errhandler.get()?;
+    T::with_errhandler(object, |current| *current = errhandler)
+}
+
+pub fn get_errhandler<T: HasErrhandler>(object: Handle<T>, errhandler: Slot<Errhandler>) -> Result<()> {
+    errhandler.set(T::with_errhandler(object, |current| Handle::share(current))?)
+}
+
+pub fn call_errhandler<T: HasErrhandler>(object: Handle<T>, code: i32) -> Result<()> {
+    T::with_errhandler(object, |current| current.clone())?.invoke(object.raw(), code);
+    Ok(())
+}
+
+pub fn errhandler_free(errhandler: Slot<Errhandler>) -> Result<()> {
+    let handle = errhandler.handle()?;
+    handle.get()?;
+    // What `get_errhandler` returns is to be freed, and it may be predefined.
+    if handle.is_predefined() { errhandler.set(Handle::NULL) } else { errhandler.free() }
+}

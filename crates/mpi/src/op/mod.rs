@@ -1,0 +1,157 @@
+//! Reduction operations.
+
+mod kernels;
+mod numbers;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::abi::{Buffer, Callback, Out, Slot};
+use crate::constants::*;
+use crate::datatype::{Data, Datatype};
+use crate::error::{Result, bail, ensure};
+use crate::handle::{Handle, object};
+use crate::scratch::Scratch;
+use kernels::Kernel;
+
+/// C++'s way in: the operands, their count and datatype, and the program's function.
+pub type OpProxy = unsafe extern "C" fn(*const u8, *mut u8, i32, i32, *mut u8);
+/// The count is an `int` unless the function came from `MPI_Op_create_c`.
+type Function = unsafe extern "C" fn(*const u8, *mut u8, &mut i64, &mut i32);
+
+pub enum Op {
+    Predefined(i32),
+    Program { function: Callback, commutes: bool, proxy: Cell<Option<OpProxy>> },
+}
+
+object!(Op, "operation", OP_NULL, ERR_OP, |raw| (MAX..=NO_OP).contains(&raw).then_some(Op::Predefined(raw)));
+
+impl Op {
+    pub fn call_through(&self, through: OpProxy) {
+        if let Self::Program { proxy, .. } = self {
+            proxy.set(Some(through));
+        }
+    }
+}
+
+/// An operation that suits a datatype, ready to apply to packed bytes.
+pub struct Reducer {
+    datatype: Rc<Datatype>,
+    method: Method,
+}
+
+enum Method {
+    Kernel(Kernel),
+    Program { function: Callback, proxy: Option<OpProxy>, datatype: Handle<Datatype> },
+}
+
+impl Reducer {
+    pub fn new(op: Handle<Op>, handle: Handle<Datatype>) -> Result<Self> {
+        let datatype = Datatype::committed(handle)?;
+        let method = match &*op.get()? {
+            Op::Program { function, proxy, .. } => {
+                Method::Program { function: *function, proxy: proxy.get(), datatype: handle }
+            }
+            Op::Predefined(op) => match kernels::find(*op, &datatype.shape) {
+                Some(kernel) => Method::Kernel(kernel),
+                None => bail!(ERR_OP, "MPI does not define this operation on this datatype."),
+            },
+        };
+        Ok(Self { datatype, method })
+    }
+
+    /// The bytes of one packed item. Operands may be split only between items.
+    pub fn item_len(&self) -> usize {
+        self.datatype.shape.size
+    }
+
+    /// Makes `right` into `left op right`.
+    pub fn combine(&self, left: &[u8], right: &mut [u8]) {
+        if left.is_empty() {
+            return;
+        }
+        match self.method {
+            Method::Kernel(kernel) => kernel(left, right),
+            Method::Program { function, proxy, datatype } => {
+                // So that the count fits in an int.
+                let most = self.item_len().saturating_mul(i32::MAX as usize);
+                for (left, right) in left.chunks(most).zip(right.chunks_mut(most)) {
+                    self.as_laid_out(left, right, |left, right, mut count| {
+                        // SAFETY: the function is not null, and gets `count` items laid out as its datatype
+                        // says. An int is the first half of a wide count on a little-endian machine.
+                        unsafe {
+                            match proxy {
+                                Some(proxy) => {
+                                    proxy(left, right, count as i32, datatype.raw(), function.address())
+                                }
+                                None => function.function::<Function>()(
+                                    left,
+                                    right,
+                                    &mut count,
+                                    &mut datatype.raw(),
+                                ),
+                            }
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    /// A program's function expects its operands as they lie in the program's memory, gaps and all.
+    fn as_laid_out(&self, left: &[u8], right: &mut [u8], call: impl FnOnce(*const u8, *mut u8, i64)) {
+        let (shape, count) = (&self.datatype.shape, left.len() / self.item_len());
+        let last = (count as i64 - 1) * shape.extent();
+        let lowest = (shape.true_lower_bound() + last.min(0)) & !15;
+        let len = shape.true_lower_bound() + shape.true_extent() + last.max(0) - lowest;
+        // Room for a whole last item, since a function that assigns structs also writes their padding.
+        let len = (len + shape.extent().abs()) as usize;
+        let place = |start: *mut u8| {
+            // SAFETY: only used on memory that spans the items, while that memory lives.
+            let buffer = unsafe { Buffer::from_c(start) };
+            (start, Data::of(buffer, count, self.datatype.clone()).expect("the buffer is not null"))
+        };
+        if shape.extent() == shape.size as i64
+            && place(right.as_mut_ptr()).1.contiguous() == Some(right.as_mut_ptr())
+        {
+            return call(left.as_ptr(), right.as_mut_ptr(), count as i64);
+        }
+        let mut memory = [Scratch::zeroed(len), Scratch::zeroed(len)];
+        let [(left_start, left_data), (right_start, right_data)] =
+            memory.each_mut().map(|memory| place(memory.as_mut_ptr().wrapping_offset(-lowest as isize)));
+        left_data.unpack(left);
+        right_data.unpack(right);
+        call(left_start, right_start, count as i64);
+        right_data.pack_into(right);
+    }
+}
+
+pub fn op_create(function: Callback, commutes: bool, op: Slot<Op>) -> Result<()> {
+    ensure!(!function.is_null(), ERR_ARG, "The operation's function is a null pointer.");
+    op.create(Op::Program { function, commutes, proxy: Cell::new(None) })
+}
+
+pub fn op_free(op: Slot<Op>) -> Result<()> {
+    op.free()
+}
+
+pub fn op_commutative(op: Handle<Op>, flag: Out) -> Result<()> {
+    flag.set(match *op.get()? {
+        Op::Predefined(op) => !matches!(op, REPLACE | NO_OP),
+        Op::Program { commutes, .. } => commutes,
+    })
+}
+
+pub fn reduce_local(
+    left: Buffer,
+    right: Buffer,
+    count: i64,
+    datatype: Handle<Datatype>,
+    op: Handle<Op>,
+) -> Result<()> {
+    let (left, right) = (Data::new(left, count, datatype)?, Data::new(right, count, datatype)?);
+    let mut result = right.packed();
+    Reducer::new(op, datatype)?.combine(&left.packed(), &mut result);
+    result.store();
+    Ok(())
+}

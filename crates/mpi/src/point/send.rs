@@ -1,0 +1,146 @@
+//! Sending. The sender log takes a copy, so every mode but the synchronous one is complete at once.
+
+use regrow_rank::Address;
+
+use crate::abi::{Buffer, Out, Slot};
+use crate::comm::Comm;
+use crate::constants::{ERR_ARG, ERR_BUFFER};
+use crate::datatype::{Data, Datatype};
+use crate::error::{Result, ensure, natural};
+use crate::global::Global;
+use crate::handle::Handle;
+use crate::progress;
+use crate::request::{self, Request, State};
+
+type Type = Handle<Datatype>;
+
+/// The address and size of the buffer for buffered sends. It is only ever given back.
+static ATTACHED: Global<Option<(usize, usize)>> = Global::new(None);
+
+/// A send whose arguments have been checked.
+pub(super) struct Send {
+    data: Data,
+    address: Option<Address>,
+}
+
+impl Send {
+    #[inline]
+    pub fn new(
+        buffer: Buffer,
+        count: i64,
+        datatype: Type,
+        to: i32,
+        tag: i32,
+        comm: Handle<Comm>,
+    ) -> Result<Self> {
+        let address = super::address(&*comm.get()?, to, tag)?;
+        Ok(Self { data: Data::new(buffer, count, datatype)?, address })
+    }
+
+    #[inline]
+    pub fn standard(&self) {
+        if let Some(address) = self.address {
+            regrow_rank::send(address, &self.data.packed());
+        }
+    }
+
+    fn synchronous(&self) -> Option<regrow_rank::Request> {
+        Some(regrow_rank::send_synchronous(self.address?, &self.data.packed()))
+    }
+
+    fn start_synchronous(&self) -> State {
+        self.synchronous().map_or(State::DONE, State::Sending)
+    }
+}
+
+pub fn send(buffer: Buffer, count: i64, datatype: Type, to: i32, tag: i32, comm: Handle<Comm>) -> Result<()> {
+    Send::new(buffer, count, datatype, to, tag, comm)?.standard();
+    Ok(())
+}
+
+pub fn ssend(
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    to: i32,
+    tag: i32,
+    comm: Handle<Comm>,
+) -> Result<()> {
+    if let Some(request) = Send::new(buffer, count, datatype, to, tag, comm)?.synchronous() {
+        progress::wait(request);
+    }
+    Ok(())
+}
+
+pub fn isend(
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    to: i32,
+    tag: i32,
+    comm: Handle<Comm>,
+    out: Slot<Request>,
+) -> Result<()> {
+    send(buffer, count, datatype, to, tag, comm)?;
+    out.set(request::SENT)
+}
+
+pub fn issend(
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    to: i32,
+    tag: i32,
+    comm: Handle<Comm>,
+    out: Slot<Request>,
+) -> Result<()> {
+    request::give(Send::new(buffer, count, datatype, to, tag, comm)?.start_synchronous(), out)
+}
+
+pub fn send_init(
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    to: i32,
+    tag: i32,
+    comm: Handle<Comm>,
+    out: Slot<Request>,
+) -> Result<()> {
+    let send = Send::new(buffer, count, datatype, to, tag, comm)?;
+    request::give_persistent(out, move || {
+        send.standard();
+        State::DONE
+    })
+}
+
+pub fn ssend_init(
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    to: i32,
+    tag: i32,
+    comm: Handle<Comm>,
+    out: Slot<Request>,
+) -> Result<()> {
+    let send = Send::new(buffer, count, datatype, to, tag, comm)?;
+    request::give_persistent(out, move || send.start_synchronous())
+}
+
+pub fn buffer_attach(buffer: Buffer, size: i64) -> Result<()> {
+    let size = natural(size, ERR_ARG, "The size")?;
+    ATTACHED.with(|attached| {
+        ensure!(
+            attached.is_none(),
+            ERR_BUFFER,
+            "A buffer is attached already. Call MPI_Buffer_detach first."
+        );
+        *attached = Some((buffer.address().expose_provenance(), size)).filter(|_| size > 0);
+        Ok(())
+    })
+}
+
+pub fn buffer_detach(address: Out, size: Out) -> Result<()> {
+    let attached = ATTACHED.with(Option::take).unwrap_or_default();
+    address.set(attached.0)?;
+    size.set(attached.1)
+}

@@ -1,0 +1,256 @@
+//! Waiting for requests and testing them.
+//!
+//! Asking `regrow_rank` which request is complete makes a receipt. So these ask only when they do not
+//! know: a request that is complete already is chosen first, and waiting for all needs no choice.
+
+use super::state::Stage;
+use super::{NULL, Outcome, Request, SENT, State, generalized, remove, take_state, with};
+use crate::abi::{Handles, Ints, Out, Section, Slot, Statuses};
+use crate::constants::{ERR_COUNT, ERR_IN_STATUS, SUCCESS, UNDEFINED};
+use crate::error::{Result, natural};
+use crate::handle::Handle;
+use crate::progress;
+use crate::status::Status;
+
+fn stage(handle: Handle<Request>) -> Result<Stage> {
+    match handle.raw() {
+        raw if raw == NULL.raw() => Ok(Stage::Idle),
+        raw if raw == SENT.raw() => Ok(Stage::Complete),
+        _ => with(handle, |request| request.state.stage()),
+    }
+}
+
+/// Waits for one request, and frees it unless it is persistent.
+#[inline]
+fn finish(requests: &Handles<Request>, index: usize) -> Result<Outcome> {
+    let handle = requests.get(index)?;
+    if handle.raw() == NULL.raw() || handle.raw() == SENT.raw() {
+        requests.set(index, NULL)?;
+        return Ok(Outcome::of(Status::EMPTY));
+    }
+    let state = take_state(handle)?;
+    let was_active = !matches!(state, State::Inactive);
+    let outcome = state.wait();
+    let persistent = with(handle, |request| {
+        request.sections.iter_mut().filter(|_| was_active).for_each(Section::copy_out);
+        request.start.is_some()
+    })?;
+    if !persistent {
+        remove(handle);
+        requests.set(index, NULL)?;
+    }
+    Ok(outcome)
+}
+
+/// Finishes every one of `chosen`, even if some fail. The statuses are in the order of `chosen`.
+fn finish_many(
+    requests: &Handles<Request>,
+    chosen: impl Iterator<Item = usize>,
+    statuses: Statuses,
+) -> Result<()> {
+    let mut first_error = None;
+    for (place, index) in chosen.enumerate() {
+        let Outcome { status, error } = finish(requests, index)?;
+        statuses.at(place).set(status);
+        statuses.at(place).set_error(error.as_ref().map_or(SUCCESS, |error| error.class()));
+        first_error = first_error.or(error);
+    }
+    first_error.map_or(Ok(()), |error| Err(error.with_class(ERR_IN_STATUS)))
+}
+
+/// The active requests of an array, sorted by what is known of them.
+#[derive(Default)]
+struct Survey {
+    complete: Vec<usize>,
+    /// The places in the array of those in `pending`.
+    places: Vec<usize>,
+    pending: Vec<regrow_rank::Request>,
+    in_background: usize,
+    with_program: usize,
+}
+
+impl Survey {
+    fn of(count: i32, requests: &Handles<Request>) -> Result<Self> {
+        let count = natural(count, ERR_COUNT, "The count")?;
+        let mut survey =
+            Self { places: Vec::with_capacity(count), pending: Vec::with_capacity(count), ..Self::default() };
+        for index in 0..count {
+            match stage(requests.get(index)?)? {
+                Stage::Idle => {}
+                Stage::Complete => survey.complete.push(index),
+                Stage::Pending(request) => {
+                    survey.places.push(index);
+                    survey.pending.push(request);
+                }
+                Stage::InBackground => survey.in_background += 1,
+                Stage::WithProgram => survey.with_program += 1,
+            }
+        }
+        Ok(survey)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.complete.len() + self.pending.len() + self.in_background + self.with_program == 0
+    }
+
+    /// The places of some complete requests. `ask` chooses among the pending ones if none is known.
+    fn choose(self, ask: impl FnOnce(&[regrow_rank::Request]) -> Vec<usize>) -> Vec<usize> {
+        if !self.complete.is_empty() {
+            return self.complete;
+        }
+        ask(&self.pending).into_iter().map(|chosen| self.places[chosen]).collect()
+    }
+
+    fn test_all(&self) -> bool {
+        self.in_background + self.with_program == 0
+            && (self.pending.is_empty() || regrow_rank::test_all(&self.pending))
+    }
+}
+
+type Ask = fn(&[regrow_rank::Request]) -> Vec<usize>;
+
+/// The places of one or more complete requests, or `None` if none is active.
+fn wait_for(count: i32, requests: &Handles<Request>, ask: Ask) -> Result<Option<Vec<usize>>> {
+    loop {
+        let survey = Survey::of(count, requests)?;
+        if survey.is_empty() {
+            return Ok(None);
+        }
+        if survey.complete.len() + survey.pending.len() + survey.in_background == 0 {
+            return Err(generalized::never_completes());
+        }
+        let chosen = survey.choose(ask);
+        if !chosen.is_empty() {
+            return Ok(Some(chosen));
+        }
+    }
+}
+
+/// The places of any complete requests, or `None` if none is active.
+fn test_for(count: i32, requests: &Handles<Request>, ask: Ask) -> Result<Option<Vec<usize>>> {
+    progress::poll_background();
+    let survey = Survey::of(count, requests)?;
+    Ok((!survey.is_empty())
+        .then(|| survey.choose(|pending| if pending.is_empty() { Vec::new() } else { ask(pending) })))
+}
+
+fn report_one(
+    requests: &Handles<Request>,
+    chosen: Option<usize>,
+    index: Out,
+    status: Statuses,
+) -> Result<()> {
+    let Some(chosen) = chosen else {
+        status.set(Status::EMPTY);
+        return index.set(UNDEFINED);
+    };
+    index.set(chosen)?;
+    finish(requests, chosen)?.report(status)
+}
+
+fn report_some(
+    requests: &Handles<Request>,
+    chosen: Option<Vec<usize>>,
+    count: Out,
+    indices: Ints,
+    statuses: Statuses,
+) -> Result<()> {
+    let Some(chosen) = chosen else { return count.set(UNDEFINED) };
+    count.set(chosen.len())?;
+    indices.write(chosen.iter().copied())?;
+    finish_many(requests, chosen.into_iter(), statuses)
+}
+
+pub fn wait(request: Slot<Request>, status: Statuses) -> Result<()> {
+    if request.handle()?.raw() == NULL.raw() {
+        status.set_error(SUCCESS);
+    }
+    finish(request.as_array(), 0)?.report(status)
+}
+
+pub fn waitall(count: i32, requests: Handles<Request>, statuses: Statuses) -> Result<()> {
+    finish_many(&requests, 0..natural(count, ERR_COUNT, "The count")?, statuses)
+}
+
+pub fn waitany(count: i32, requests: Handles<Request>, index: Out, status: Statuses) -> Result<()> {
+    let chosen = wait_for(count, &requests, |pending| Vec::from_iter(progress::wait_any(pending)))?;
+    report_one(&requests, chosen.map(|chosen| chosen[0]), index, status)
+}
+
+pub fn waitsome(
+    count: i32,
+    requests: Handles<Request>,
+    done: Out,
+    indices: Ints,
+    statuses: Statuses,
+) -> Result<()> {
+    report_some(&requests, wait_for(count, &requests, progress::wait_some)?, done, indices, statuses)
+}
+
+fn is_complete(handle: Handle<Request>) -> Result<bool> {
+    progress::poll_background();
+    Ok(match stage(handle)? {
+        Stage::Idle | Stage::Complete => true,
+        Stage::Pending(request) => regrow_rank::test_any(&[request]).is_some(),
+        Stage::InBackground | Stage::WithProgram => false,
+    })
+}
+
+pub fn test(request: Slot<Request>, flag: Out, status: Statuses) -> Result<()> {
+    let complete = is_complete(request.handle()?)?;
+    flag.set(complete)?;
+    if complete { wait(request, status) } else { Ok(()) }
+}
+
+pub fn testall(count: i32, requests: Handles<Request>, flag: Out, statuses: Statuses) -> Result<()> {
+    progress::poll_background();
+    let complete = Survey::of(count, &requests)?.test_all();
+    flag.set(complete)?;
+    if complete { waitall(count, requests, statuses) } else { Ok(()) }
+}
+
+pub fn testany(
+    count: i32,
+    requests: Handles<Request>,
+    index: Out,
+    flag: Out,
+    status: Statuses,
+) -> Result<()> {
+    let chosen = test_for(count, &requests, |pending| Vec::from_iter(regrow_rank::test_any(pending)))?;
+    flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
+    report_one(&requests, chosen.and_then(|chosen| chosen.first().copied()), index, status)
+}
+
+pub fn testsome(
+    count: i32,
+    requests: Handles<Request>,
+    done: Out,
+    indices: Ints,
+    statuses: Statuses,
+) -> Result<()> {
+    report_some(&requests, test_for(count, &requests, regrow_rank::test_some)?, done, indices, statuses)
+}
+
+pub fn request_get_status(handle: Handle<Request>, flag: Out, status: Statuses) -> Result<()> {
+    let complete = is_complete(handle)?;
+    flag.set(complete)?;
+    if !complete {
+        return Ok(());
+    }
+    if handle.raw() == SENT.raw() || stage(handle)? == Stage::Idle {
+        status.set_error(SUCCESS);
+        return Outcome::of(Status::EMPTY).report(status);
+    }
+    let (outcome, state) = match take_state(handle)? {
+        State::Generalized(generalized) => (generalized.query(), State::Generalized(generalized)),
+        state => {
+            let outcome = state.wait();
+            (outcome.clone(), State::Done(outcome))
+        }
+    };
+    with(handle, |request| {
+        request.sections.iter_mut().for_each(Section::copy_out);
+        request.state = state;
+    })?;
+    outcome.report(status)
+}

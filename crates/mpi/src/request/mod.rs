@@ -1,0 +1,139 @@
+//! Requests. They have a table of their own, so that making one allocates nothing.
+
+pub mod complete;
+pub mod generalized;
+mod state;
+
+use std::rc::Rc;
+
+pub use state::{Outcome, State};
+
+use crate::abi::{Handles, Section, Slot};
+use crate::constants::{ERR_COUNT, ERR_REQUEST, REQUEST_NULL};
+use crate::error::{Error, Result, bail, natural};
+use crate::global::Global;
+use crate::handle::Handle;
+
+const NULL: Handle<Request> = Handle::new(REQUEST_NULL);
+/// Every send that was complete at once. As in MPICH, it takes no entry.
+pub const SENT: Handle<Request> = Handle::new(0x6c00_0001);
+const FIRST_HANDLE: i32 = i32::MIN | REQUEST_NULL;
+
+static TABLE: Global<Table> = Global::new(Table { entries: Vec::new(), vacant: Vec::new() });
+
+struct Table {
+    entries: Vec<Option<Request>>,
+    vacant: Vec<usize>,
+}
+
+pub struct Request {
+    state: State,
+    /// What `MPI_Start` does, if the request is persistent.
+    start: Option<Rc<dyn Fn() -> State>>,
+    sections: Vec<Section>,
+}
+
+#[inline]
+fn position(handle: Handle<Request>) -> usize {
+    handle.raw().wrapping_sub(FIRST_HANDLE) as u32 as usize
+}
+
+/// `visit` must not call the program.
+#[inline]
+fn with<R>(handle: Handle<Request>, visit: impl FnOnce(&mut Request) -> R) -> Result<R> {
+    let visited = TABLE.with(|table| table.entries.get_mut(position(handle))?.as_mut().map(visit));
+    visited.ok_or_else(|| {
+        let detail = format!("{:#010x} names no request. It has completed, or was never made.", handle.raw());
+        Error::new(ERR_REQUEST, detail)
+    })
+}
+
+#[inline]
+fn insert(request: Request) -> Handle<Request> {
+    TABLE.with(|table| {
+        let position = table.vacant.pop().unwrap_or_else(|| {
+            assert!(table.entries.len() < 1 << 26, "the program has leaked 2^26 requests");
+            table.entries.push(None);
+            table.entries.len() - 1
+        });
+        table.entries[position] = Some(request);
+        Handle::new(FIRST_HANDLE + position as i32)
+    })
+}
+
+#[inline]
+fn remove(handle: Handle<Request>) -> Option<Request> {
+    TABLE.with(|table| {
+        table.vacant.push(position(handle));
+        table.entries[position(handle)].take()
+    })
+}
+
+#[inline]
+fn take_state(handle: Handle<Request>) -> Result<State> {
+    with(handle, |request| std::mem::replace(&mut request.state, State::Inactive))
+}
+
+/// Gives the program a request for an operation that has begun.
+#[inline]
+pub fn give(state: State, out: Slot<Request>) -> Result<()> {
+    out.set(insert(Request { state, start: None, sections: Vec::new() }))
+}
+
+pub fn give_persistent(out: Slot<Request>, start: impl Fn() -> State + 'static) -> Result<()> {
+    out.set(insert(Request { state: State::Inactive, start: Some(Rc::new(start)), sections: Vec::new() }))
+}
+
+/// Keeps a Fortran array section's copy for as long as the request may use it.
+pub fn keep_section(handle: Handle<Request>, section: Section) {
+    // A request with no entry is a send that needs it no more.
+    let _ = with(handle, |request| request.sections.push(section));
+}
+
+fn start_one(handle: Handle<Request>) -> Result<()> {
+    let start = with(handle, |request| match (&request.state, &request.start) {
+        (State::Inactive, Some(start)) => {
+            request.sections.iter_mut().for_each(Section::copy_in);
+            Ok(start.clone())
+        }
+        _ => bail!(ERR_REQUEST, "Only a persistent request that is not active can be started."),
+    })??;
+    let state = start();
+    with(handle, |request| request.state = state)
+}
+
+pub fn start(request: Slot<Request>) -> Result<()> {
+    start_one(request.handle()?)
+}
+
+pub fn startall(count: i32, requests: Handles<Request>) -> Result<()> {
+    (0..natural(count, ERR_COUNT, "The count")?).try_for_each(|index| start_one(requests.get(index)?))
+}
+
+pub fn cancel(request: Slot<Request>) -> Result<()> {
+    let handle = request.handle()?;
+    if handle.raw() == SENT.raw() {
+        return Ok(());
+    }
+    let targets = with(handle, |request| match &request.state {
+        State::Receiving(receiving) => (Some(receiving.request()), None),
+        State::Generalized(generalized) => (None, Some(generalized.clone())),
+        _ => (None, None),
+    })?;
+    targets.0.into_iter().for_each(regrow_rank::cancel);
+    targets.1.map_or(Ok(()), |generalized| generalized.cancel())
+}
+
+pub fn request_free(slot: Slot<Request>) -> Result<()> {
+    let handle = slot.handle()?;
+    if handle.raw() != SENT.raw() {
+        match take_state(handle)? {
+            // The program will still complete it, by a copy of the handle.
+            State::Generalized(generalized) if generalized.abandon() => {
+                with(handle, |request| request.state = State::Generalized(generalized))?;
+            }
+            state => state.abandon(remove(handle).map(|request| request.sections).unwrap_or_default())?,
+        }
+    }
+    slot.set(NULL)
+}

@@ -1,0 +1,104 @@
+//! Where one operation stands.
+
+use std::rc::Rc;
+
+use super::generalized::Generalized;
+use crate::abi::{Section, Statuses};
+use crate::error::{Error, Result};
+use crate::point::receive::Receiving;
+use crate::progress::{self, Task};
+use crate::status::Status;
+
+pub enum State {
+    /// A persistent request that has not been started.
+    Inactive,
+    Done(Outcome),
+    Receiving(Receiving),
+    /// A synchronous send.
+    Sending(regrow_rank::Request),
+    Working(Task<Result<()>>),
+    Generalized(Rc<Generalized>),
+}
+
+/// An operation that failed has a status too.
+#[derive(Clone)]
+pub struct Outcome {
+    pub status: Status,
+    pub error: Option<Error>,
+}
+
+/// What is known about a request without asking `regrow_rank`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Null or inactive.
+    Idle,
+    Complete,
+    Pending(regrow_rank::Request),
+    InBackground,
+    /// Waits for `MPI_Grequest_complete`.
+    WithProgram,
+}
+
+impl Outcome {
+    pub const fn of(status: Status) -> Self {
+        Self { status, error: None }
+    }
+
+    #[inline]
+    pub fn report(self, out: Statuses) -> Result<()> {
+        out.set(self.status);
+        self.error.map_or(Ok(()), Err)
+    }
+}
+
+impl State {
+    pub const DONE: Self = Self::Done(Outcome::of(Status::EMPTY));
+
+    pub(super) fn stage(&mut self) -> Stage {
+        match self {
+            Self::Inactive => Stage::Idle,
+            Self::Done(_) => Stage::Complete,
+            Self::Receiving(receiving) => Stage::Pending(receiving.request()),
+            Self::Sending(request) => Stage::Pending(*request),
+            Self::Working(task) => match task.take_outcome() {
+                Some(result) => {
+                    *self = Self::Done(Outcome { status: Status::EMPTY, error: result.err() });
+                    Stage::Complete
+                }
+                None => Stage::InBackground,
+            },
+            Self::Generalized(generalized) if generalized.is_complete() => Stage::Complete,
+            Self::Generalized(_) => Stage::WithProgram,
+        }
+    }
+
+    #[inline]
+    pub fn wait(mut self) -> Outcome {
+        while self.stage() == Stage::InBackground {
+            progress::wait_any(&[]);
+        }
+        match self {
+            Self::Done(outcome) => outcome,
+            Self::Receiving(receiving) => receiving.wait(),
+            Self::Generalized(generalized) => generalized.finish(),
+            Self::Sending(request) => {
+                progress::wait(request);
+                Outcome::of(Status::EMPTY)
+            }
+            Self::Inactive | Self::Working(_) => Outcome::of(Status::EMPTY),
+        }
+    }
+
+    /// Lets the operation go on with no request.
+    pub(super) fn abandon(self, sections: Vec<Section>) -> Result<()> {
+        match self {
+            Self::Receiving(receiving) => receiving.abandon(sections),
+            Self::Sending(request) => regrow_rank::forget(request),
+            Self::Generalized(generalized) => generalized.free()?,
+            // MPI forbids freeing a collective in progress. It may still write to the copies, so they stay.
+            Self::Working(_) => std::mem::forget(sections),
+            Self::Inactive | Self::Done(_) => {}
+        }
+        Ok(())
+    }
+}
