@@ -1,0 +1,88 @@
+//! Deliberate bugs, each of which must make one checker fire.
+//!
+//! They are made by forging and bending what passes in and out of the protocol, which has no hooks.
+
+use crate::Promise;
+use crate::env::Packet;
+use regrow_protocol::Destination;
+use regrow_protocol::machine::Peer;
+use regrow_protocol::message::Message;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Bug {
+    /// Receipts count as saved as soon as they are sent.
+    ReleaseEarly,
+    /// A replica tells recovery what it has, and goes on listening to the old incarnation.
+    SkipSeal,
+    /// Some replicas have been wiped, and answer "nothing" rather than "unknown".
+    WipedReplica,
+    /// A sender frees what has merely arrived.
+    TrimEarly,
+    /// A checkpoint leaves out the tail of the sender log.
+    LeaveTailOut,
+    /// A restarted rank decides afresh what its receipts had decided.
+    IgnoreReceipts,
+    /// Output is released without a receipt for the missed poll before it.
+    ForgetMisses,
+    /// Replay is found to match whatever the receiver got the first time.
+    HideDivergence,
+    /// A crash restarts the next rank too.
+    RestartNeighbour,
+    /// A faithful replay is found to differ.
+    CryWolf,
+    /// Lost bytes are never asked for again.
+    NeverRewind,
+    /// The console prints bytes again that arrive again.
+    PrintRepeats,
+    /// Senders ignore their receivers' windows.
+    IgnoreWindows,
+    /// Vaults never delete anything.
+    HoardCheckpoints,
+    /// A lease lasts longer than a successor waits.
+    LongLease,
+    /// Old replica sets are never retired.
+    NeverSettle,
+}
+
+impl Bug {
+    /// The promise whose checker must notice.
+    pub fn breaks(self) -> Promise {
+        match self {
+            Bug::ReleaseEarly => Promise::SavedFirst,
+            Bug::SkipSeal | Bug::WipedReplica => Promise::SavedForGood,
+            Bug::TrimEarly | Bug::LeaveTailOut => Promise::FreedAfterDurable,
+            Bug::IgnoreReceipts | Bug::ForgetMisses => Promise::OneHistory,
+            Bug::HideDivergence => Promise::SameAnswer,
+            Bug::RestartNeighbour => Promise::SurvivorsGoOn,
+            Bug::CryWolf => Promise::HaltsOnlyBeyondLimits,
+            Bug::NeverRewind => Promise::NeverHangs,
+            Bug::PrintRepeats => Promise::OutputOnce,
+            Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
+            Bug::LongLease => Promise::OneLeaseHolder,
+            Bug::NeverSettle => Promise::RedundancyReturns,
+        }
+    }
+
+    /// Bends a packet on its way, and may forge an answer to it.
+    pub(crate) fn tamper(self, packet: &mut Packet) -> Option<Packet> {
+        match (self, &mut packet.message) {
+            (Bug::ReleaseEarly, &mut Message::Receipts { writer, at, sent, .. }) => {
+                let message = Message::Saved { writer, end: at + packet.body.len() as u64, sent, gap: false };
+                let (from, to) = (packet.to, packet.from);
+                return Some(Packet { from, to, sent: packet.sent, message, body: Vec::new() });
+            }
+            (Bug::WipedReplica, Message::Sealed { receipts, checkpoint, .. }) if matches!(packet.from, Peer::Machine(id) if id.0 % 3 > 0) =>
+            {
+                (*receipts, *checkpoint) = (None, None);
+            }
+            (Bug::TrimEarly, Message::Want(want)) if matches!(want.by, Destination::Rank(_)) => {
+                want.covered = want.received;
+            }
+            (Bug::CryWolf, Message::Want(want)) => want.received.digest ^= 1,
+            (Bug::NeverRewind, Message::Want(want)) => want.rewind = false,
+            (Bug::IgnoreWindows, Message::Want(want)) => want.limit += 1 << 30,
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,73 @@
+//! A job that finishes has the right answer.
+//!
+//! By the programs' own accounts, each message was received once, whole, and in the order that MPI
+//! requires. Where timing cannot affect the program, the result is also that of a failure-free run.
+
+use super::{Common, Fact, Verdict, ensure};
+use crate::workload::{Letter, Received, Record, failure_free};
+use regrow_protocol::Rank;
+use regrow_protocol::roster::End;
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Default)]
+pub struct Answer {
+    records: BTreeMap<Rank, Record>,
+}
+
+impl Answer {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        let workload = &common.scenario.workload;
+        match *fact {
+            Fact::Exited { life, record } => {
+                let first = self.records.entry(life.rank).or_insert_with(|| record.clone());
+                ensure!(common.diverges || first == record, "{life:?} ended otherwise than its predecessor");
+            }
+            Fact::Ended(Some(End { code: 0, .. })) => {
+                ensure!(self.records.len() == workload.ops.len(), "the job finished before all ranks had");
+                self.records.iter().try_for_each(|(&rank, record)| self.check_mail(rank, record))?;
+                if !workload.sensitive && !common.diverges {
+                    for ((rank, record), expected) in self.records.iter().zip(failure_free(workload)) {
+                        ensure!(
+                            (record.state, &record.stdout) == (expected.state, &expected.stdout),
+                            "rank {rank} has another answer than without failures"
+                        );
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Each receive, in the order of posting, must have got its source's first remaining message that fits.
+    fn check_mail(&self, rank: Rank, record: &Record) -> Verdict {
+        let mut unread: Vec<VecDeque<Letter>> = (self.records.iter())
+            .map(|(&peer, sender)| {
+                sender
+                    .sent
+                    .iter()
+                    .filter(|sent| sent.peer == rank)
+                    .map(|&sent| Letter { peer, ..sent })
+                    .collect()
+            })
+            .collect();
+        for &(pattern, received) in &record.receives {
+            let (source, got) = match received {
+                Received::Cancelled => continue,
+                Received::Unseen => (pattern.source.expect("only named receives are forgotten"), None),
+                Received::Letter(letter) => (letter.peer, Some(letter)),
+            };
+            let fits =
+                |sent: &Letter| sent.context == pattern.context && pattern.tag.is_none_or(|t| t == sent.tag);
+            let queue = &mut unread[source as usize];
+            let due = queue.iter().position(fits).and_then(|index| queue.remove(index));
+            ensure!(
+                due.is_some() && got.is_none_or(|_| got == due) && pattern.source.is_none_or(|s| s == source),
+                "rank {rank} asked for {pattern:?}, and got {got:?} when {due:?} was due"
+            );
+        }
+        let lost = unread.iter().flatten().next();
+        ensure!(lost.is_none(), "rank {rank} never got {lost:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! Each rank has one history.
+//!
+//! Whatever any incarnation has let out is that history. Its successors must write the same bytes
+//! again, and receivers must get exactly those bytes, in order, in each of their own incarnations.
+
+use super::{Common, Fact, Verdict, agrees, ensure, offset};
+use regrow_protocol::{Destination, Rank};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct History {
+    streams: BTreeMap<(Rank, Destination), Vec<u8>>,
+}
+
+impl History {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        match *fact {
+            _ if common.diverges => {}
+            Fact::Appended { life, to, at, bytes } if life.incarnation > 0 && common.is_current(life) => {
+                let known = self.streams.entry((life.rank, to)).or_default();
+                ensure!(
+                    agrees(known, at, bytes),
+                    "{life:?} wrote other bytes for {to:?} at {at} than had left"
+                );
+            }
+            Fact::Shipped { life, to, at, bytes } => {
+                let known = self.streams.entry((life.rank, to)).or_default();
+                ensure!(offset(at) <= known.len(), "{life:?} skipped bytes for {to:?} before {at}");
+                ensure!(
+                    agrees(known, at, bytes),
+                    "{life:?} shipped other bytes to {to:?} at {at} than had left"
+                );
+                known.extend(bytes.get(known.len() - offset(at)..).unwrap_or_default());
+            }
+            Fact::Delivered { life, source, bytes, end } => {
+                let known = self.streams.entry((source, Destination::Rank(life.rank))).or_default();
+                ensure!(
+                    known.get(..offset(end)).is_some_and(|sent| sent.ends_with(bytes)),
+                    "{life:?} got bytes up to {end} that rank {source} never sent"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! Memory and disks stay within bounds that do not depend on how long the job has run.
+//!
+//! Inboxes and sender logs have fixed sizes, so they show up as hangs. This checks the rest: what is
+//! sent ahead of a receiver, at every moment, and all that daemons and vaults keep, once the job is at rest.
+
+use super::{Common, Fact, Survey, Verdict, ensure};
+use regrow_protocol::{Destination, ORIGIN, Rank};
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+
+/// The bookkeeping for one rank, and for one stream, in bytes.
+const PER_RANK: usize = 1500;
+const PER_STREAM: usize = 400;
+
+#[derive(Default)]
+pub struct Memory {
+    /// How far any incarnation of a receiver has had each source's stream in its inbox.
+    delivered: BTreeMap<(Rank, Rank), u64>,
+}
+
+impl Memory {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        match *fact {
+            Fact::Delivered { life, source, end, .. } => {
+                let delivered = self.delivered.entry((source, life.rank)).or_default();
+                *delivered = end.max(*delivered);
+            }
+            // What comes for a rank that has ended is dropped at once.
+            Fact::Closed(rank) => {
+                self.delivered
+                    .extend((0..common.incarnations.len() as Rank).map(|from| ((from, rank), u64::MAX)));
+            }
+            Fact::Shipped { life, to: Destination::Rank(to), at, bytes } => {
+                let delivered = self.delivered.get(&(life.rank, to)).map_or(ORIGIN, |&end| end);
+                let ahead = (at + bytes.len() as u64).saturating_sub(delivered);
+                ensure!(
+                    ahead <= common.scenario.limits.window.end,
+                    "{life:?} has sent {ahead} bytes that rank {to} has no room for"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+pub fn inspect(survey: &Survey, common: &Common) -> Verdict {
+    let (limits, ranks) = (&common.scenario.limits, survey.roster.ranks.len());
+    for (machine, memory, checkpoints) in &survey.machines {
+        let hosted = survey.roster.ranks.iter().filter(|placement| placement.machine == *machine).count();
+        let receipts = limits.receipts_per_checkpoint as usize + PER_RANK;
+        let streams = (ranks + 2) * PER_STREAM + ranks * limits.window.end as usize;
+        let bound = PER_RANK + ranks * receipts + hosted * (receipts + streams);
+        ensure!(*memory <= bound, "{machine:?} keeps {memory} bytes, where {bound} should do");
+        for copies in checkpoints.chunk_by(|a, b| a.rank == b.rank) {
+            ensure!(copies.len() <= 2, "{machine:?} keeps all of {copies:?}");
+        }
+    }
+    Ok(())
+}
+
+/// The size of everything in a value, found by hashing it. This needs no access to its fields.
+pub fn weigh(value: &impl Hash) -> usize {
+    struct Scales(usize);
+    impl Hasher for Scales {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0 += bytes.len();
+        }
+
+        fn finish(&self) -> u64 {
+            self.0 as u64
+        }
+    }
+    let mut scales = Scales(0);
+    value.hash(&mut scales);
+    scales.0
+}

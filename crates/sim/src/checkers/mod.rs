@@ -1,0 +1,309 @@
+//! One checker for each promise.
+//!
+//! A checker never looks inside the protocol. It judges from [`Fact`]s: what really reached a logger,
+//! a disk, a rank or the console, and what the programs themselves say that they sent and received.
+
+mod answer;
+mod durable;
+mod halting;
+mod history;
+mod inherited;
+mod lease;
+mod memory;
+mod output;
+mod progress;
+mod redundancy;
+mod saved;
+mod survivors;
+
+pub use memory::weigh;
+
+use crate::Scenario;
+use crate::workload::Record;
+use regrow_protocol::machine::Tail;
+use regrow_protocol::receipt::Receipt;
+use regrow_protocol::roster::{End, Roster};
+use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, MachineId, Rank, Time};
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+/// How long a healed job gets to repair itself and tidy up.
+const TIME_TO_REST: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Nothing leaves a rank before the receipts that it depends on are saved on k machines.
+    SavedFirst,
+    /// Every later incarnation inherits the receipts that anything has depended on.
+    SavedForGood,
+    /// All incarnations of a rank, and all that others got from it, agree on one history.
+    OneHistory,
+    /// A job that finishes has the failure-free answer, with no message lost, repeated or reordered.
+    SameAnswer,
+    SurvivorsGoOn,
+    FreedAfterDurable,
+    HaltsOnlyBeyondLimits,
+    NeverHangs,
+    OutputOnce,
+    BoundedMemory,
+    OneLeaseHolder,
+    RedundancyReturns,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub what: String,
+}
+
+/// Something that happened. `taken` is by source, and `None` if the rank has exited and needs nothing more.
+#[derive(Debug)]
+pub enum Fact<'a> {
+    Decided(&'a Roster),
+    /// The machine died, or was paused or cut off.
+    Failed(MachineId),
+    Crashed(Life),
+    BeyondLimits,
+    /// Nothing has been wrong since then. Repeated as time passes.
+    Healed(Time),
+    /// With the receipts to replay, which start `at` this position.
+    Started {
+        life: Life,
+        at: u64,
+        receipts: &'a [u8],
+        taken: Option<&'a [u64]>,
+        tails: &'a [Tail],
+    },
+    Stopped(Life),
+    /// Its daemon has seen the process exit.
+    Closed(Rank),
+    /// Some program has finished an op.
+    Advanced,
+    Receipt {
+        life: Life,
+        receipt: &'a Receipt,
+    },
+    /// A logger was given these receipts, and told that a checkpoint covers all before `base`.
+    Handed {
+        logger: MachineId,
+        life: Life,
+        base: u64,
+        range: Range<u64>,
+    },
+    Acknowledged {
+        logger: MachineId,
+        life: Life,
+        end: u64,
+    },
+    Appended {
+        life: Life,
+        to: Destination,
+        at: u64,
+        bytes: &'a [u8],
+    },
+    Shipped {
+        life: Life,
+        to: Destination,
+        at: u64,
+        bytes: &'a [u8],
+    },
+    Delivered {
+        life: Life,
+        source: Rank,
+        bytes: &'a [u8],
+        end: u64,
+    },
+    Freed {
+        rank: Rank,
+        to: Destination,
+        end: u64,
+    },
+    Pinned {
+        id: CheckpointId,
+        taken: Option<&'a [u64]>,
+    },
+    Deposited(CheckpointId),
+    Stored {
+        vault: MachineId,
+        id: CheckpointId,
+    },
+    /// `until` is by the simulator's clock.
+    Leased {
+        life: Life,
+        until: Time,
+    },
+    /// The console has synced these.
+    Printed {
+        rank: Rank,
+        to: Destination,
+        bytes: &'a [u8],
+    },
+    /// Its daemon has told the others of its exit.
+    Exited {
+        life: Life,
+        record: &'a Record,
+    },
+    Ended(Option<&'a End>),
+}
+
+/// The state of a job that has been healed.
+pub struct Survey<'a> {
+    pub healed_for: Duration,
+    pub roster: &'a Roster,
+    pub can_lose: usize,
+    pub should_lose: usize,
+    /// Each machine that is up, with the size of its protocol state, and the checkpoints on its disk.
+    pub machines: Vec<(MachineId, usize, Vec<CheckpointId>)>,
+}
+
+/// What several checkers need to know.
+struct Common {
+    now: Time,
+    scenario: Scenario,
+    /// The latest that has been decided for each rank.
+    incarnations: Vec<Incarnation>,
+    is_beyond_limits: bool,
+    /// The program depends on something unrecorded, so its incarnations need not agree.
+    diverges: bool,
+}
+
+type Verdict = Result<(), String>;
+
+/// Fails a check with this message, unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)*) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err(format!($($message)*));
+        }
+    };
+}
+use ensure;
+
+pub struct Checkers {
+    /// The first, after which the run stops.
+    pub violation: Option<Violation>,
+    common: Common,
+    saved: saved::Saved,
+    inherited: inherited::Inherited,
+    history: history::History,
+    answer: answer::Answer,
+    survivors: survivors::Survivors,
+    durable: durable::Durable,
+    progress: progress::Progress,
+    output: output::Output,
+    memory: memory::Memory,
+    lease: lease::Leases,
+    redundancy: redundancy::Redundancy,
+}
+
+impl Checkers {
+    pub fn new(scenario: &Scenario) -> Checkers {
+        let common = Common {
+            now: Time::ZERO,
+            scenario: scenario.clone(),
+            incarnations: vec![0; scenario.workload.ops.len()],
+            is_beyond_limits: false,
+            diverges: scenario.workload.contains(|&op| op == crate::workload::Op::Diverge),
+        };
+        Checkers {
+            violation: None,
+            common,
+            saved: Default::default(),
+            inherited: Default::default(),
+            history: Default::default(),
+            answer: Default::default(),
+            survivors: Default::default(),
+            durable: Default::default(),
+            progress: Default::default(),
+            output: Default::default(),
+            memory: Default::default(),
+            lease: Default::default(),
+            redundancy: Default::default(),
+        }
+    }
+
+    pub fn observe(&mut self, now: Time, fact: &Fact) {
+        self.common.now = now;
+        match fact {
+            Fact::Decided(roster) => {
+                for (latest, placement) in self.common.incarnations.iter_mut().zip(&roster.ranks) {
+                    *latest = placement.incarnation.max(*latest);
+                }
+            }
+            Fact::BeyondLimits => self.common.is_beyond_limits = true,
+            _ => {}
+        }
+        if self.violation.is_none() {
+            self.violation = self.check(fact).err();
+        }
+    }
+
+    fn check(&mut self, fact: &Fact) -> Result<(), Violation> {
+        let common = &self.common;
+        if common.scenario.protected {
+            let relied = self.saved.observe(fact, common).map_err(Promise::SavedFirst.broken())?;
+            self.inherited.observe(fact, relied, common).map_err(Promise::SavedForGood.broken())?;
+            self.durable.observe(fact, common).map_err(Promise::FreedAfterDurable.broken())?;
+        }
+        self.redundancy.observe(fact);
+        self.history.observe(fact, common).map_err(Promise::OneHistory.broken())?;
+        self.survivors.observe(fact, common).map_err(Promise::SurvivorsGoOn.broken())?;
+        self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;
+        self.memory.observe(fact, common).map_err(Promise::BoundedMemory.broken())?;
+        self.progress.observe(fact, common).map_err(Promise::NeverHangs.broken())?;
+        halting::observe(fact, common).map_err(Promise::HaltsOnlyBeyondLimits.broken())?;
+        self.answer.observe(fact, common).map_err(Promise::SameAnswer.broken())?;
+        self.output.observe(fact, common).map_err(Promise::OutputOnce.broken())
+    }
+
+    /// Whether the job has repaired itself and tidied up. It is a violation to take too long.
+    pub fn is_at_rest(&self, survey: &Survey) -> Result<bool, Violation> {
+        let common = &self.common;
+        let scenario = &common.scenario;
+        if common.is_beyond_limits || common.diverges || scenario.odd_platform || !scenario.protected {
+            return Ok(true);
+        }
+        let verdict = (self.redundancy.inspect(survey, common).map_err(Promise::RedundancyReturns.broken()))
+            .and_then(|()| memory::inspect(survey, common).map_err(Promise::BoundedMemory.broken()));
+        match verdict {
+            Err(violation) if survey.healed_for > TIME_TO_REST => Err(violation),
+            verdict => Ok(verdict.is_ok()),
+        }
+    }
+}
+
+impl Common {
+    fn k(&self) -> usize {
+        self.scenario.replicas
+    }
+
+    fn is_current(&self, life: Life) -> bool {
+        self.incarnations[life.rank as usize] == life.incarnation
+    }
+}
+
+impl Promise {
+    fn broken(self) -> impl Fn(String) -> Violation {
+        move |what| Violation { promise: self, what }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} is broken: {}", self.promise, self.what)
+    }
+}
+
+/// Whether `bytes`, which start at `at` in a stream, agree with `known` wherever both have something.
+fn agrees(known: &[u8], at: u64, bytes: &[u8]) -> bool {
+    let known = known.get(offset(at)..).unwrap_or_default();
+    let common = known.len().min(bytes.len());
+    known[..common] == bytes[..common]
+}
+
+/// A position, counted from the start of its stream.
+fn offset(position: u64) -> usize {
+    (position - regrow_protocol::ORIGIN) as usize
+}

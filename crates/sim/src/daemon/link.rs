@@ -1,0 +1,148 @@
+//! The memory that a rank shares with its daemon: an inbox, the sender log, reports and a pipe for output.
+
+use crate::dice::mix;
+use crate::workload::System;
+use regrow_protocol::machine::RankEvent;
+use regrow_protocol::message::Pressure;
+use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::receipt::Call;
+use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+/// One stream of the sender log.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    /// The position of the first of `bytes`. All that are before `freed` are only kept for the checkers.
+    pub start: u64,
+    pub bytes: Vec<u8>,
+    pub freed: u64,
+    /// How far the daemon has been told of it.
+    pub announced: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Link {
+    inbox: VecDeque<(Rank, Vec<u8>, Mark)>,
+    inbox_room: usize,
+    /// The daemon has been refused, and waits to hear of room.
+    inbox_is_awaited: bool,
+    pub inbox_has_room: bool,
+    /// How far the rank has taken each source's stream.
+    pub taken: Vec<u64>,
+    pub streams: BTreeMap<Destination, Stream>,
+    log_size: usize,
+    /// The bytes for other ranks that are not freed. Output does not count, as it is in the daemon's memory.
+    backlog: usize,
+    is_full: bool,
+    pub events: VecDeque<RankEvent>,
+    /// The latest missed poll.
+    pub note: Option<Call>,
+    pub pipe: Vec<(Destination, Vec<u8>)>,
+    clock: u64,
+}
+
+impl Stream {
+    pub fn new(start: u64, bytes: Vec<u8>) -> Stream {
+        Stream { start, freed: start, announced: start + bytes.len() as u64, bytes }
+    }
+
+    pub fn read(&self, range: Range<u64>) -> &[u8] {
+        assert!(
+            range.start >= self.freed,
+            "the protocol reads {range:?}, and has freed up to {}",
+            self.freed
+        );
+        &self.bytes[(range.start - self.start) as usize..(range.end - self.start) as usize]
+    }
+}
+
+impl Link {
+    pub fn new(
+        inbox_size: usize,
+        log_size: usize,
+        taken: Vec<u64>,
+        streams: BTreeMap<Destination, Stream>,
+        clock: u64,
+    ) -> Link {
+        let backlog = streams.range(..Destination::Stdout).map(|(_, stream)| stream.bytes.len()).sum();
+        Link { inbox_room: inbox_size, taken, streams, log_size, backlog, clock, ..Link::default() }
+    }
+
+    pub fn stream(&mut self, to: Destination) -> &mut Stream {
+        self.streams.entry(to).or_insert_with(|| Stream::new(ORIGIN, Vec::new()))
+    }
+
+    pub fn has_mail(&self) -> bool {
+        !self.inbox.is_empty()
+    }
+
+    pub fn deliver(&mut self, source: Rank, bytes: &[u8], end: Mark) -> bool {
+        let fits = bytes.len() <= self.inbox_room;
+        if fits {
+            self.inbox_room -= bytes.len();
+            self.inbox.push_back((source, bytes.to_vec(), end));
+        }
+        self.inbox_is_awaited |= !fits;
+        fits
+    }
+
+    pub fn free(&mut self, to: Destination, end: u64) {
+        let stream = self.stream(to);
+        assert!((stream.freed..=stream.announced).contains(&end), "only what is in the log can be freed");
+        let freed = end - std::mem::replace(&mut stream.freed, end);
+        if let Destination::Rank(_) = to {
+            self.backlog -= freed as usize;
+            self.is_full = false;
+        }
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        match self.is_full {
+            true => Pressure::Full,
+            false if self.backlog > self.log_size / 2 => Pressure::Filling,
+            false => Pressure::None,
+        }
+    }
+}
+
+impl Port for Link {
+    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+        let (source, bytes, end) = self.inbox.pop_front()?;
+        self.inbox_room += bytes.len();
+        self.inbox_has_room |= std::mem::take(&mut self.inbox_is_awaited);
+        self.taken[source as usize] += bytes.len() as u64;
+        Some(consume(source, &bytes, end))
+    }
+
+    fn append(&mut self, to: Rank, [header, payload]: [&[u8]; 2]) -> usize {
+        let (to, wanted) = (Destination::Rank(to), header.len() + payload.len());
+        let len = wanted.min(self.log_size - self.backlog);
+        self.is_full = len < wanted;
+        if len > 0 {
+            self.backlog += len;
+            self.stream(to).bytes.extend(header.iter().chain(payload).take(len));
+            self.events.push_back(RankEvent::Appended { to, len: len as u64 });
+        }
+        len
+    }
+
+    fn report(&mut self, report: Report) {
+        self.events.push_back(RankEvent::Report(report));
+    }
+
+    fn missed(&mut self, call: Call) {
+        self.note = Some(call);
+    }
+}
+
+impl System for Link {
+    fn print(&mut self, to: Destination, text: &[u8]) {
+        self.pipe.push((to, text.to_vec()));
+    }
+
+    fn clock(&mut self) -> u64 {
+        self.clock = mix(self.clock, 1);
+        self.clock
+    }
+}

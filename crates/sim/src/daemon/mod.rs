@@ -1,0 +1,201 @@
+//! A simulated daemon: the driver around a real [`Machine`], with its ranks' processes and its vault.
+
+mod link;
+mod process;
+mod relay;
+mod vault;
+mod world;
+
+use crate::Bug;
+use crate::checkers::Fact;
+use crate::consensus::member::{self, Member};
+use crate::env::{Env, Packet, trace};
+use crate::network::Node;
+pub use process::{Process, State};
+use regrow_protocol::machine::{Config, Machine, Peer, TICK};
+use regrow_protocol::message::Message;
+use regrow_protocol::roster::{self, Roster};
+use regrow_protocol::{Life, MachineId, Mark, Rank, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+pub use vault::Vault;
+use world::Surroundings;
+
+/// Just over the time after which a logger counts as late.
+const NUDGE: Duration = Duration::from_millis(11);
+
+#[derive(Debug)]
+pub enum Event {
+    Packet(Packet),
+    Tick,
+    /// Ends a round of handling.
+    Flush,
+    /// A flush for no other reason than that something waits for a logger.
+    Nudge,
+    /// The rank gets the processor, unless it has been given another turn since.
+    Run {
+        life: Life,
+        turn: u64,
+    },
+    /// The daemon looks at what the rank has done.
+    Relay(Life),
+    Vault(vault::Event),
+    Roster(Arc<Roster>),
+    NewConsole,
+    Member(member::Event),
+}
+
+pub struct Daemon {
+    pub machine: Machine,
+    pub here: Premises,
+    pub description: roster::Machine,
+    /// The real control plane, unless consensus is modelled.
+    pub member: Option<Box<Member>>,
+    /// What has come while the machine was paused.
+    pub backlog: Vec<Event>,
+    will_flush: bool,
+    will_nudge: bool,
+}
+
+/// All of a daemon that its `Machine` acts on.
+pub struct Premises {
+    pub id: MachineId,
+    pub node: Node,
+    /// How far this machine's clock is ahead of the simulator's.
+    pub clock: Duration,
+    pub processes: BTreeMap<Rank, Process>,
+    pub vault: Vault,
+    /// What receivers have said that they got, for [`Bug::HideDivergence`] to repeat.
+    overheard: Vec<Mark>,
+}
+
+impl Daemon {
+    pub fn new(id: MachineId, node: Node, description: roster::Machine, env: &mut Env) -> Daemon {
+        let scenario = &env.scenario;
+        let config = Config {
+            me: id,
+            replicas: scenario.replicas,
+            protected: scenario.protected,
+            checkpoint_every: scenario.checkpoint_every,
+            wait_for_machines: scenario.wait_for_machines,
+            limits: scenario.limits.clone(),
+        };
+        let clock = Duration::from_secs(1) + env.dice.up_to(scenario.clock_skew);
+        let phase = env.dice.up_to(TICK);
+        env.tell(node, phase, Event::Tick);
+        let (processes, vault) = (BTreeMap::new(), Vault::default());
+        Daemon {
+            machine: Machine::new(config),
+            here: Premises { id, node, clock, processes, vault, overheard: Vec::new() },
+            description,
+            member: None,
+            backlog: Vec::new(),
+            will_flush: false,
+            will_nudge: false,
+        }
+    }
+
+    pub fn handle(&mut self, event: Event, env: &mut Env) {
+        match event {
+            Event::Packet(packet) => self.receive(&packet, env),
+            Event::Tick => {
+                env.tell(self.here.node, TICK, Event::Tick);
+                self.drive(env, |machine, now, world| machine.tick(now, world));
+                return self.flush(env);
+            }
+            Event::Flush => {
+                self.will_flush = false;
+                return self.flush(env);
+            }
+            Event::Nudge => {
+                self.will_nudge = false;
+                return self.flush(env);
+            }
+            Event::Run { life, turn } => {
+                return self.here.process(life).into_iter().for_each(|process| process.run(turn, env));
+            }
+            Event::Relay(life) => self.relay(life, env),
+            Event::Vault(event) => self.handle_vault(event, env),
+            Event::Roster(roster) => self.take_roster(roster, env),
+            Event::NewConsole => {
+                env.network.sites[self.here.node].console = Some(env.now);
+                self.drive(env, |machine, now, world| machine.handle_new_console(now, world));
+            }
+            Event::Member(event) => {
+                let member = self.member.as_mut().expect("the control plane is real");
+                let Some(roster) = member.handle(event, env) else { return };
+                self.take_roster(roster, env);
+            }
+        }
+        if env.scenario.round.is_zero() {
+            self.flush(env);
+        } else if !std::mem::replace(&mut self.will_flush, true) {
+            let delay = env.dice.up_to(env.scenario.round);
+            env.tell(self.here.node, delay, Event::Flush);
+        }
+        if !self.will_nudge && self.machine.is_waiting() {
+            self.will_nudge = true;
+            env.tell(self.here.node, NUDGE, Event::Nudge);
+        }
+    }
+
+    /// The daemon's last act, once the job has ended.
+    pub fn leave(&mut self, env: &mut Env) {
+        self.drive(env, |machine, now, world| machine.leave_output(now, world));
+    }
+
+    fn take_roster(&mut self, roster: Arc<Roster>, env: &mut Env) {
+        trace!(env, "{:?} has roster {}", self.here.id, roster.version);
+        self.drive(env, |machine, now, world| machine.handle_roster(roster, now, world));
+    }
+
+    fn receive(&mut self, packet: &Packet, env: &mut Env) {
+        let Packet { from, to, sent, ref message, ref body } = *packet;
+        if !env.network.lets_through(from, to, sent, &mut env.dice) {
+            return;
+        }
+        trace!(env, "{:?} <- {from:?} {message:?} +{}", self.here.id, body.len());
+        let logger = self.here.id;
+        match *message {
+            Message::Receipts { writer, span, at, .. } => {
+                let range = at..at + body.len() as u64;
+                env.observe(Fact::Handed { logger, life: writer.life, base: span.base, range });
+            }
+            Message::Want(ref want) if env.has(Bug::HideDivergence) => {
+                self.here.overheard.push(want.received)
+            }
+            Message::Seal { .. } if env.has(Bug::SkipSeal) => {
+                return self.drive(env, |machine, now, world| {
+                    machine.clone().handle_message(from, message, body, now, world);
+                });
+            }
+            _ => {}
+        }
+        self.drive(env, |machine, now, world| machine.handle_message(from, message, body, now, world));
+    }
+
+    fn flush(&mut self, env: &mut Env) {
+        self.drive(env, |machine, now, world| machine.flush(now, world));
+        for (&rank, process) in &mut self.here.processes {
+            if process.is_held_up && !self.machine.is_congested(rank) {
+                process.is_held_up = false;
+                process.call_daemon(env);
+            }
+        }
+    }
+
+    fn drive(&mut self, env: &mut Env, act: impl FnOnce(&mut Machine, Time, &mut Surroundings)) {
+        act(&mut self.machine, env.now + self.here.clock, &mut Surroundings { here: &mut self.here, env });
+    }
+}
+
+impl Premises {
+    pub fn process(&mut self, life: Life) -> Option<&mut Process> {
+        self.processes.get_mut(&life.rank).filter(|process| process.life == life)
+    }
+
+    fn peer(&self) -> Peer {
+        Peer::Machine(self.id)
+    }
+}

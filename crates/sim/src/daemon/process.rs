@@ -1,0 +1,201 @@
+//! A rank's process: when it runs, sleeps, is captured, and dies.
+//!
+//! A rank whose call is pending sleeps until its daemon does something for it. So a call that could
+//! have gone on by itself shows as a hang, as it would in the library.
+
+use super::Event;
+use super::link::{Link, Stream};
+use super::relay::Relay;
+use super::vault::Checkpoint;
+use crate::checkers::Fact;
+use crate::env::{self, Env, trace};
+use crate::network::Node;
+use crate::workload::{Program, Step};
+use crate::{Moment, consensus};
+use regrow_protocol::machine::{RankEvent, diverged};
+use regrow_protocol::rank::Stall;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Life, ORIGIN};
+use std::time::Duration;
+
+const SIGSEGV: i32 = 11;
+
+/// A rank waits once this many of its events are unread, as it would for a full ring.
+const MOST_EVENTS: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It has a turn coming, and nothing brings that forward.
+    Busy,
+    /// Anything that its daemon does for it gives it a turn.
+    Asleep,
+    /// It stands still until its daemon has seen the capture.
+    Captured,
+    AwaitingLease,
+    Exited,
+    Dead,
+}
+
+pub struct Process {
+    pub life: Life,
+    pub program: Program,
+    pub link: Link,
+    pub state: State,
+    pub must_capture: bool,
+    /// The daemon has left its events unread, because its loggers lag.
+    pub is_held_up: bool,
+    pub(super) relay: Relay,
+    node: Node,
+    /// The receipts to resume with, until its first turn.
+    script: Option<Vec<u8>>,
+    turn: u64,
+    /// Missed polls in a row. The longer it has polled in vain, the less often it is simulated.
+    misses: u32,
+}
+
+impl Process {
+    pub fn start(life: Life, node: Node, from: Option<&Checkpoint>, script: &[u8], env: &mut Env) -> Process {
+        let scenario = &env.scenario;
+        let tails = from.iter().flat_map(|from| from.manifest.tails.iter().zip(&from.tails));
+        let streams =
+            tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base.position, bytes.clone())));
+        let taken = from.map_or_else(|| vec![ORIGIN; scenario.workload.ops.len()], |from| from.taken.clone());
+        let mut process = Process {
+            life,
+            program: from.map_or_else(|| Program::new(&scenario.workload, life.rank), |c| c.program.clone()),
+            link: Link::new(scenario.inbox_size, scenario.log_size, taken, streams.collect(), env.dice.any()),
+            state: State::Exited,
+            must_capture: false,
+            is_held_up: false,
+            relay: Relay::default(),
+            node,
+            script: (life.incarnation > 0).then(|| script.to_vec()),
+            turn: 0,
+            misses: 0,
+        };
+        if from.is_none_or(|from| from.manifest.exit.is_none()) {
+            let delay = env.dice.micros(100, 50_000);
+            process.next_turn(State::Busy, delay, env);
+        }
+        process.call_daemon(env);
+        process
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !matches!(self.state, State::Exited | State::Dead)
+    }
+
+    /// Gives it a turn, if it is in the state that this ends.
+    pub fn wake(&mut self, from: State, env: &mut Env) {
+        if self.state == from {
+            let delay = env.dice.up_to(env.scenario.reaction);
+            self.next_turn(State::Busy, delay, env);
+        }
+    }
+
+    pub fn call_daemon(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.relay.is_due, true) {
+            let delay = env.dice.up_to(env.scenario.reaction);
+            env.tell(self.node, delay, Event::Relay(self.life));
+        }
+    }
+
+    pub fn kill(&mut self, signal: i32, env: &mut Env) {
+        self.state = State::Dead;
+        self.link.events.retain(|event| !matches!(event, RankEvent::Captured { .. }));
+        env.observe(Fact::Crashed(self.life));
+        let proposal =
+            Proposal::Crashed { life: self.life, signal, progress: self.program.progress() as u64 };
+        env.after(Duration::ZERO, env::Event::Consensus(consensus::Event::Propose(self.node, proposal)));
+    }
+
+    pub fn run(&mut self, turn: u64, env: &mut Env) {
+        if turn != self.turn || !matches!(self.state, State::Busy | State::Asleep) {
+            return;
+        }
+        self.state = State::Asleep;
+        let before = self.program.progress();
+        match self.work(env) {
+            Ok(()) => {}
+            Err(Stall::Pending) if self.link.has_mail() => self.wake(State::Asleep, env),
+            Err(Stall::Pending) => {}
+            Err(Stall::Diverged(how)) => self.stop(State::Dead, RankEvent::Halt(diverged(how))),
+        }
+        trace!(
+            env,
+            "{:?} is {:?} at op {} {:?}",
+            self.life,
+            self.state,
+            self.program.progress(),
+            self.program.op()
+        );
+        if self.program.progress() > before {
+            env.observe(Fact::Advanced);
+        }
+        if self.relay.has_news(&self.link) {
+            self.call_daemon(env);
+        }
+    }
+
+    fn work(&mut self, env: &mut Env) -> Result<(), Stall> {
+        if let Some(script) = self.script.take() {
+            self.program.engine.resume(&mut self.link, script)?;
+        }
+        if self.link.events.len() >= MOST_EVENTS {
+            return Ok(());
+        }
+        // The library notices a request at its next call, or in the middle of a pending one.
+        if self.must_capture && !env.dice.one_in(4) {
+            return self.capture(env);
+        }
+        for _ in 0..env.dice.scale(1, 16) {
+            let step = match self.program.step(&mut self.link) {
+                Err(Stall::Pending) if self.must_capture => return self.capture(env),
+                step => step?,
+            };
+            self.misses = if step == Step::Missed { self.misses + 1 } else { 0 };
+            match step {
+                Step::Ran => continue,
+                Step::Missed if self.program.engine.is_replaying() || self.link.has_mail() => continue,
+                Step::Missed => {
+                    self.next_turn(State::Asleep, Duration::from_micros(20 << (2 * self.misses).min(14)), env)
+                }
+                Step::Compute(time) => self.next_turn(State::Busy, time, env),
+                Step::Effect => self.stop(State::AwaitingLease, RankEvent::Effect),
+                Step::Linger if env.may_finish => {
+                    self.program.stop_lingering();
+                    continue;
+                }
+                Step::Linger => self.next_turn(State::Asleep, Duration::from_millis(200), env),
+                Step::Exit(exit) => {
+                    self.stop(State::Exited, RankEvent::Exited(exit));
+                    env.reach(Moment::Exit, self.node, self.life.rank);
+                }
+                Step::Crash => self.kill(SIGSEGV, env),
+            }
+            return Ok(());
+        }
+        self.wake(State::Asleep, env);
+        Ok(())
+    }
+
+    fn capture(&mut self, env: &mut Env) -> Result<(), Stall> {
+        let capture = self.program.engine.capture(&mut self.link)?;
+        if self.program.engine.is_replaying() {
+            env.count("captures during replay");
+        }
+        self.stop(State::Captured, RankEvent::Captured { capture, image_len: 1000 });
+        Ok(())
+    }
+
+    fn stop(&mut self, state: State, event: RankEvent) {
+        self.state = state;
+        self.link.events.push_back(event);
+    }
+
+    fn next_turn(&mut self, state: State, delay: Duration, env: &mut Env) {
+        self.state = state;
+        self.turn += 1;
+        env.tell(self.node, delay, Event::Run { life: self.life, turn: self.turn });
+    }
+}

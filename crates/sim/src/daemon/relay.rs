@@ -1,0 +1,129 @@
+//! Passes what a rank has done to the `Machine`, in the order that the protocol asks of a daemon.
+//!
+//! Output comes by a pipe, apart from the reports. So the daemon reads the output, then the note of
+//! the latest missed poll, then the reports, and only then passes on a receipt for the miss, and the
+//! output. The rank may run between any two of those readings.
+
+use super::Daemon;
+use super::link::Link;
+use super::process::State;
+use crate::Bug;
+use crate::checkers::Fact;
+use crate::env::{Env, trace};
+use regrow_protocol::machine::RankEvent;
+use regrow_protocol::message::Pressure;
+use regrow_protocol::rank::Report;
+use regrow_protocol::receipt::{Call, Receipt};
+use regrow_protocol::{Destination, Life};
+
+pub struct Relay {
+    pub is_due: bool,
+    /// Read from the pipe, and not yet passed on.
+    output: Vec<(Destination, Vec<u8>)>,
+    /// The note, once it has been read after `output`.
+    note: Option<Option<Call>>,
+    receipted: Option<Call>,
+    pressure: Pressure,
+}
+
+impl Default for Relay {
+    fn default() -> Relay {
+        Relay { is_due: false, output: Vec::new(), note: None, receipted: None, pressure: Pressure::None }
+    }
+}
+
+impl Relay {
+    pub fn has_news(&self, link: &Link) -> bool {
+        !(link.events.is_empty() && link.pipe.is_empty() && self.output.is_empty())
+            || link.inbox_has_room
+            || link.pressure() != self.pressure
+    }
+}
+
+impl Daemon {
+    pub(super) fn relay(&mut self, life: Life, env: &mut Env) {
+        let Some(process) = self.here.process(life) else { return };
+        process.relay.is_due = false;
+        let pressure = process.link.pressure();
+        let has_changed = std::mem::replace(&mut process.relay.pressure, pressure) != pressure;
+        if std::mem::take(&mut process.link.inbox_has_room) {
+            env.count("full inboxes");
+            self.pass(life, RankEvent::InboxHasRoom, env);
+        }
+        if has_changed {
+            if pressure == Pressure::Full {
+                env.count("full logs");
+            }
+            self.pass(life, RankEvent::Pressure(pressure), env);
+        }
+        while self.relay_next(life, env) {}
+        let process = self.here.process(life).expect("only a roster stops a rank");
+        process.wake(State::Asleep, env);
+    }
+
+    /// Takes one step, and says whether to take another.
+    fn relay_next(&mut self, life: Life, env: &mut Env) -> bool {
+        let is_congested = self.machine.is_congested(life.rank);
+        let process = self.here.process(life).expect("only a roster stops a rank");
+        let (link, relay) = (&mut process.link, &mut process.relay);
+        if is_congested {
+            env.count("congested ranks");
+            process.is_held_up = true;
+            return false;
+        }
+        let reads_output = relay.output.is_empty() && !link.pipe.is_empty();
+        if reads_output || !relay.output.is_empty() && relay.note.is_none() {
+            if reads_output {
+                relay.output = std::mem::take(&mut link.pipe);
+            } else {
+                relay.note = Some(link.note);
+            }
+            let is_overtaken = env.dice.one_in(4);
+            if is_overtaken {
+                process.call_daemon(env);
+            }
+            return !is_overtaken;
+        }
+        // A rank stands still after any other event, and all of its output must be read before that one.
+        let is_routine = |event: &mut _| matches!(event, RankEvent::Report(_) | RankEvent::Appended { .. });
+        if let Some(event) = link.events.pop_front_if(is_routine) {
+            self.pass(life, event, env);
+        } else if let Some(note) = relay.note.take() {
+            let output = std::mem::take(&mut relay.output);
+            output.iter().for_each(|(to, bytes)| link.stream(*to).bytes.extend(bytes));
+            let is_new = std::mem::replace(&mut relay.receipted, note) != note;
+            if let Some(through) = note.filter(|_| is_new && !env.has(Bug::ForgetMisses)) {
+                self.pass(life, RankEvent::Report(Report::Receipt(Receipt::Missed { through })), env);
+            }
+            for (to, bytes) in output {
+                self.pass(life, RankEvent::Appended { to, len: bytes.len() as u64 }, env);
+            }
+        } else if let Some(event) = link.events.pop_front() {
+            if let RankEvent::Captured { .. } = event {
+                process.must_capture = false;
+                process.wake(State::Captured, env);
+            }
+            self.pass(life, event, env);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn pass(&mut self, life: Life, event: RankEvent, env: &mut Env) {
+        trace!(env, "{:?} <- {life:?} {event:?}", self.here.id);
+        match event {
+            RankEvent::Report(Report::Receipt(ref receipt)) => env.observe(Fact::Receipt { life, receipt }),
+            RankEvent::Report(Report::Throttle(_)) => env.count("throttles"),
+            RankEvent::Exited(_) => env.observe(Fact::Closed(life.rank)),
+            RankEvent::Appended { to, len } => {
+                let stream = self.here.process(life).expect("it has just appended").link.stream(to);
+                let at = stream.announced;
+                stream.announced += len;
+                env.observe(Fact::Appended { life, to, at, bytes: stream.read(at..at + len) });
+            }
+            _ => {}
+        }
+        self.drive(env, |machine, now, world| machine.handle_rank(life.rank, event, now, world));
+    }
+}

@@ -1,0 +1,214 @@
+//! The [`World`] of a simulated machine. Each call is carried out, and shown to the checkers.
+
+use super::Premises;
+use super::process::{Process, State};
+use super::vault::Checkpoint;
+use crate::checkers::Fact;
+use crate::env::{Env, Event};
+use crate::{Bug, Moment, consensus, console};
+use regrow_protocol::machine::{LEASE, Manifest, Peer, World};
+use regrow_protocol::message::Message;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub struct Surroundings<'a> {
+    pub here: &'a mut Premises,
+    pub env: &'a mut Env,
+}
+
+fn hosted(here: &mut Premises, rank: Rank) -> &mut Process {
+    here.processes.get_mut(&rank).expect("the protocol names only ranks that it has started")
+}
+
+impl Surroundings<'_> {
+    fn reach(&mut self, moment: Moment, rank: Rank) {
+        self.env.reach(moment, self.here.node, rank);
+    }
+
+    /// Takes bytes out of the sender log, for others to see.
+    fn expose(&mut self, rank: Rank, to: Destination, range: Range<u64>) -> Vec<u8> {
+        let process = hosted(self.here, rank);
+        let (life, at, bytes) = (process.life, range.start, process.link.stream(to).read(range));
+        self.env.observe(Fact::Shipped { life, to, at, bytes });
+        bytes.to_vec()
+    }
+}
+
+impl World for Surroundings<'_> {
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        match *message {
+            Message::Saved { writer, end, .. } => {
+                self.env.observe(Fact::Acknowledged { logger: self.here.id, life: writer.life, end });
+            }
+            Message::Seal { by } => self.reach(Moment::Seal, by.rank),
+            Message::Read { by, .. } => self.reach(Moment::Read, by.rank),
+            _ => {}
+        }
+        self.env.transmit(self.here.peer(), to, message.clone(), body.to_vec());
+    }
+
+    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+        let message = Message::Payload { from, to: stream, at: range.start };
+        let body = self.expose(from.rank, stream, range);
+        self.env.transmit(self.here.peer(), to, message, body);
+        self.reach(Moment::Ship, from.rank);
+    }
+
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Mark {
+        let lie = self.here.overheard.iter().rfind(|mark| mark.position == end).copied();
+        lie.unwrap_or_else(|| {
+            start.after(hosted(self.here, rank).link.stream(stream).read(start.position..end))
+        })
+    }
+
+    fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
+        self.env.observe(Fact::Freed { rank, to: stream, end });
+        let process = hosted(self.here, rank);
+        process.link.free(stream, end);
+        process.call_daemon(self.env);
+    }
+
+    fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        if !self.here.vault.is_full {
+            let (at, bytes) = (range.start, self.expose(rank, stream, range));
+            self.env.count("output left for a later console");
+            self.env
+                .after(Duration::ZERO, Event::Console(console::Event::Left { rank, to: stream, at, bytes }));
+        }
+        !self.here.vault.is_full
+    }
+
+    fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
+        let process = hosted(self.here, rank);
+        let fits = process.link.deliver(source, bytes, end);
+        if fits {
+            self.env.observe(Fact::Delivered { life: process.life, source, bytes, end: end.position });
+            process.wake(State::Asleep, self.env);
+        }
+        fits
+    }
+
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
+        let from = checkpoint.map(|id| {
+            let fetched = self.here.vault.fetched.remove(&life.rank).expect("it has been fetched");
+            self.here.vault.pinned.insert(life.rank, (id, fetched.clone()));
+            fetched
+        });
+        let script = if self.env.has(Bug::IgnoreReceipts) { &[] } else { receipts };
+        let process = Process::start(life, self.here.node, from.as_deref(), script, self.env);
+        let manifest = from.as_ref().map(|from| &from.manifest);
+        let has_exited = manifest.is_some_and(|manifest| manifest.exit.is_some());
+        let taken = (!has_exited).then_some(&process.link.taken[..]);
+        self.env.observe(Fact::Started {
+            life,
+            at: manifest.map_or(ORIGIN, |manifest| manifest.receipts),
+            receipts,
+            taken,
+            tails: manifest.map_or(&[], |manifest| &manifest.tails),
+        });
+        if let Some(id) = checkpoint {
+            self.env.observe(Fact::Pinned { id, taken });
+            self.env.count(if has_exited {
+                "restarts after a last checkpoint"
+            } else {
+                "restarts from a checkpoint"
+            });
+        } else if life.incarnation > 0 {
+            self.env.count("restarts from the beginning");
+        }
+        self.here.processes.insert(life.rank, process);
+        self.reach(if life.incarnation == 0 { Moment::Launch } else { Moment::Restart }, life.rank);
+        true
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        if let Some(process) = self.here.processes.remove(&rank) {
+            self.env.observe(Fact::Stopped(process.life));
+        }
+        self.here.vault.pinned.remove(&rank);
+        self.here.vault.fetched.remove(&rank);
+    }
+
+    fn permit_effect(&mut self, rank: Rank, until: Time) {
+        let excess = if self.env.has(Bug::LongLease) { 2 * LEASE } else { Duration::ZERO };
+        let until = until + excess - self.here.clock;
+        let process = hosted(self.here, rank);
+        self.env.observe(Fact::Leased { life: process.life, until });
+        self.env.count("leases");
+        process.wake(State::AwaitingLease, self.env);
+        self.reach(Moment::Lease, rank);
+    }
+
+    fn request_capture(&mut self, rank: Rank) {
+        let process = hosted(self.here, rank);
+        process.must_capture = true;
+        process.wake(State::Asleep, self.env);
+        self.reach(Moment::Capture, rank);
+    }
+
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        let Process { link, program, .. } = hosted(self.here, id.rank);
+        let (mut manifest, mut tails) = (manifest.clone(), Vec::new());
+        for tail in &mut manifest.tails {
+            let mut bytes = link.stream(tail.stream).read(tail.base.position..tail.end).to_vec();
+            if self.env.has(Bug::LeaveTailOut) {
+                tail.base = tail.base.after(&std::mem::take(&mut bytes));
+            }
+            tails.push(bytes);
+        }
+        self.env.observe(Fact::Pinned { id, taken: manifest.exit.is_none().then_some(&link.taken) });
+        let checkpoint = Checkpoint { manifest, program: program.clone(), taken: link.taken.clone(), tails };
+        let earlier = self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint)));
+        assert!(earlier.is_none(), "a rank has one pinned checkpoint at most");
+        self.reach(Moment::Pin, id.rank);
+    }
+
+    fn unpin(&mut self, rank: Rank) {
+        self.here.vault.pinned.remove(&rank);
+        self.env.count("durable checkpoints");
+        self.reach(Moment::Durable, rank);
+    }
+
+    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+        let (pinned, checkpoint) = self.here.vault.pinned[&id.rank].clone();
+        assert_eq!(pinned, id, "only the pinned checkpoint is deposited");
+        self.env.observe(Fact::Deposited(id));
+        self.here.send_copy(id, checkpoint, to, self.env);
+        self.reach(Moment::Deposit, id.rank);
+    }
+
+    fn forward(&mut self, id: CheckpointId, to: MachineId) {
+        if let Ok(checkpoint) = self.here.read_copy(id, self.env) {
+            self.env.count("forwarded copies");
+            self.here.send_copy(id, checkpoint, to, self.env);
+        }
+        self.reach(Moment::Forward, id.rank);
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+        self.here.ask_for_copy(id, from, self.env);
+        self.reach(Moment::Fetch, id.rank);
+    }
+
+    fn remove(&mut self, id: CheckpointId) {
+        if !self.env.has(Bug::HoardCheckpoints) {
+            self.here.vault.copies.remove(&id);
+        }
+    }
+
+    fn propose(&mut self, proposal: Proposal) {
+        match proposal {
+            Proposal::Exited { life, .. } => {
+                self.env.observe(Fact::Exited { life, record: &hosted(self.here, life.rank).program.record });
+            }
+            Proposal::Settled { .. } if self.env.has(Bug::NeverSettle) => return,
+            Proposal::Settled { life, .. } => self.reach(Moment::Settle, life.rank),
+            Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
+            _ => {}
+        }
+        self.env.after(Duration::ZERO, Event::Consensus(consensus::Event::Propose(self.here.node, proposal)));
+    }
+}

@@ -1,0 +1,59 @@
+//! How many more machines may fail, if the job is to be held to its promise.
+//!
+//! The job's own `can_lose` decides. So each run also tests that it never claims too much.
+
+use crate::Sim;
+use crate::daemon::Daemon;
+use regrow_protocol::MachineId;
+use std::collections::BTreeSet;
+
+impl Sim {
+    pub(crate) fn budget(&self) -> usize {
+        let (scenario, impaired) = (&self.env.scenario, self.impaired());
+        let k = scenario.replicas;
+        let claimed = match self.ledger().filter(|ledger| ledger.has_started()) {
+            Some(ledger) => ledger.can_lose(&impaired) as usize,
+            None if scenario.odd_platform => 0,
+            None => self.most_losses(scenario.machines).saturating_sub(impaired.len()),
+        };
+        claimed.min((k - 1).saturating_sub(impaired.len()))
+    }
+
+    /// What a whole job on this many machines should be able to lose.
+    pub(crate) fn most_losses(&self, machines: usize) -> usize {
+        let k = self.env.scenario.replicas;
+        let minority = if self.env.scenario.real_control { machines.saturating_sub(1) / 2 } else { k };
+        (k - 1).min(machines.saturating_sub(k)).min(minority)
+    }
+
+    /// The machines that have failed in some way, and that the job still counts on.
+    pub(crate) fn impaired(&self) -> BTreeSet<MachineId> {
+        let roster = self.ledger().map(|ledger| ledger.roster()).filter(|roster| roster.version > 0);
+        let is_impaired = |daemon: &&Daemon| {
+            // A verdict may still be on its way when a machine comes back.
+            let is_convalescent = self.nemesis.convalescent.get(&daemon.here.node) > Some(&self.env.now);
+            let has_failed = self.env.network.is_silent(daemon.here.node) || daemon.here.vault.has_damage();
+            match roster.map(|roster| roster.machines.get(&daemon.here.id)) {
+                Some(Some(machine)) => !machine.lost && (has_failed || is_convalescent),
+                Some(None) => is_convalescent || has_failed && !self.env.network.is_dead(daemon.here.node),
+                None => has_failed || is_convalescent,
+            }
+        };
+        self.daemons.iter().filter(is_impaired).map(|daemon| daemon.here.id).collect()
+    }
+
+    /// Whether the job is owed survival of the loss of a rack: it is whole, and spread over three.
+    pub(crate) fn can_lose_rack(&self, rack: &str) -> bool {
+        let Some(ledger) = self.ledger().filter(|ledger| ledger.has_started()) else { return false };
+        let (roster, k) = (ledger.roster(), self.env.scenario.replicas);
+        let live = || roster.machines.values().filter(|machine| !machine.lost);
+        let voters = ledger.voting_machines();
+        let voters_in_rack = voters.iter().filter(|voter| roster.machines[voter].rack == rack).count();
+        k > 1
+            && self.budget() == k - 1
+            && roster.ranks.iter().all(|placement| placement.sets.len() == 1)
+            && live().map(|machine| &machine.rack).collect::<BTreeSet<_>>().len() >= 3
+            && live().filter(|machine| machine.rack != rack).count() >= k
+            && (voters.is_empty() || 2 * voters_in_rack < voters.len())
+    }
+}

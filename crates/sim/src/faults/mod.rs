@@ -1,0 +1,159 @@
+//! What can go wrong, and when. A seed draws a list of these, and [`Nemesis`] works through it.
+
+mod budget;
+mod nemesis;
+
+pub(crate) use nemesis::{Event, Nemesis};
+
+use crate::Cut;
+use crate::dice::Dice;
+use regrow_protocol::Rank;
+use std::time::Duration;
+
+/// Faults that take machines away take only as many as the job says that it can lose, unless noted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Machines die at once, with their disks.
+    LoseMachines,
+    /// Every machine of a rack dies, if there are three racks and the job is whole.
+    LoseRack,
+    /// A machine dies, and a new daemon starts on it at once.
+    Restart,
+    Pause,
+    CutOff(Cut),
+    /// More machines than the job can lose are cut off, and healed before it gives up on them.
+    Partition,
+    /// SIGKILL for any one rank.
+    CrashAnyRank,
+    CrashRank(Rank),
+    ResetLinks,
+    DamageCopies,
+    FillDisks,
+    SlowDisks,
+    KillConsole,
+    /// Beyond the limits: k or more machines die at once.
+    Massacre,
+    /// Beyond the limits: a rank crashes, and no copy of its checkpoints is intact.
+    DamageEveryCopy,
+    /// Beyond the limits: the only machine of its platform dies.
+    LoseOddMachine,
+}
+
+/// A point in the protocol at which a fault is most likely to hurt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    Launch,
+    Ship,
+    Lease,
+    Exit,
+    // The stages of a checkpoint.
+    Capture,
+    Pin,
+    Deposit,
+    Stored,
+    Durable,
+    // The stages of a recovery, and of the repair after it.
+    Seal,
+    Fetch,
+    Read,
+    Restart,
+    CatchUp,
+    Forward,
+    Settle,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    After(Duration),
+    /// At this moment, after letting some like it pass. If it does not come soon, the fault strikes anyway.
+    At(Moment, usize),
+    /// As soon as the job can lose a machine.
+    Repaired,
+}
+
+impl Fault {
+    pub fn name(self) -> &'static str {
+        match self {
+            Fault::LoseMachines => "fault: machines lost",
+            Fault::LoseRack => "fault: rack lost",
+            Fault::Restart => "fault: machine restarted",
+            Fault::Pause => "fault: machines paused",
+            Fault::CutOff(Cut::Both) => "fault: machines cut off",
+            Fault::CutOff(Cut::Deaf | Cut::Mute) => "fault: machines cut off one way",
+            Fault::CutOff(Cut::Control) => "fault: machines cut off from the control plane",
+            Fault::Partition => "fault: too many cut off, then healed",
+            Fault::CrashAnyRank | Fault::CrashRank(_) => "fault: rank crashed",
+            Fault::ResetLinks => "fault: links reset",
+            Fault::DamageCopies => "fault: copies damaged",
+            Fault::FillDisks => "fault: disks full",
+            Fault::SlowDisks => "fault: disks slow",
+            Fault::KillConsole => "fault: console killed",
+            Fault::Massacre => "fault: too many lost",
+            Fault::DamageEveryCopy => "fault: every copy damaged",
+            Fault::LoseOddMachine => "fault: no matching machine left",
+        }
+    }
+}
+
+const SURVIVABLE: [Fault; 22] = {
+    use Fault::*;
+    [
+        LoseMachines,
+        LoseMachines,
+        LoseMachines,
+        LoseMachines,
+        LoseRack,
+        Restart,
+        Pause,
+        Pause,
+        CutOff(Cut::Both),
+        CutOff(Cut::Deaf),
+        CutOff(Cut::Mute),
+        CutOff(Cut::Control),
+        CutOff(Cut::Control),
+        Partition,
+        CrashAnyRank,
+        CrashAnyRank,
+        CrashAnyRank,
+        ResetLinks,
+        DamageCopies,
+        FillDisks,
+        SlowDisks,
+        KillConsole,
+    ]
+};
+
+const IN_ANY_RUN: [Moment; 9] = {
+    use Moment::*;
+    [Launch, Ship, Lease, Exit, Capture, Pin, Deposit, Stored, Durable]
+};
+
+const AFTER_A_FAULT: [Moment; 7] = {
+    use Moment::*;
+    [Seal, Fetch, Read, Restart, CatchUp, Forward, Settle]
+};
+
+pub(crate) fn trigger(dice: &mut Dice) -> Trigger {
+    match dice.below(3) {
+        0 => Trigger::After(dice.millis(1, 1000)),
+        _ => Trigger::At(dice.pick(&IN_ANY_RUN), dice.scale(1, 16) - 1),
+    }
+}
+
+/// A few faults of any kind, often aimed at the recovery from the one before.
+pub(crate) fn assortment(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+    let count = dice.between(1, 6);
+    let draw = |index| {
+        let in_recovery = index > 0 && dice.one_in(2);
+        let when =
+            if in_recovery { Trigger::At(dice.pick(&AFTER_A_FAULT), dice.below(3)) } else { trigger(dice) };
+        (when, dice.pick(&SURVIVABLE))
+    };
+    (0..count).map(draw).collect()
+}
+
+/// One loss after another, each as soon as the job claims that it can take it.
+pub(crate) fn succession(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+    let kinds = [Fault::LoseMachines, Fault::LoseMachines, Fault::Restart, Fault::CutOff(Cut::Control)];
+    (0..dice.scale(10, 84)).map(|_| (Trigger::Repaired, dice.pick(&kinds))).collect()
+}

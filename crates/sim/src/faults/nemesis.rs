@@ -1,0 +1,280 @@
+//! Carries out a scenario's faults, one after another, and then heals everything.
+
+use super::{Fault, Trigger};
+use crate::checkers::Fact;
+use crate::consensus::member;
+use crate::env::{self, trace};
+use crate::network::{Health, Node, node};
+use crate::{Cut, Sim, Weather, daemon};
+use regrow_protocol::{Rank, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const SIGKILL: i32 = 9;
+
+#[derive(Debug)]
+pub enum Event {
+    /// The next fault strikes, by preference at this machine and rank.
+    Strike(Option<(Node, Rank)>),
+    /// The fault with this index has waited long enough for its moment.
+    GiveUp(usize),
+    /// Looks whether the job can lose a machine yet, this many more times.
+    Stalk(usize),
+    /// A pause or a cut ends.
+    Release(Node),
+    MendDisk(Node),
+    ReviveConsole,
+    /// A machine finds that it has been declared lost.
+    Dismiss(Node),
+    /// A new daemon comes for a dead one: under the same name, or on another machine in its rack.
+    Replace {
+        dead: Node,
+        same_name: bool,
+    },
+    ClearWeather,
+}
+
+#[derive(Default)]
+pub struct Nemesis {
+    next: usize,
+    /// Until when each machine that has failed may yet be declared lost for it.
+    pub convalescent: BTreeMap<Node, Time>,
+    /// When the last of the mending that has been scheduled is done.
+    mended: Time,
+    /// When nothing was wrong any more.
+    pub healed: Option<Time>,
+}
+
+impl Sim {
+    pub(crate) fn arm(&mut self) {
+        let env = &mut self.env;
+        let (delay, event) = match env.scenario.faults.get(self.nemesis.next) {
+            Some(&(Trigger::After(delay), _)) => (delay, Event::Strike(None)),
+            Some(&(Trigger::At(moment, to_pass), _)) => {
+                env.ambush = Some((moment, to_pass));
+                let patience = env.dice.millis(100, 1000)
+                    + env.scenario.failure_timeout * u32::from(self.nemesis.next > 0);
+                (patience, Event::GiveUp(self.nemesis.next))
+            }
+            Some((Trigger::Repaired, _)) => (env.dice.millis(1, 500), Event::Stalk(400)),
+            None => {
+                (self.nemesis.mended.saturating_sub(env.now) + env.dice.millis(1, 2000), Event::ClearWeather)
+            }
+        };
+        env.after(delay, env::Event::Faults(event));
+    }
+
+    pub(crate) fn handle_fault(&mut self, event: Event) {
+        trace!(self.env, "faults: {event:?}");
+        match event {
+            Event::GiveUp(index) if index != self.nemesis.next || self.env.ambush.take().is_none() => {}
+            Event::Stalk(left @ 1..) if self.budget() == 0 => {
+                self.env.after(Duration::from_millis(50), env::Event::Faults(Event::Stalk(left - 1)));
+            }
+            Event::GiveUp(_) | Event::Stalk(_) => self.handle_fault(Event::Strike(None)),
+            Event::Strike(aim) => {
+                let (_, fault) = self.env.scenario.faults[self.nemesis.next];
+                if self.end().is_none() && self.strike(fault, aim) {
+                    trace!(self.env, "struck: {fault:?}");
+                    self.env.count(fault.name());
+                }
+                self.nemesis.next += 1;
+                self.arm();
+            }
+            Event::Release(node) => self.release(node),
+            Event::MendDisk(node) => {
+                let vault = &mut self.daemons[node].here.vault;
+                (vault.is_full, vault.is_slow) = (false, false);
+            }
+            Event::ReviveConsole => self.console.revive(&mut self.env),
+            Event::Dismiss(node) if self.env.network.is_dead(node) => {}
+            Event::Dismiss(node) => {
+                self.env.count("zombies dismissed");
+                self.kill(node, true);
+                self.maybe_replace(node);
+            }
+            Event::Replace { .. } if self.end().is_some() => {}
+            Event::Replace { dead, same_name } => {
+                self.env.count("machines joined");
+                self.replace(dead, same_name);
+            }
+            Event::ClearWeather => {
+                self.env.network.weather = Weather::default();
+                self.nemesis.healed = Some(self.env.now);
+            }
+        }
+    }
+
+    /// Says whether there was anything to strike.
+    fn strike(&mut self, fault: Fault, aim: Option<(Node, Rank)>) -> bool {
+        let mut victims = self.candidates(aim);
+        let Some(&first) = victims.first() else { return false };
+        let (k, budget, dice) = (self.env.scenario.replicas, self.budget(), &mut self.env.dice);
+        let count = match fault {
+            Fault::LoseMachines | Fault::Pause | Fault::CutOff(_) | Fault::DamageCopies => {
+                dice.between(1, k).min(budget)
+            }
+            Fault::Restart => budget.min(1),
+            Fault::Partition | Fault::Massacre => dice.between(k, k + 2),
+            Fault::FillDisks | Fault::SlowDisks | Fault::ResetLinks => dice.between(1, victims.len()),
+            _ => victims.len(),
+        };
+        victims.truncate(count);
+        let timeout = self.env.scenario.failure_timeout;
+        let lasts = if dice.one_in(3) { dice.up_to(timeout) } else { timeout + dice.millis(50, 4000) };
+        let any_rank = dice.below(self.env.scenario.workload.ops.len()) as Rank;
+        let rank = aim.map_or(any_rank, |(_, rank)| rank);
+        match fault {
+            Fault::LoseMachines => self.lose(&victims),
+            Fault::LoseRack => {
+                let rack = self.daemons[first].description.rack.clone();
+                let is_owed = self.can_lose_rack(&rack);
+                victims.retain(|&victim| is_owed && self.daemons[victim].description.rack == rack);
+                self.lose(&victims);
+            }
+            Fault::Restart => victims.iter().for_each(|&dead| {
+                self.kill(dead, false);
+                let delay = self.env.dice.millis(1, 200);
+                self.mend(delay, Event::Replace { dead, same_name: true });
+            }),
+            Fault::Pause => self.silence(&victims, None, Some(lasts)),
+            Fault::CutOff(cut) => self.silence(&victims, Some(cut), Some(lasts)),
+            // Machines that are already dead would make the wait longer than the cut.
+            Fault::Partition if !self.impaired().is_empty() => return false,
+            Fault::Partition => self.silence(&victims, Some(Cut::Both), Some(lasts)),
+            Fault::CrashAnyRank => return self.crash(rank),
+            Fault::CrashRank(rank) => return self.crash(rank),
+            Fault::ResetLinks => victims.iter().for_each(|&victim| {
+                self.env.network.sites[victim].reset = self.env.now;
+                self.break_connections(victim);
+            }),
+            Fault::DamageCopies => victims.retain(|&victim| self.daemons[victim].here.vault.damage(|_| true)),
+            Fault::FillDisks | Fault::SlowDisks => victims.iter().for_each(|&victim| {
+                let vault = &mut self.daemons[victim].here.vault;
+                *(if fault == Fault::FillDisks { &mut vault.is_full } else { &mut vault.is_slow }) = true;
+                self.mend(lasts, Event::MendDisk(victim));
+            }),
+            Fault::KillConsole => {
+                self.console.die(&mut self.env);
+                self.mend(lasts, Event::ReviveConsole);
+            }
+            Fault::Massacre => {
+                self.env.observe(Fact::BeyondLimits);
+                self.lose(&victims);
+            }
+            Fault::DamageEveryCopy => {
+                self.env.observe(Fact::BeyondLimits);
+                victims.retain(|&victim| self.daemons[victim].here.vault.damage(|id| id.rank == rank));
+                self.crash(rank);
+            }
+            Fault::LoseOddMachine => {
+                self.env.observe(Fact::BeyondLimits);
+                self.lose(&[0]);
+            }
+        }
+        !victims.is_empty()
+    }
+
+    /// The machines that are well, in random order, but often with those first that matter most to `aim`.
+    fn candidates(&mut self, aim: Option<(Node, Rank)>) -> Vec<Node> {
+        let mut nodes: Vec<Node> =
+            (0..self.daemons.len()).filter(|&n| !self.env.network.is_silent(n)).collect();
+        self.env.dice.shuffle(&mut nodes);
+        let (replicas_first, aimed_first) = (self.env.dice.percent(75), self.env.dice.percent(70));
+        let leader_first = self.env.dice.one_in(4);
+        if let Some((aimed, rank)) = aim {
+            let placement = self.daemons[aimed].machine.roster().placement(rank);
+            let members = || placement.iter().flat_map(|p| &p.sets).flat_map(|set| set.members.iter());
+            let is_replica = |candidate: Node| members().any(|&member| node(member) == candidate);
+            nodes.sort_by_key(|&n| (!(aimed_first && n == aimed), !(replicas_first && is_replica(n))));
+        }
+        let leads =
+            |n: Node| self.daemons[n].member.as_ref().is_some_and(|member| member.control.is_leader());
+        nodes.sort_by_key(|&n| !(leader_first && leads(n)));
+        nodes
+    }
+
+    pub(crate) fn lose(&mut self, victims: &[Node]) {
+        let refuses = self.env.dice.one_in(3);
+        for &victim in victims {
+            if !self.env.network.is_dead(victim) {
+                self.kill(victim, refuses);
+                self.maybe_replace(victim);
+            }
+        }
+    }
+
+    pub(crate) fn kill(&mut self, victim: Node, refuses: bool) {
+        trace!(self.env, "{:?} dies", self.daemons[victim].here.id);
+        self.env.network.sites[victim].health = Health::Dead { refuses };
+        self.note_failure(victim);
+        if refuses {
+            self.break_connections(victim);
+        }
+    }
+
+    /// Pauses machines, or cuts them off together.
+    pub(crate) fn silence(&mut self, victims: &[Node], cut: Option<Cut>, lasts: Option<Duration>) {
+        let side = self.env.dice.any();
+        for &victim in victims {
+            trace!(self.env, "{:?} falls silent: {cut:?} for {lasts:?}", self.daemons[victim].here.id);
+            match cut {
+                Some(cut) => self.env.network.sites[victim].cut = Some((cut, side)),
+                None => self.env.network.sites[victim].health = Health::Paused,
+            }
+            self.note_failure(victim);
+            lasts.into_iter().for_each(|lasts| self.mend(lasts, Event::Release(victim)));
+        }
+    }
+
+    pub(crate) fn release(&mut self, node: Node) {
+        let site = &mut self.env.network.sites[node];
+        site.cut = None;
+        if site.health == Health::Paused {
+            site.health = Health::Up;
+        }
+        self.note_failure(node);
+        for event in std::mem::take(&mut self.daemons[node].backlog) {
+            self.env.tell(node, Duration::ZERO, event);
+        }
+    }
+
+    pub(crate) fn crash(&mut self, rank: Rank) -> bool {
+        let Some(home) = self.home(rank).filter(|&home| self.env.network.sites[home].health == Health::Up)
+        else {
+            return false;
+        };
+        let process = self.daemons[home].here.processes.get_mut(&rank).filter(|process| process.is_alive());
+        process.map(|process| process.kill(SIGKILL, &mut self.env)).is_some()
+    }
+
+    fn note_failure(&mut self, node: Node) {
+        let scenario = &self.env.scenario;
+        let grace = if scenario.real_control { scenario.failure_timeout } else { 2 * scenario.deliberation };
+        self.nemesis.convalescent.insert(node, self.env.now + grace);
+        self.env.observe(Fact::Failed(self.daemons[node].here.id));
+    }
+
+    fn maybe_replace(&mut self, dead: Node) {
+        if self.env.dice.percent(self.env.scenario.replaced) {
+            let (delay, same_name) = (self.env.dice.millis(1, 3000), self.env.dice.one_in(2));
+            self.mend(delay, Event::Replace { dead, same_name });
+        }
+    }
+
+    /// Lets a real control plane hear that connections to this machine have closed.
+    fn break_connections(&mut self, victim: Node) {
+        let id = self.daemons[victim].here.id;
+        for other in (0..self.daemons.len()).filter(|&other| other != victim) {
+            if self.env.scenario.real_control && self.env.dice.one_in(2) {
+                let event = daemon::Event::Member(member::Event::Unreachable(id));
+                self.env.tell(other, self.env.scenario.latency, event);
+            }
+        }
+    }
+
+    fn mend(&mut self, delay: Duration, event: Event) {
+        self.nemesis.mended = self.nemesis.mended.max(self.env.now + delay);
+        self.env.after(delay, env::Event::Faults(event));
+    }
+}

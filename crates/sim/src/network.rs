@@ -1,0 +1,150 @@
+//! What lies between machines: how long a packet takes, and whether it arrives.
+
+use crate::dice::Dice;
+use regrow_protocol::machine::Peer;
+use regrow_protocol::{MachineId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Counts daemons in the order of their start. It is also the low bits of a daemon's id.
+pub type Node = usize;
+
+pub const NODE_BITS: u32 = 12;
+
+pub fn node(id: MachineId) -> Node {
+    id.0 as usize & ((1 << NODE_BITS) - 1)
+}
+
+/// The percentage of packets that meet each mishap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Weather {
+    pub lost: usize,
+    pub repeated: usize,
+    /// By a few others.
+    pub overtaken: usize,
+    /// By up to seconds.
+    pub delayed: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Both,
+    /// It hears nothing, but is heard.
+    Deaf,
+    /// It hears, but is not heard.
+    Mute,
+    /// Only the control plane is cut, so that a replaced rank goes on with a working data path.
+    Control,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Up,
+    Paused,
+    /// If only the daemon died, its port refuses connections. Otherwise there is silence.
+    Dead {
+        refuses: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plane {
+    Data,
+    Control,
+}
+
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub health: Health,
+    /// Machines that were cut off together share a number, and still reach each other.
+    pub cut: Option<(Cut, u64)>,
+    /// Whatever was on its way then is lost.
+    pub reset: Time,
+    /// Since when it has been connected to the present console.
+    pub console: Option<Time>,
+    /// The latest arrival on each connection from here, which later packets usually follow.
+    last_arrival: BTreeMap<Peer, Time>,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    latency: Duration,
+    pub sites: Vec<Site>,
+}
+
+impl Network {
+    pub fn new(weather: Weather, latency: Duration) -> Network {
+        Network { weather, latency, sites: Vec::new() }
+    }
+
+    pub fn add_site(&mut self) -> Node {
+        let last_arrival = BTreeMap::new();
+        self.sites.push(Site {
+            health: Health::Up,
+            cut: None,
+            reset: Time::ZERO,
+            console: None,
+            last_arrival,
+        });
+        self.sites.len() - 1
+    }
+
+    pub fn is_dead(&self, node: Node) -> bool {
+        matches!(self.sites[node].health, Health::Dead { .. })
+    }
+
+    pub fn is_silent(&self, node: Node) -> bool {
+        self.sites[node].health != Health::Up || self.sites[node].cut.is_some()
+    }
+
+    /// `None` stands for whatever is never cut off: the console, and the modelled consensus.
+    pub fn reaches(&self, from: Option<Node>, to: Option<Node>, plane: Plane) -> bool {
+        let [from, to] = [from, to].map(|end| self.sites[end?].cut);
+        let blocks = |cut: Option<(Cut, u64)>, one_way| {
+            cut.is_some_and(|(cut, _)| {
+                cut == Cut::Both || cut == one_way || cut == Cut::Control && plane == Plane::Control
+            })
+        };
+        from == to || !(blocks(from, Cut::Mute) || blocks(to, Cut::Deaf))
+    }
+
+    /// When the copies of a packet arrive. There may be none.
+    pub fn arrivals(&mut self, from: Peer, to: Peer, now: Time, dice: &mut Dice) -> [Option<Time>; 2] {
+        if from == to {
+            return [Some(now + Duration::from_micros(1)), None];
+        }
+        let Weather { lost, repeated, overtaken, delayed } = self.weather;
+        let mut at = now + self.latency + dice.up_to(self.latency);
+        if dice.percent(delayed) {
+            at += dice.millis(5, 3000);
+        } else if dice.percent(overtaken) {
+            at += dice.up_to(8 * self.latency);
+        } else if let Some(from) = end(from) {
+            let last = self.sites[from].last_arrival.entry(to).or_default();
+            at = at.max(*last);
+            *last = at;
+        }
+        [(!dice.percent(lost)).then_some(at), dice.percent(repeated).then(|| at + dice.micros(1, 2_000_000))]
+    }
+
+    /// Whether a packet of the data path that was `sent` earlier gets through now.
+    pub fn lets_through(&self, from: Peer, to: Peer, sent: Time, dice: &mut Dice) -> bool {
+        let (from, to) = (end(from), end(to));
+        let is_connected = |node: Node| {
+            let site = &self.sites[node];
+            sent >= site.reset && (from.and(to).is_some() || site.console.is_some_and(|since| sent >= since))
+        };
+        from == to
+            || self.reaches(from, to, Plane::Data)
+                && from.into_iter().chain(to).all(is_connected)
+                // A machine dies with some of its last words unsent.
+                && !(from.is_some_and(|from| self.is_dead(from)) && dice.one_in(2))
+    }
+}
+
+fn end(peer: Peer) -> Option<Node> {
+    match peer {
+        Peer::Machine(id) => Some(node(id)),
+        Peer::Console => None,
+    }
+}

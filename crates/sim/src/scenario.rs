@@ -1,0 +1,193 @@
+//! Everything that a run depends on, and how a seed draws it.
+
+use crate::dice::Dice;
+use crate::workload::{Op, Workload};
+use crate::{Bug, Fault, Trigger, Weather, faults};
+use regrow_control::Founder;
+use regrow_protocol::machine::{Exit, Limits};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    /// k.
+    pub replicas: usize,
+    pub protected: bool,
+    /// The last `spares` of them start with no ranks. Machine `i` is in rack `i % racks`.
+    pub machines: usize,
+    pub spares: usize,
+    pub racks: usize,
+    /// The first machine computes other bits than the rest, so nothing can stand in for it.
+    pub odd_platform: bool,
+    /// The percentage of dead machines for which another daemon comes.
+    pub replaced: usize,
+    /// Raft and gossip, rather than a model of them.
+    pub real_control: bool,
+    pub workload: Workload,
+
+    pub limits: Limits,
+    pub inbox_size: usize,
+    pub log_size: usize,
+    pub checkpoint_every: Duration,
+    pub failure_timeout: Duration,
+    pub wait_for_machines: Duration,
+
+    /// The least time that a packet takes. The most is twice that, in fair weather.
+    pub latency: Duration,
+    /// The longest that a rank and its daemon take to notice each other.
+    pub reaction: Duration,
+    /// The longest that a daemon gathers events before it flushes.
+    pub round: Duration,
+    /// The longest that a checkpoint takes to reach a healthy disk.
+    pub transfer: Duration,
+    /// The longest that the modelled consensus takes to decide, and again to spread the news.
+    pub deliberation: Duration,
+    pub clock_skew: Duration,
+
+    /// It clears once the last fault has struck.
+    pub weather: Weather,
+    /// Each trigger is armed when the fault before it has struck.
+    pub faults: Vec<(Trigger, Fault)>,
+    pub bug: Option<Bug>,
+    pub trace: bool,
+}
+
+impl Scenario {
+    /// A roomy cluster on which nothing goes wrong: one machine for each rank, and enough spares.
+    pub fn calm(workload: Workload, replicas: usize) -> Scenario {
+        let spares = 2 * replicas - 1;
+        Scenario {
+            seed: 0,
+            replicas,
+            protected: true,
+            machines: workload.ops.len() + spares,
+            spares,
+            racks: 1,
+            odd_platform: false,
+            replaced: 0,
+            real_control: false,
+            workload,
+            limits: Limits::default(),
+            inbox_size: 1 << 20,
+            log_size: 1 << 20,
+            checkpoint_every: Duration::from_secs(1 << 20),
+            failure_timeout: Duration::from_millis(600),
+            wait_for_machines: Duration::from_secs(20),
+            latency: Duration::from_micros(100),
+            reaction: Duration::from_micros(10),
+            round: Duration::ZERO,
+            transfer: Duration::from_millis(2),
+            deliberation: Duration::from_millis(2),
+            clock_skew: Duration::ZERO,
+            weather: Weather::default(),
+            faults: Vec::new(),
+            bug: None,
+            trace: false,
+        }
+    }
+
+    pub fn draw(seed: u64) -> Scenario {
+        let dice = &mut Dice::new(seed);
+        let replicas = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
+        let machines = dice.between(replicas + 1, 2 * replicas + 3);
+        let ranks = dice.scale(2, 7) as u32;
+        let real_control = dice.one_in(12);
+        let is_marathon = replicas > 1 && dice.one_in(100);
+        let (phases, pace) = if is_marathon { (60, 1000) } else { (dice.scale(2, 16), dice.scale(5, 400)) };
+        let log_size = dice.scale(if is_marathon { 1024 } else { 128 }, 4096);
+        let limits = draw_limits(dice, log_size);
+        let mut scenario = Scenario {
+            seed,
+            machines,
+            spares: dice.below(machines.min(4)),
+            racks: dice.pick(&[1, 2, 3, 3, 4]),
+            replaced: if is_marathon { 100 } else { dice.pick(&[0, 50, 100]) },
+            real_control,
+            inbox_size: limits.piece as usize * dice.scale(1, 16),
+            log_size,
+            limits,
+            checkpoint_every: dice.millis(if is_marathon { 500 } else { 40 }, 10_000),
+            failure_timeout: dice.millis(if real_control { 900 } else { 60 }, 3000),
+            latency: dice.micros(20, 4000),
+            reaction: dice.micros(2, 2000),
+            round: if dice.one_in(2) { Duration::ZERO } else { dice.micros(10, 2000) },
+            transfer: dice.millis(1, 200),
+            deliberation: dice.millis(1, 500),
+            clock_skew: if dice.one_in(2) { Duration::ZERO } else { Duration::from_secs(100) },
+            weather: draw_weather(dice),
+            ..Scenario::calm(Workload::draw(dice, ranks, phases, pace, log_size), replicas)
+        };
+        if is_marathon || dice.one_in(4) {
+            scenario.workload.linger(dice.below(ranks as usize) as u32);
+        }
+        scenario.faults = if is_marathon { faults::succession(dice) } else { faults::assortment(dice) };
+        if !is_marathon {
+            scenario.draw_misfortune(dice);
+        }
+        scenario
+    }
+
+    /// Now and then, adds something that no job can be expected to survive.
+    fn draw_misfortune(&mut self, dice: &mut Dice) {
+        let rank = dice.below(self.workload.ops.len());
+        let (rank, at) = (rank as u32, dice.below(self.workload.ops[rank].len() - 1));
+        let mut add = |fault, dice: &mut Dice| {
+            self.faults.insert(dice.between(0, self.faults.len()), (faults::trigger(dice), fault));
+        };
+        match dice.below(100) {
+            0..3 => add(Fault::Massacre, dice),
+            3 => add(Fault::DamageEveryCopy, dice),
+            4 => {
+                add(Fault::LoseOddMachine, dice);
+                self.odd_platform = true;
+            }
+            5..8 => {
+                add(Fault::CrashRank(rank), dice);
+                self.workload.insert(rank, at / 4, Op::Diverge);
+            }
+            8 => self.workload.insert(rank, at, Op::Crash),
+            9 => self.workload.insert(rank, at, Op::Exit(dice.pick(&[Exit::Abort(3), Exit::Early(3)]))),
+            10 => {
+                self.protected = false;
+                self.faults.retain(|(_, fault)| matches!(fault, Fault::ResetLinks | Fault::KillConsole));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn founders(&self) -> Vec<Founder> {
+        (0..self.machines).map(|slot| self.founder(slot, slot % self.racks)).collect()
+    }
+
+    /// The machine in a slot. Slots beyond the founders' are for those that join.
+    pub(crate) fn founder(&self, slot: usize, rack: usize) -> Founder {
+        Founder {
+            name: format!("n{slot}"),
+            address: SocketAddr::from(([10, 0, 0, 1], 1000 + slot as u16)),
+            rack: format!("r{rack}"),
+            slots: None,
+            spare: slot >= self.machines - self.spares,
+        }
+    }
+}
+
+/// Small enough to reach every bound, and not so small that a log's worth takes thousands of packets.
+fn draw_limits(dice: &mut Dice, log_size: usize) -> Limits {
+    let window = dice.scale(log_size / 16, log_size) as u64;
+    Limits {
+        piece: dice.scale(log_size / 16, log_size) as u64,
+        batch: dice.scale(8, 1024) as u64,
+        window: window..window * dice.scale(1, 16) as u64,
+        windows: window * dice.scale(1, 64) as u64,
+        receipts_in_flight: dice.scale(32, 4096) as u64,
+        unsaved: dice.scale(64, 8192) as u64,
+        receipts_per_checkpoint: dice.scale(64, 8192) as u64,
+    }
+}
+
+fn draw_weather(dice: &mut Dice) -> Weather {
+    let is_fair = dice.one_in(3);
+    let mut chance = |most| if is_fair || dice.one_in(2) { 0 } else { dice.scale(1, most) };
+    Weather { lost: chance(20), repeated: chance(20), overtaken: chance(40), delayed: chance(10) }
+}

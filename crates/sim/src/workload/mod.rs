@@ -1,0 +1,129 @@
+//! The programs that simulated ranks run: lists of [`Op`]s, interpreted over the real engine.
+
+mod phases;
+mod program;
+mod rehearsal;
+
+pub(crate) use program::{Letter, Program, Received, Record, Step, System};
+pub(crate) use rehearsal::failure_free;
+
+use regrow_protocol::machine::Exit;
+use regrow_protocol::rank::{Address, HowMany, Pattern};
+use regrow_protocol::{Destination, Rank};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// Indexed by rank.
+    pub ops: Vec<Arc<[Op]>>,
+    /// Whether all that a rank sends and prints depends on every earlier outcome of timing.
+    /// Otherwise the answer is the same in every run.
+    pub sensitive: bool,
+    /// Beyond this many bytes of unmatched messages, the engine throttles.
+    pub unmatched_limit: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    /// A synchronous send joins the open requests.
+    Send {
+        address: Address,
+        len: usize,
+        synchronous: bool,
+    },
+    /// Sends to the source of the latest message.
+    Reply {
+        context: u64,
+        len: usize,
+    },
+    /// Adds a receive to the open requests.
+    Post(Pattern),
+    /// Probes until a message fits, and then posts a receive for it.
+    Probe {
+        pattern: Pattern,
+        blocking: bool,
+    },
+    /// Probes once, and only notes the outcome.
+    Glance(Pattern),
+    /// Cancels the latest receive, and posts it again if that worked.
+    Cancel,
+    /// Forgets the latest request.
+    Forget,
+    /// Waits for the latest request.
+    Wait,
+    /// Asks about all open requests, until none is left.
+    Complete {
+        how_many: HowMany,
+        blocking: bool,
+    },
+    /// Reads a clock. A coarse one often has nothing new to say.
+    Clock {
+        coarse: bool,
+    },
+    Print(Destination),
+    /// Changes a file, for which it needs a lease.
+    Effect,
+    Compute(Duration),
+    /// Ends a step of the program: what has arrived now shapes what is sent.
+    Fold,
+    /// `MPI_Finalize`.
+    Finish,
+    /// Keeps the job alive until it has been healed and inspected.
+    Linger,
+    Exit(Exit),
+    /// A flaw: the state comes to depend on something that no receipt records.
+    Diverge,
+    /// A flaw: a segmentation fault, in every incarnation.
+    Crash,
+}
+
+impl Workload {
+    /// A program of the given ops for each rank, followed by printing its answer and an orderly exit.
+    pub fn of(ranks: impl IntoIterator<Item = Vec<Op>>) -> Workload {
+        let ending = [Op::Fold, Op::Print(Destination::Stdout), Op::Finish, Op::Exit(Exit::Orderly(0))];
+        let ops = ranks.into_iter().map(|ops| ops.into_iter().chain(ending).collect()).collect();
+        Workload { ops, sensitive: false, unmatched_limit: 1 << 20 }
+    }
+
+    /// In each step, every rank sends to the next, receives from any, prints, and computes for 10 ms.
+    pub fn ring(ranks: u32, steps: u64) -> Workload {
+        let step = |rank: Rank, context| {
+            [
+                Op::send((rank + 1) % ranks, context, 40),
+                Op::Post(Pattern { source: None, context, tag: None }),
+                Op::Wait,
+                Op::Fold,
+                Op::Print(Destination::Stdout),
+                Op::Compute(Duration::from_millis(10)),
+            ]
+        };
+        Workload::of((0..ranks).map(|rank| (0..steps).flat_map(|context| step(rank, context)).collect()))
+    }
+
+    pub fn ranks(&self) -> u32 {
+        self.ops.len() as u32
+    }
+
+    pub fn contains(&self, wanted: impl Fn(&Op) -> bool) -> bool {
+        self.ops.iter().flat_map(|ops| ops.iter()).any(wanted)
+    }
+
+    pub fn insert(&mut self, rank: Rank, at: usize, op: Op) {
+        let mut ops = self.ops[rank as usize].to_vec();
+        ops.insert(at, op);
+        self.ops[rank as usize] = ops.into();
+    }
+
+    /// Makes `rank` keep the job alive, once it has nothing else to do.
+    pub fn linger(&mut self, rank: Rank) {
+        self.insert(rank, self.ops[rank as usize].len() - 1, Op::Linger);
+    }
+}
+
+impl Op {
+    /// A standard send with tag 0.
+    pub fn send(to: Rank, context: u64, len: usize) -> Op {
+        Op::Send { address: Address { to, context, tag: 0 }, len, synchronous: false }
+    }
+}

@@ -1,0 +1,239 @@
+//! Draws a program that cannot deadlock on any correct MPI with enough buffering.
+//!
+//! It is a series of phases, each with its own context. In a phase every rank sends before it waits,
+//! and posts exactly the receives that its messages need, in one of many manners.
+
+use super::{Op, Workload};
+use crate::dice::Dice;
+use regrow_protocol::rank::{Address, HowMany, Pattern};
+use regrow_protocol::{Destination, Rank};
+
+#[derive(Clone, Copy)]
+struct Letter {
+    from: Rank,
+    to: Rank,
+    tag: i32,
+    len: usize,
+}
+
+struct Author<'a> {
+    dice: &'a mut Dice,
+    ops: Vec<Vec<Op>>,
+    /// The ranks that have not finished early.
+    active: Vec<Rank>,
+    context: u64,
+    log_size: usize,
+    /// The longest that a rank usually computes, in milliseconds.
+    pace: usize,
+    has_effects: bool,
+}
+
+impl Workload {
+    pub(crate) fn draw(dice: &mut Dice, ranks: u32, phases: usize, pace: usize, log_size: usize) -> Workload {
+        let mut author = Author {
+            ops: vec![Vec::new(); ranks as usize],
+            active: (0..ranks).collect(),
+            context: 0,
+            log_size,
+            pace,
+            has_effects: dice.one_in(3),
+            dice,
+        };
+        for left in (0..phases).rev() {
+            author.phase();
+            if author.active.len() > 2 && left < 10 && author.dice.one_in(8) {
+                author.active.remove(author.dice.below(author.active.len()));
+            }
+        }
+        let workload = Workload::of(author.ops);
+        Workload { sensitive: !dice.one_in(3), unmatched_limit: dice.scale(64, 8192), ..workload }
+    }
+}
+
+impl Author<'_> {
+    fn phase(&mut self) {
+        self.context += 1;
+        match self.dice.below(12) {
+            0 => self.serve(),
+            1 => self.flood(),
+            2 => {
+                let len = self.log_size + self.dice.below(self.log_size);
+                let (from, to) = (self.anyone(), self.anyone());
+                self.exchange(&[Letter { from, to, tag: 0, len }]);
+            }
+            3..=6 => {
+                let (active, shift) = (self.active.clone(), self.dice.between(1, 2));
+                let neighbours = active.iter().zip(active.iter().cycle().skip(shift));
+                let letters: Vec<_> = neighbours.map(|(&from, &to)| self.letter(from, to)).collect();
+                self.exchange(&letters);
+            }
+            7 => {
+                let root = self.anyone();
+                let letters: Vec<_> =
+                    self.active.clone().iter().map(|&from| self.letter(from, root)).collect();
+                self.exchange(&letters);
+            }
+            _ => {
+                let mut letters = Vec::new();
+                for _ in 0..self.dice.scale(1, 3 * self.active.len()) {
+                    let (from, to) = (self.anyone(), self.anyone());
+                    letters.push(self.letter(from, to));
+                }
+                self.exchange(&letters);
+            }
+        }
+        for rank in self.active.clone() {
+            self.push(rank, Op::Fold);
+            if self.dice.one_in(2) {
+                let time = self.dice.millis(1, self.pace);
+                self.push(rank, Op::Compute(time));
+            }
+        }
+    }
+
+    fn anyone(&mut self) -> Rank {
+        self.dice.pick(&self.active)
+    }
+
+    fn letter(&mut self, from: Rank, to: Rank) -> Letter {
+        let len = if self.dice.one_in(5) { 0 } else { self.dice.scale(1, 120) };
+        Letter { from, to, tag: self.dice.below(3) as i32, len }
+    }
+
+    /// A server answers requests in the order in which they happen to come.
+    fn serve(&mut self) {
+        let (server, context) = (self.anyone(), self.context);
+        self.context += 1;
+        for client in self.active.clone().into_iter().filter(|&client| client != server) {
+            for _ in 0..self.dice.below(3) {
+                self.push(client, Op::send(server, context, 8));
+                self.push(
+                    client,
+                    Op::Post(Pattern { source: Some(server), context: context + 1, tag: None }),
+                );
+                self.push(client, Op::Wait);
+                self.push(server, Op::Post(Pattern { source: None, context, tag: None }));
+                self.push(server, Op::Wait);
+                self.push(server, Op::Reply { context: context + 1, len: 16 });
+            }
+        }
+    }
+
+    /// One rank sends much, to one that is computing, or is waiting for what comes after.
+    fn flood(&mut self) {
+        let (from, to, context) = (self.anyone(), self.anyone(), self.context);
+        let letters: Vec<_> = (0..self.dice.scale(5, 40)).map(|_| self.letter(from, to)).collect();
+        for letter in &letters {
+            let address = Address { to, context, tag: letter.tag };
+            self.push(from, Op::Send { address, len: letter.len, synchronous: false });
+        }
+        if self.dice.one_in(2) {
+            let time = self.dice.millis(20, 1500);
+            self.push(to, Op::Compute(time));
+        }
+        if self.dice.one_in(2) {
+            // The flooded rank waits for a third, which waits for the end of the flood.
+            let third = self.anyone();
+            for (from, to) in [(from, third), (third, to)] {
+                self.context += 1;
+                self.push(from, Op::send(to, self.context, 4));
+                self.push(to, Op::Post(Pattern { source: Some(from), context: self.context, tag: None }));
+                self.push(to, Op::Wait);
+            }
+        }
+        let patterns = self.patterns(&letters, context, false);
+        self.receive_each(to, &patterns);
+    }
+
+    fn exchange(&mut self, letters: &[Letter]) {
+        // A forgotten receive may never be matched, so nobody may wait for its acknowledgement.
+        let forgetful = self.dice.one_in(10);
+        let synchronous = !forgetful && self.dice.one_in(3);
+        for rank in self.active.clone() {
+            let incoming: Vec<_> = letters.iter().copied().filter(|letter| letter.to == rank).collect();
+            let mut later = self.patterns(&incoming, self.context, forgetful);
+            let early = if self.dice.one_in(2) { self.dice.between(0, later.len()) } else { 0 };
+            for pattern in later.drain(..early) {
+                self.push(rank, Op::Post(pattern));
+                if forgetful && self.dice.one_in(2) {
+                    self.push(rank, Op::Forget);
+                }
+            }
+            for letter in letters.iter().filter(|letter| letter.from == rank) {
+                self.distract(rank);
+                let address = Address { to: letter.to, context: self.context, tag: letter.tag };
+                let synchronous = synchronous && self.dice.one_in(2);
+                self.push(rank, Op::Send { address, len: letter.len, synchronous });
+                if synchronous && self.dice.one_in(6) {
+                    self.push(rank, Op::Forget);
+                }
+            }
+            if self.dice.one_in(2) {
+                self.receive_each(rank, &later);
+            } else {
+                later.into_iter().for_each(|pattern| self.push(rank, Op::Post(pattern)));
+            }
+            self.distract(rank);
+            let how_many = self.dice.pick(&[HowMany::One, HowMany::Several, HowMany::All]);
+            let blocking = self.dice.one_in(2);
+            self.push(rank, Op::Complete { how_many, blocking });
+        }
+    }
+
+    /// A receive for each letter, in any order. All have the same wildcards, so each finds a message.
+    fn patterns(&mut self, letters: &[Letter], context: u64, exact: bool) -> Vec<Pattern> {
+        let (named, tagged) = (exact || self.dice.one_in(2), exact || self.dice.one_in(2));
+        let pattern = |letter: &Letter| Pattern {
+            source: named.then_some(letter.from),
+            context,
+            tag: tagged.then_some(letter.tag),
+        };
+        let mut patterns: Vec<_> = letters.iter().map(pattern).collect();
+        self.dice.shuffle(&mut patterns);
+        patterns
+    }
+
+    fn receive_each(&mut self, rank: Rank, patterns: &[Pattern]) {
+        for &pattern in patterns {
+            self.distract(rank);
+            match self.dice.below(6) {
+                0 => self.push(rank, Op::Probe { pattern, blocking: true }),
+                1 => self.push(rank, Op::Probe { pattern, blocking: false }),
+                2 => {
+                    self.push(rank, Op::Post(pattern));
+                    self.distract(rank);
+                    self.push(rank, Op::Cancel);
+                    continue;
+                }
+                _ => self.push(rank, Op::Post(pattern)),
+            }
+            self.push(rank, Op::Wait);
+        }
+    }
+
+    /// Sometimes adds something that leaves the open requests alone.
+    fn distract(&mut self, rank: Rank) {
+        match self.dice.below(24) {
+            0 => self.push(rank, Op::Clock { coarse: false }),
+            1 => self.push(rank, Op::Clock { coarse: true }),
+            2 => self.push(rank, Op::Print(Destination::Stdout)),
+            3 => self.push(rank, Op::Print(Destination::Stderr)),
+            4 | 5 => {
+                self.push(rank, Op::Glance(Pattern { source: None, context: self.context, tag: None }));
+                if self.dice.one_in(2) {
+                    self.push(rank, Op::Print(Destination::Stdout));
+                }
+            }
+            6 => {
+                let time = self.dice.micros(10, 1000 * self.pace);
+                self.push(rank, Op::Compute(time));
+            }
+            7 if self.has_effects => self.push(rank, Op::Effect),
+            _ => {}
+        }
+    }
+
+    fn push(&mut self, rank: Rank, op: Op) {
+        self.ops[rank as usize].push(op);
+    }
+}

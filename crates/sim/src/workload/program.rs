@@ -1,0 +1,309 @@
+//! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
+
+use super::{Op, Workload};
+use crate::dice::mix;
+use regrow_protocol::machine::Exit;
+use regrow_protocol::rank::{
+    Address, Answer, Buffer, Engine, HowMany, Pattern, Port, Query, Request, Sending, Stall, Status,
+};
+use regrow_protocol::receipt::Outcome;
+use regrow_protocol::{Destination, Mark, Rank};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// All that a program can reach.
+pub trait System: Port {
+    fn print(&mut self, to: Destination, text: &[u8]);
+
+    /// Something that differs from one reading to the next, and between incarnations.
+    fn clock(&mut self) -> u64;
+}
+
+/// What a program needs next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Ran,
+    /// It is polling, and found nothing.
+    Missed,
+    Compute(Duration),
+    Effect,
+    Linger,
+    Exit(Exit),
+    Crash,
+}
+
+/// What a message was, to the program that sent or received it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Letter {
+    pub peer: Rank,
+    pub context: u64,
+    pub tag: i32,
+    pub payload: Mark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Received {
+    /// Still open, or forgotten.
+    Unseen,
+    Cancelled,
+    Letter(Letter),
+}
+
+/// The program's own account of what it has done.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    pub state: u64,
+    pub steps: u64,
+    pub sent: Vec<Letter>,
+    /// In the order of posting.
+    pub receives: Vec<(Pattern, Received)>,
+    pub stdout: Vec<u8>,
+    pub stderr: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Bytes(Vec<u8>);
+
+impl Buffer for Bytes {
+    fn write(&mut self, offset: u64, bytes: &[u8]) {
+        assert_eq!(offset, self.0.len() as u64, "a payload is written in order");
+        self.0.extend_from_slice(bytes);
+    }
+}
+
+/// The engine call that has been started, and must be repeated until it finishes.
+#[derive(Clone, Debug)]
+enum Call {
+    None,
+    Begun,
+    Sending(Sending, Vec<u8>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Program {
+    pub engine: Engine<Bytes>,
+    pub record: Record,
+    ops: Arc<[Op]>,
+    sensitive: bool,
+    next: usize,
+    call: Call,
+    /// Each with its place in the record, if it is a receive.
+    open: Vec<(Request, Option<usize>)>,
+    /// Requests to wait for before anything else.
+    due: Vec<(Request, Option<usize>)>,
+    /// A sum over this step's messages, which their order does not affect.
+    arrived: u64,
+    latest_source: Rank,
+    sent_to: Vec<u64>,
+}
+
+impl Program {
+    pub fn new(workload: &Workload, rank: Rank) -> Program {
+        Program {
+            engine: Engine::new(workload.ranks(), workload.unmatched_limit),
+            record: Record { state: rank.into(), ..Record::default() },
+            ops: workload.ops[rank as usize].clone(),
+            sensitive: workload.sensitive,
+            next: 0,
+            call: Call::None,
+            open: Vec::new(),
+            due: Vec::new(),
+            arrived: 0,
+            latest_source: 0,
+            sent_to: vec![0; workload.ops.len()],
+        }
+    }
+
+    /// How many ops it has finished.
+    pub fn progress(&self) -> usize {
+        self.next
+    }
+
+    pub fn op(&self) -> Op {
+        self.ops[self.next]
+    }
+
+    /// Makes at most one call to the engine.
+    pub fn step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
+        if let Some(&(request, place)) = self.due.last() {
+            let (status, buffer) = self.call(|engine| engine.poll_wait(system, request))?;
+            self.due.pop();
+            place.into_iter().for_each(|place| self.take(system, place, status, buffer.as_ref()));
+            return Ok(Step::Ran);
+        }
+        let mut step = Step::Ran;
+        match self.op() {
+            Op::Send { address, len, synchronous } => self.send(system, address, len, synchronous)?,
+            Op::Reply { context, len } => {
+                self.send(system, Address { to: self.latest_source, context, tag: 0 }, len, false)?;
+            }
+            Op::Post(pattern) => {
+                let posted = self.post(system, pattern);
+                self.open.push(posted);
+            }
+            Op::Probe { pattern, blocking } => {
+                let Some(found) = self.probe(system, pattern, blocking)? else {
+                    return Ok(self.miss(system));
+                };
+                let pattern = Pattern { source: Some(found.source), tag: Some(found.tag), ..pattern };
+                let posted = self.post(system, pattern);
+                self.open.push(posted);
+            }
+            Op::Glance(pattern) => drop(self.probe(system, pattern, false)?),
+            Op::Cancel => {
+                let &(request, _) = self.open.last().expect("a receive was posted");
+                self.call(|engine| engine.poll_cancel(system, request))?;
+                self.due.extend(self.open.pop());
+            }
+            Op::Forget => self.engine.forget(self.open.pop().expect("a request is open").0),
+            Op::Wait => self.due.extend(self.open.pop()),
+            Op::Complete { .. } if self.open.is_empty() => {}
+            Op::Complete { how_many, blocking } => return self.complete(system, how_many, blocking),
+            Op::Clock { coarse } => {
+                let reading = system.clock();
+                let read = || (!coarse || reading.is_multiple_of(2)).then_some(Outcome::Number(reading));
+                let found = self.call(|engine| engine.poll_read(system, read))?;
+                self.notice(if let Some(Outcome::Number(time)) = found { time } else { 0 });
+            }
+            Op::Print(to) => self.print(system, to),
+            Op::Effect => step = Step::Effect,
+            Op::Compute(time) => step = Step::Compute(time),
+            Op::Fold => {
+                self.record.state = mix(self.record.state, std::mem::take(&mut self.arrived));
+                self.record.steps += 1;
+            }
+            Op::Finish => self.call(|engine| engine.poll_finish(system))?,
+            Op::Linger => return Ok(Step::Linger),
+            Op::Exit(exit) => return Ok(Step::Exit(exit)),
+            Op::Diverge => self.record.state = mix(self.record.state, system.clock()),
+            Op::Crash => return Ok(Step::Crash),
+        }
+        self.next += 1;
+        Ok(step)
+    }
+
+    pub fn stop_lingering(&mut self) {
+        assert_eq!(self.op(), Op::Linger);
+        self.next += 1;
+    }
+
+    fn call<T>(&mut self, poll: impl FnOnce(&mut Engine<Bytes>) -> Result<T, Stall>) -> Result<T, Stall> {
+        if let Call::None = self.call {
+            self.engine.begin();
+            self.call = Call::Begun;
+        }
+        poll(&mut self.engine).inspect(|_| self.call = Call::None)
+    }
+
+    fn send(
+        &mut self,
+        system: &mut impl System,
+        address: Address,
+        len: usize,
+        synchronous: bool,
+    ) -> Result<(), Stall> {
+        if let Call::None = self.call {
+            let Address { to, context, tag } = address;
+            self.sent_to[to as usize] += 1;
+            let seed = mix(mix(self.record.state, to.into()), self.sent_to[to as usize]);
+            let len = if self.sensitive && len > 0 { len + seed as usize % 4 } else { len };
+            let payload: Vec<u8> = (0..).flat_map(|word| mix(seed, word).to_le_bytes()).take(len).collect();
+            self.record.sent.push(Letter { peer: to, context, tag, payload: Mark::START.after(&payload) });
+            self.call = Call::Sending(self.engine.start_send(address, len, synchronous), payload);
+        }
+        let Call::Sending(sending, payload) = &mut self.call else { unreachable!("one call at a time") };
+        self.engine.poll_send(system, sending, payload)?;
+        self.open.extend(sending.request.map(|request| (request, None)));
+        self.call = Call::None;
+        Ok(())
+    }
+
+    fn post(&mut self, system: &mut impl System, pattern: Pattern) -> (Request, Option<usize>) {
+        self.record.receives.push((pattern, Received::Unseen));
+        (self.engine.receive(system, pattern, Bytes::default()), Some(self.record.receives.len() - 1))
+    }
+
+    fn take(&mut self, system: &mut impl System, place: usize, status: Status, buffer: Option<&Bytes>) {
+        let (pattern, received) = &mut self.record.receives[place];
+        let pattern = *pattern;
+        if status.cancelled {
+            *received = Received::Cancelled;
+            self.notice(1);
+            let posted = self.post(system, pattern);
+            return self.due.push(posted);
+        }
+        let payload = Mark::START.after(&buffer.expect("a receive gives its buffer back").0);
+        assert_eq!(payload.position - Mark::START.position, status.len, "a payload is whole");
+        *received = Received::Letter(Letter {
+            peer: status.source,
+            context: pattern.context,
+            tag: status.tag,
+            payload,
+        });
+        let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest.into());
+        self.arrived = self.arrived.wrapping_add(gist);
+        self.latest_source = status.source;
+        self.notice(gist);
+    }
+
+    fn probe(
+        &mut self,
+        system: &mut impl System,
+        pattern: Pattern,
+        blocking: bool,
+    ) -> Result<Option<Status>, Stall> {
+        let query = Query { requests: &[], how_many: HowMany::One, probe: Some(pattern), blocking };
+        let answer = self.call(|engine| engine.poll_query(system, query))?;
+        let found = if let Answer::Probed(status) = answer { Some(status) } else { None };
+        self.notice(found.map_or(0, |status| mix(status.source.into(), status.len)));
+        Ok(found)
+    }
+
+    fn complete(
+        &mut self,
+        system: &mut impl System,
+        how_many: HowMany,
+        blocking: bool,
+    ) -> Result<Step, Stall> {
+        if how_many == HowMany::All && blocking {
+            self.due.append(&mut self.open);
+            return Ok(Step::Ran);
+        }
+        let requests: Vec<Request> = self.open.iter().map(|&(request, _)| request).collect();
+        let query = Query { requests: &requests, how_many, probe: None, blocking };
+        let indices = match self.call(|engine| engine.poll_query(system, query))? {
+            Answer::One(index) => vec![index],
+            Answer::Several(indices) => indices,
+            Answer::All => (0..requests.len() as u32).collect(),
+            Answer::Missed => return Ok(self.miss(system)),
+            Answer::Probed(_) => unreachable!("nothing was probed"),
+        };
+        for index in indices.into_iter().rev() {
+            self.notice(index.into());
+            self.due.push(self.open.remove(index as usize));
+        }
+        Ok(Step::Ran)
+    }
+
+    fn miss(&mut self, system: &mut impl System) -> Step {
+        self.notice(2);
+        if self.sensitive && self.record.state.is_multiple_of(16) {
+            self.print(system, Destination::Stdout);
+        }
+        Step::Missed
+    }
+
+    fn print(&mut self, system: &mut impl System, to: Destination) {
+        let line = format!("{:08x}\n", self.record.state as u32);
+        let kept = if to == Destination::Stdout { &mut self.record.stdout } else { &mut self.record.stderr };
+        kept.extend_from_slice(line.as_bytes());
+        system.print(to, line.as_bytes());
+    }
+
+    /// Lets something that timing decided shape all that follows, in a program that is sensitive to it.
+    fn notice(&mut self, outcome: u64) {
+        if self.sensitive {
+            self.record.state = mix(self.record.state, outcome);
+        }
+    }
+}
