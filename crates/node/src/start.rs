@@ -103,7 +103,8 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             wait_for_machines: description.wait_for_machines,
             limits: Limits::default(),
         }),
-        view: member.view(),
+        // Not the member's view, which may hold a roster already: only a change of view starts ranks.
+        view: Default::default(),
         site: Site {
             me,
             name,
