@@ -92,12 +92,6 @@ pub fn abort(_: Handle<Comm>, code: i32) -> Result<()> {
     crate::error::end_job(code, &format!("the program called MPI_Abort with code {code}."))
 }
 
-pub fn abort_job(code: i32) -> ! {
-    // SAFETY: a null stream means all of them. What the program printed last usually says why it gave up.
-    unsafe { libc::fflush(std::ptr::null_mut()) };
-    regrow_rank::abort(code)
-}
-
 pub fn query_thread(provided: Out) -> Result<()> {
     provided.set(THREAD_LEVEL.load(Relaxed))
 }

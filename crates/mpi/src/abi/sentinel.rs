@@ -5,38 +5,42 @@
 
 #![allow(non_upper_case_globals)]
 
-use super::Ints;
+use std::mem::MaybeUninit;
+
+use super::{Ints, RawStatus};
 
 /// As aligned as gfortran makes a common block, or the linker warns.
 #[repr(C, align(16))]
-struct Block<const INTEGERS: usize>([i32; INTEGERS]);
+struct Common<const INTEGERS: usize>([i32; INTEGERS]);
 
 macro_rules! variables {
-    ($($name:ident: $integers:literal,)*) => {
-        $(#[unsafe(no_mangle)] static mut $name: Block<$integers> = Block([0; $integers]);)*
-    };
+    ($($name:ident: $type:ty,)*) => {$(
+        #[unsafe(no_mangle)]
+        static mut $name: MaybeUninit<$type> = MaybeUninit::zeroed();
+    )*};
 }
 
 variables! {
     // MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE.
-    mpipriv1_: 7,
+    mpipriv1_: Common<7>,
     // MPI_STATUSES_IGNORE, MPI_ERRCODES_IGNORE.
-    mpipriv2_: 6,
+    mpipriv2_: Common<6>,
     // MPI_ARGVS_NULL, MPI_ARGV_NULL.
-    mpiprivc_: 1,
+    mpiprivc_: Common<1>,
     // MPI_UNWEIGHTED.
-    mpifcmb5_: 1,
+    mpifcmb5_: Common<1>,
     // MPI_WEIGHTS_EMPTY.
-    mpifcmb9_: 1,
-    MPIR_F08_MPI_BOTTOM: 1,
-    MPIR_F08_MPI_IN_PLACE: 1,
-    MPIR_F08_MPI_STATUS_IGNORE_OBJ: 5,
-    MPIR_F08_MPI_STATUSES_IGNORE_OBJ: 5,
-    __mpi_f08_link_constants_MOD_mpi_unweighted: 1,
-    __mpi_f08_link_constants_MOD_mpi_weights_empty: 1,
-    __mpi_f08_link_constants_MOD_mpi_errcodes_ignore: 1,
-    __mpi_f08_link_constants_MOD_mpi_argv_null: 1,
-    __mpi_f08_link_constants_MOD_mpi_argvs_null: 1,
+    mpifcmb9_: Common<1>,
+    // An executable has copies of these, and the loader complains unless the sizes are MPICH's.
+    MPIR_F08_MPI_BOTTOM: i32,
+    MPIR_F08_MPI_IN_PLACE: i32,
+    MPIR_F08_MPI_STATUS_IGNORE_OBJ: RawStatus,
+    MPIR_F08_MPI_STATUSES_IGNORE_OBJ: RawStatus,
+    __mpi_f08_link_constants_MOD_mpi_unweighted: i32,
+    __mpi_f08_link_constants_MOD_mpi_weights_empty: i32,
+    __mpi_f08_link_constants_MOD_mpi_errcodes_ignore: i32,
+    __mpi_f08_link_constants_MOD_mpi_argv_null: u8,
+    __mpi_f08_link_constants_MOD_mpi_argvs_null: u8,
 }
 
 macro_rules! integer {

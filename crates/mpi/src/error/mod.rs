@@ -140,5 +140,5 @@ pub fn end_job(code: i32, why: &str) -> ! {
         std::process::exit(code);
     }
     eprintln!("regrow: rank {}: {why}", environment::world_rank());
-    environment::abort_job(code)
+    regrow_rank::abort(code)
 }

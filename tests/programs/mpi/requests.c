@@ -1,0 +1,113 @@
+/* Every way of waiting and testing, and persistent and generalized requests. */
+#include "check.h"
+
+enum { COUNT = 6 };
+enum Way { WAITANY, WAITSOME, TESTANY, TESTSOME, WAYS };
+
+/* Returns how many completed, or MPI_UNDEFINED once all are null. */
+static int complete_some(enum Way way, MPI_Request *requests, int *indices, MPI_Status *statuses) {
+    int done = 1;
+    if (way == WAITSOME) MPI_Waitsome(COUNT + 1, requests, &done, indices, statuses);
+    if (way == TESTSOME) MPI_Testsome(COUNT + 1, requests, &done, indices, statuses);
+    if (way == WAITANY) MPI_Waitany(COUNT + 1, requests, indices, statuses);
+    if (way == TESTANY) MPI_Testany(COUNT + 1, requests, indices, &done, statuses);
+    return (way == WAITANY || way == TESTANY) && done && *indices == MPI_UNDEFINED ? MPI_UNDEFINED : done;
+}
+
+static void each_request_is_reported_once(enum Way way) {
+    int in[COUNT + 1], out[COUNT + 1], seen[COUNT + 1] = {0}, indices[COUNT + 1], done;
+    MPI_Request receives[COUNT + 1] = {MPI_REQUEST_NULL}, sends[COUNT];
+    MPI_Status statuses[COUNT + 1];
+    for (int i = 1; i <= COUNT; i++) MPI_Irecv(&in[i], 1, MPI_INT, along(-i), i, WORLD, &receives[i]);
+    for (int i = COUNT; i > 0; i--) {
+        out[i] = rank + 100 * i;
+        MPI_Isend(&out[i], 1, MPI_INT, along(i), i, WORLD, &sends[i - 1]);
+    }
+    while ((done = complete_some(way, receives, indices, statuses)) != MPI_UNDEFINED)
+        for (int j = 0; j < done; j++) {
+            int i = indices[j];
+            CHECK(!seen[i]++ && statuses[j].MPI_TAG == i && in[i] == along(-i) + 100 * i);
+            CHECK(receives[i] == MPI_REQUEST_NULL);
+        }
+    for (int i = 1; i <= COUNT; i++) CHECK(seen[i]);
+    do MPI_Testall(COUNT, sends, &done, MPI_STATUSES_IGNORE);
+    while (!done);
+}
+
+static void testing_all_completes_none_until_it_can_complete_all(void) {
+    int in[2], done;
+    MPI_Request requests[2];
+    MPI_Status status;
+    for (int tag = 0; tag < 2; tag++) MPI_Irecv(&in[tag], 1, MPI_INT, along(-1), tag, WORLD, &requests[tag]);
+    MPI_Send(&rank, 1, MPI_INT, along(1), 0, WORLD);
+    do MPI_Request_get_status(requests[0], &done, &status);
+    while (!done);
+    CHECK(status.MPI_SOURCE == along(-1) && in[0] == along(-1));
+    MPI_Testall(2, requests, &done, MPI_STATUSES_IGNORE);
+    CHECK(!done && requests[0] != MPI_REQUEST_NULL);
+    MPI_Barrier(WORLD);
+    MPI_Send(&rank, 1, MPI_INT, along(1), 1, WORLD);
+    MPI_Wait(&requests[0], &status);
+    CHECK(status.MPI_SOURCE == along(-1) && status.MPI_TAG == 0);
+    MPI_Wait(&requests[1], &status);
+}
+
+static void persistent(void) {
+    int out, in[2], index;
+    MPI_Request requests[4];
+    MPI_Recv_init(&in[0], 1, MPI_INT, along(-1), 0, WORLD, &requests[0]);
+    MPI_Recv_init(&in[1], 1, MPI_INT, MPI_ANY_SOURCE, 1, WORLD, &requests[1]);
+    MPI_Send_init(&out, 1, MPI_INT, along(1), 0, WORLD, &requests[2]);
+    MPI_Ssend_init(&out, 1, MPI_INT, along(-1), 1, WORLD, &requests[3]);
+    for (int step = 0; step < 5; step++) {
+        out = rank + step;
+        MPI_Startall(3, requests);
+        MPI_Start(&requests[3]);
+        MPI_Waitall(4, requests, MPI_STATUSES_IGNORE);
+        CHECK(in[0] == along(-1) + step && in[1] == along(1) + step && requests[2] != MPI_REQUEST_NULL);
+        MPI_Waitany(4, requests, &index, MPI_STATUS_IGNORE);
+        CHECK(index == MPI_UNDEFINED);
+    }
+    for (int i = 0; i < 4; i++) MPI_Request_free(&requests[i]);
+    CHECK(requests[0] == MPI_REQUEST_NULL);
+}
+
+static void a_freed_send_still_arrives(void) {
+    int heard;
+    MPI_Request request;
+    MPI_Issend(&rank, 1, MPI_INT, along(1), 3, WORLD, &request);
+    MPI_Request_free(&request);
+    MPI_Recv(&heard, 1, MPI_INT, along(-1), 3, WORLD, MPI_STATUS_IGNORE);
+    CHECK(heard == along(-1));
+}
+
+static int query(void *calls, MPI_Status *status) {
+    (void)calls;
+    MPI_Status_set_cancelled(status, 0);
+    return MPI_Status_set_elements(status, MPI_INT, 3);
+}
+static int release(void *calls) { return *(int *)calls += 10, MPI_SUCCESS; }
+static int cancel(void *calls, int complete) { return *(int *)calls += !complete, MPI_SUCCESS; }
+
+static void generalized(void) {
+    int calls = 0, done;
+    MPI_Request request;
+    MPI_Status status;
+    MPI_Grequest_start(query, release, cancel, &calls, &request);
+    MPI_Test(&request, &done, &status);
+    MPI_Cancel(&request);
+    CHECK(!done && calls == 1);
+    MPI_Grequest_complete(request);
+    MPI_Wait(&request, &status);
+    CHECK(calls == 11 && count_of(&status, MPI_INT) == 3);
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 0, "");
+    for (enum Way way = 0; way < WAYS; way++) each_request_is_reported_once(way);
+    testing_all_completes_none_until_it_can_complete_all();
+    persistent();
+    a_freed_send_still_arrives();
+    generalized();
+    return pass("requests");
+}
