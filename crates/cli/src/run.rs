@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// How long a quorum gets to decide on an interruption, before the daemons are ended one by one.
 const INTERRUPT_WITHIN: Duration = Duration::from_secs(4);
+/// A second signal means "do not wait", unless it comes this soon: `timeout` sends each one twice.
+const ECHO: Duration = Duration::from_millis(300);
 const PROPOSE_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,7 +86,9 @@ fn supervise(
         let reader_has_gone =
             manner == Manner::Mpiexec && console.printer.failure() == Some(ErrorKind::BrokenPipe);
         match (signals.take(), interruption) {
-            (Some(_), Some((first, _))) if !console.is_ending() => return Ok(interrupted(first)),
+            (Some(_), Some((first, since))) if now - since >= ECHO && !console.is_ending() => {
+                return Ok(interrupted(first));
+            }
             (Some(signal), None) => (interruption, next_chores) = (Some((signal, now)), now),
             (None, None) if reader_has_gone => interruption = Some((libc::SIGPIPE, now)),
             _ => {}

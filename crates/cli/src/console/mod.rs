@@ -40,6 +40,8 @@ const TURN: Duration = Duration::from_millis(25);
 const SYNC_EVERY: Duration = Duration::from_millis(10);
 /// How often to look at the job directory, which may be on a file server.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A journal that cannot be written is tried again at each look, mostly in silence.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(600);
 /// After the end: how long to wait for a machine that does not connect, and for one that sends nothing.
 const LAST_DIAL: Duration = Duration::from_secs(1);
 const LAST_OUTPUT: Duration = Duration::from_secs(6);
@@ -63,6 +65,7 @@ pub struct Console {
     next_chores: Time,
     next_look: Time,
     next_sync: Time,
+    next_complaint: Time,
     /// When the end was first known, or since then output last came.
     quiet_since: Option<Time>,
 }
@@ -84,6 +87,7 @@ impl Console {
             next_chores: Time::ZERO,
             next_look: Time::ZERO,
             next_sync: Time::ZERO,
+            next_complaint: Time::ZERO,
             quiet_since: None,
         })
     }
@@ -237,7 +241,9 @@ impl Console {
         let Err(cause) = outcome else { return };
         self.collector = None;
         self.contacts.stop_collecting(&mut self.client.mesh);
-        if !std::mem::replace(&mut self.journal_has_failed, true) {
+        self.journal_has_failed = true;
+        if self.now >= self.next_complaint {
+            self.next_complaint = self.now + COMPLAIN_EVERY;
             self.printer.say(format_args!(
                 "cannot keep the job's output in {}: {cause}. The ranks hold it for now; make room, or repair the directory.",
                 self.job.path().display()
