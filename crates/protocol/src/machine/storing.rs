@@ -258,10 +258,8 @@ impl Storing {
         for to in candidates.into_iter().take(missing.saturating_sub(under_way)) {
             if latest.stage == Stage::Durable {
                 // Taking turns gets past a holder that is slow, and spreads the reading.
-                self.turn += 1;
-                let Some(&holder) = latest.holders.iter().cycle().nth(self.turn % self.members.len()) else {
-                    return;
-                };
+                let Some(&holder) = latest.holders.iter().cycle().nth(self.turn) else { return };
+                self.turn = (self.turn + 1) % latest.holders.len();
                 cx.world.send(Peer::Machine(holder), &Message::Forward { checkpoint: latest.id, to }, &[]);
             } else {
                 cx.world.deposit(latest.id, to);
