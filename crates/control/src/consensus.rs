@@ -223,7 +223,7 @@ impl Consensus {
                 let change = ConfChange::parse_from_bytes(&entry.data).expect("a leader encoded it");
                 let group = self.node.apply_conf_change(&change).expect("a leader never removes itself");
                 self.note_group(group);
-                Batch::voters(self.voters.clone())
+                Batch::default()
             } else if entry.data.is_empty() {
                 Batch::default()
             } else {

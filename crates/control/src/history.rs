@@ -1,6 +1,5 @@
 //! A machine's copy of the ledger, and the latest decisions, for passing on to others.
 
-use crate::rules::VoterId;
 use crate::{Command, Ledger};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -13,12 +12,6 @@ const DECISIONS_KEPT: usize = 128;
 pub(crate) struct Batch {
     pub unix_ms: u64,
     pub commands: Vec<Command>,
-}
-
-impl Batch {
-    pub fn voters(voters: Vec<VoterId>) -> Batch {
-        Batch { unix_ms: 0, commands: vec![Command::Voters(voters)] }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

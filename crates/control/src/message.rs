@@ -58,6 +58,7 @@ pub(crate) enum Body {
     Hello {
         machine: Machine,
         first_life: bool,
+        born: u64,
     },
     /// Answers a `Hello` before the start, from a founding voter.
     Present(VoterId),

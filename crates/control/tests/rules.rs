@@ -45,7 +45,7 @@ impl Job {
     }
 
     fn join(&mut self, id: u64, machine: Machine) -> &mut Job {
-        self.decide(Command::Join(MachineId(id), machine))
+        self.decide(Command::Join { id: MachineId(id), machine, born: id })
     }
 
     fn silence<const N: usize>(&mut self, machines: [u64; N]) -> &mut Job {
@@ -252,6 +252,25 @@ fn an_exited_rank_is_restarted_for_its_log_and_keeps_its_code() {
         job.propose(rank, |life| Proposal::Exited { life, code: 0 });
     }
     assert_eq!((job.end().code, job.0.state()), (4, JobState::Finished));
+}
+
+#[test]
+fn a_job_does_not_end_while_an_exited_rank_is_running_again() {
+    let mut job = Job::on(5);
+    job.propose(2, |life| Proposal::Exited { life, code: 0 }).silence([1]);
+    job.propose(2, |life| Proposal::CaughtUp { life });
+    for rank in (0..10).filter(|&rank| rank != 2) {
+        job.propose(rank, |life| Proposal::Exited { life, code: 0 });
+    }
+    assert_eq!(job.0.roster().end, None);
+    assert_eq!(job.propose(2, |life| Proposal::Exited { life, code: 0 }).end().code, 0);
+}
+
+#[test]
+fn a_late_request_from_a_dead_daemon_does_not_oust_its_successor() {
+    let mut job = Job::on(5);
+    job.join(101, machine(2, 0)).join(100, machine(2, 0));
+    assert!(!job.0.roster().is_lost(MachineId(101)));
 }
 
 #[test]

@@ -157,9 +157,15 @@ impl Control {
         if !is_idle || self.is_over() || self.ledger().roster().end.is_some() {
             return false;
         }
-        let commands = self.next_commands();
+        let mut commands = self.next_commands();
         let group = self.consensus.as_mut().expect("it leads");
-        let review = self.founding.is_none() && std::mem::take(&mut self.agenda.review_voters);
+        // A voter follows a change of the group only once it hears that the change is committed. So
+        // the ledger, and with it `can_lose`, counts a new voter only after one more entry has told a majority.
+        let is_recorded = self.founding.is_some() || self.history.ledger.voters().elected == group.voters();
+        if !is_recorded {
+            commands.push(Command::Voters(group.voters().to_vec()));
+        }
+        let review = self.founding.is_none() && is_recorded && std::mem::take(&mut self.agenda.review_voters);
         let change = review.then(|| electing::next_change(&self.history.ledger, group)).flatten();
         if let Some(change) = change {
             group.reconfigure(change);

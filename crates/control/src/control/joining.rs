@@ -45,7 +45,11 @@ impl Control {
     }
 
     fn hello(&self) -> Body {
-        Body::Hello { machine: self.config.machine.clone(), first_life: self.config.first_life }
+        Body::Hello {
+            machine: self.config.machine.clone(),
+            first_life: self.config.first_life,
+            born: self.born,
+        }
     }
 
     /// The first voter need not wait for a timeout, as there has never been a leader.
@@ -53,13 +57,13 @@ impl Control {
         self.consensus.iter_mut().filter(|group| group.id() == 1).for_each(Consensus::campaign);
     }
 
-    pub(super) fn greet(&mut self, from: Peer, machine: Machine, first_life: bool) {
+    pub(super) fn greet(&mut self, from: Peer, machine: Machine, first_life: bool, born: u64) {
         let Some(founding) = &mut self.founding else {
             if self.member(from.id).is_some() || self.ledger().roster().end.is_some() {
                 return self.send(from, &Body::News);
             }
             self.send(from, &Body::UnderWay);
-            return self.take_submission(vec![Command::Join(from.id, machine)], false);
+            return self.take_submission(vec![Command::Join { id: from.id, machine, born }], false);
         };
         let Some(vote) = self.consensus.as_ref().map(Consensus::id) else { return };
         if founding.arrive(&self.config, from.id, machine, first_life) {

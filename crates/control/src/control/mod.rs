@@ -33,6 +33,8 @@ pub struct Control {
     rng: Xoshiro256PlusPlus,
     /// The wall clock when the driver's clock read zero.
     unix_ms_at_zero: u64,
+    /// The wall clock when this daemon started.
+    born: u64,
     now: Time,
     next_tick: Time,
     tick: u64,
@@ -64,7 +66,7 @@ pub struct Control {
 }
 
 impl Control {
-    /// `unix_ms` is the wall clock at `now`. It only dates events.
+    /// `unix_ms` is the wall clock at `now`. It only dates events, and orders the daemons of one machine.
     pub fn new(config: Config, seed: u64, now: Time, unix_ms: u64) -> Control {
         assert!(!config.founders.is_empty(), "a job has founders");
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
@@ -72,6 +74,7 @@ impl Control {
             swim: Swim::new(config.id, rng.random()),
             rng,
             unix_ms_at_zero: unix_ms.saturating_sub(now.as_millis() as u64),
+            born: unix_ms,
             now,
             next_tick: now + pace::tick(&config),
             tick: 0,
@@ -110,7 +113,7 @@ impl Control {
         }
         let from = header.from;
         match body {
-            Body::Hello { machine, first_life } => self.greet(from, machine, first_life),
+            Body::Hello { machine, first_life, born } => self.greet(from, machine, first_life, born),
             Body::Present(voter) => self.founding.iter_mut().for_each(|founding| founding.hear(voter)),
             // Its header must not make this machine fetch a ledger that it is not in yet.
             Body::UnderWay => return,

@@ -18,7 +18,7 @@ impl Ledger {
         let mut absent = Vec::new();
         for berth in berths {
             match &berth.machine {
-                Some((id, machine)) => self.admit(*id, machine, berth.voter),
+                Some((id, machine)) => self.admit(*id, machine, berth.voter, self.unix_ms),
                 None => absent.push(berth),
             }
         }
@@ -64,13 +64,18 @@ impl Ledger {
         self.record(What::Started { ranks: count, machines: present as u32 });
     }
 
-    pub(super) fn join(&mut self, id: MachineId, machine: &Machine) {
-        let is_predecessor = |old: &Machine| old.name == machine.name || old.address == machine.address;
-        let predecessors = self.live().filter(|(_, old)| is_predecessor(old)).map(|(id, _)| id).collect();
+    /// The live machines with the same name or address. Only one daemon at a time can have either.
+    pub(super) fn namesakes(&self, machine: &Machine) -> impl Iterator<Item = MachineId> {
+        let is_namesake = |other: &Machine| other.name == machine.name || other.address == machine.address;
+        self.live().filter(move |(_, other)| is_namesake(other)).map(|(id, _)| id)
+    }
+
+    pub(super) fn join(&mut self, id: MachineId, machine: &Machine, born: u64) {
+        let predecessors = self.namesakes(machine).collect();
         self.revise();
         // The predecessors go first, so that the joiner can take over a seat.
         self.mark_lost(&predecessors, "a new daemon has taken its place");
-        self.admit(id, machine, None);
+        self.admit(id, machine, None, born);
         self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
         self.replace(&predecessors);
     }
@@ -112,7 +117,8 @@ impl Ledger {
         (silence.suspects.union(&silence.overdue).copied().filter(is_live).collect(), overdue)
     }
 
-    fn admit(&mut self, id: MachineId, machine: &Machine, voter: Option<super::VoterId>) {
+    fn admit(&mut self, id: MachineId, machine: &Machine, voter: Option<super::VoterId>, born: u64) {
+        self.births.insert(id, born);
         Arc::make_mut(&mut self.roster).machines.insert(id, Machine { lost: false, ..machine.clone() });
         self.take_seat(id);
         self.voters.enrol(id, voter);
@@ -126,6 +132,7 @@ impl Ledger {
             self.record(What::MachineLost { machine, reason: reason.into() });
             Arc::make_mut(&mut self.suspects).remove(&id);
             self.leave_seat(id);
+            self.births.remove(&id);
             self.voters.strike(id);
             self.departed.push_back(id);
             self.degraded = self.protected;

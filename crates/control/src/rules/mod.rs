@@ -29,8 +29,13 @@ const EVENTS_KEPT: usize = 4096;
 pub enum Command {
     /// Starts the job on the founders that have come.
     Start(Vec<Berth>),
-    /// Adds a spare. Any member with its name or address is dead.
-    Join(MachineId, Machine),
+    /// Adds a spare. Any member with its name or address is dead, unless that was born later.
+    Join {
+        id: MachineId,
+        machine: Machine,
+        /// When its daemon started, in milliseconds since the Unix epoch.
+        born: u64,
+    },
     Silence(Silence),
     Propose(Proposal),
     /// Records the consensus group's own membership. Without it, `can_lose` ignores the voters.
@@ -85,6 +90,8 @@ pub struct Ledger {
     degraded: bool,
     /// Lost machines that the roster still lists, oldest first.
     departed: VecDeque<MachineId>,
+    /// When each live machine was born. For a founder, the job's start stands in.
+    births: BTreeMap<MachineId, u64>,
     notes: BTreeMap<Rank, RankNotes>,
     events: Arc<Vec<Event>>,
     /// The time of the command being applied.
@@ -106,6 +113,7 @@ impl Ledger {
             waiting: false,
             degraded: false,
             departed: VecDeque::new(),
+            births: BTreeMap::new(),
             notes: BTreeMap::new(),
             events: Arc::default(),
             unix_ms: 0,
@@ -122,7 +130,7 @@ impl Ledger {
             self.unix_ms = self.unix_ms.max(unix_ms);
             match command {
                 Command::Start(berths) => self.start(berths),
-                Command::Join(id, machine) => self.join(*id, machine),
+                Command::Join { id, machine, born } => self.join(*id, machine, *born),
                 Command::Silence(silence) => self.judge(silence),
                 Command::Propose(proposal) => self.grant(proposal),
                 Command::Voters(voters) => self.voters.elected.clone_from(voters),
@@ -140,7 +148,11 @@ impl Ledger {
             _ if self.roster.end.is_some() => true,
             Command::Start(_) => self.has_started(),
             _ if !self.has_started() => true,
-            Command::Join(id, _) => self.roster.machines.contains_key(id),
+            Command::Join { id, machine, born } => {
+                // A request may outlive its daemon, and must not oust the one that came after.
+                self.roster.machines.contains_key(id)
+                    || self.namesakes(machine).any(|other| self.births.get(&other) > Some(born))
+            }
             Command::Silence(silence) => !self.is_news(silence),
             Command::Propose(proposal) => !self.is_open(proposal),
             Command::Voters(voters) => *voters == self.voters.elected,

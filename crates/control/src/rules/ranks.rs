@@ -27,6 +27,8 @@ pub(super) struct RankNotes {
     /// Where it could not start, since it last could.
     unfit: Vec<MachineId>,
     restored: Option<Incarnation>,
+    /// It had exited, has been restarted, and has not exited again.
+    is_encore: bool,
 }
 
 /// Thousands of ranks may each have their own variant of one complaint.
@@ -56,7 +58,9 @@ impl Ledger {
                 self.notes.get(&life.rank).is_none_or(|notes| notes.restored != Some(life.incarnation))
             }),
             Proposal::CaughtUp { life } => holds(life, &|rank| rank.recovering),
-            Proposal::Exited { life, .. } => holds(life, &|rank| rank.exit.is_none() || rank.recovering),
+            Proposal::Exited { life, .. } => holds(life, &|rank| {
+                rank.exit.is_none() || self.notes.get(&life.rank).is_some_and(|notes| notes.is_encore)
+            }),
             Proposal::Settled { life, set } => holds(life, &|rank| {
                 rank.sets[1..].iter().any(|later| later.version == *set && later.writer == life.incarnation)
             }),
@@ -85,7 +89,11 @@ impl Ledger {
             Proposal::Exited { life, code } => {
                 self.caught_up(life);
                 self.revise().ranks[life.rank as usize].exit.get_or_insert(code);
-                if self.roster.ranks.iter().all(|rank| rank.exit.is_some()) {
+                self.notes.entry(life.rank).and_modify(|notes| notes.is_encore = false);
+                // Only a finished replay shows that what a rank did first fits what others have done since.
+                if self.roster.ranks.iter().all(|rank| rank.exit.is_some())
+                    && !self.notes.values().any(|notes| notes.is_encore)
+                {
                     match self.first_failure() {
                         Some((rank, code)) => self.end(code, format!("rank {rank} exited with code {code}.")),
                         None => self.end(0, String::new()),
@@ -121,6 +129,7 @@ impl Ledger {
         placement.incarnation += 1;
         placement.recovering = true;
         let incarnation = placement.incarnation;
+        self.notes.entry(rank).or_default().is_encore = placement.exit.is_some();
         self.record(What::RankRestarted {
             rank,
             incarnation,
