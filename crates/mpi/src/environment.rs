@@ -89,7 +89,11 @@ pub fn finalized(flag: Out) -> Result<()> {
 }
 
 pub fn abort(_: Handle<Comm>, code: i32) -> Result<()> {
-    crate::error::end_job(code, &format!("the program called MPI_Abort with code {code}."))
+    if phase() == Phase::Unstarted {
+        crate::error::end_job(code, &format!("the program called MPI_Abort with code {code}."));
+    }
+    // The job's own report names the rank and the code.
+    regrow_rank::abort(code)
 }
 
 pub fn query_thread(provided: Out) -> Result<()> {
