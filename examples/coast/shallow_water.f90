@@ -73,8 +73,8 @@ contains
     do j = o%own%south, o%own%north
       do i = o%own%west, o%own%east
         if (o%depth(i, j) <= 0) cycle
-        outflow = (o%u(i, j) * column(o, i, j, i + 1, j) - o%u(i - 1, j) * column(o, i - 1, j, i, j)) &
-                  + (o%v(i, j) * column(o, i, j, i, j + 1) - o%v(i, j - 1) * column(o, i, j - 1, i, j))
+        outflow = (flux(o, o%u(i, j), i, j, i + 1, j) - flux(o, o%u(i - 1, j), i - 1, j, i, j)) &
+                  + (flux(o, o%v(i, j), i, j, i, j + 1) - flux(o, o%v(i, j - 1), i, j - 1, i, j))
         o%next_eta(i, j) = merge(sea_level, o%eta(i, j) - o%dt / o%grid%dx * outflow, i == 1)
       end do
     end do
@@ -111,6 +111,24 @@ contains
     real(dp), intent(in) :: along, leftward, rise, thickness
     pushed = (along + o%dt * (coriolis * leftward - gravity * rise / o%grid%dx)) &
              / (1 + o%dt * drag * sqrt(along**2 + leftward**2) / thickness)
+  end function
+
+  ! What flows from one cell to the next. The surface is taken from upstream: with the mean of the
+  ! two, ripples grow in fast currents until they swamp the tide.
+  pure real(dp) function flux(o, current, i, j, k, l)
+    type(ocean), intent(in) :: o
+    real(dp), intent(in) :: current
+    integer, intent(in) :: i, j, k, l
+    flux = current * ((o%depth(i, j) + o%depth(k, l)) / 2 + merge(o%eta(i, j), o%eta(k, l), current > 0))
+  end function
+
+  ! What `current` carries from cell (i, j) to (k, l). It has the surface of the cell upstream: with the
+  ! mean of the two, ripples of the grid's own size grow until they swamp the tide.
+  pure real(dp) function flow(o, current, i, j, k, l)
+    type(ocean), intent(in) :: o
+    real(dp), intent(in) :: current
+    integer, intent(in) :: i, j, k, l
+    flow = current * ((o%depth(i, j) + o%depth(k, l)) / 2 + merge(o%eta(i, j), o%eta(k, l), current > 0))
   end function
 
   ! The height of the water between two cells.
