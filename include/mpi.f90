@@ -1940,6 +1940,16 @@ module mpi
       integer :: newcomm
       integer :: ierror
     end subroutine
+    subroutine MPI_Comm_create_from_group(group, stringtag, info, errhandler, newcomm, &
+        ierror)
+      import
+      integer, intent(in) :: group
+      character(len=*), intent(in) :: stringtag
+      integer, intent(in) :: info
+      integer, intent(in) :: errhandler
+      integer :: newcomm
+      integer :: ierror
+    end subroutine
     subroutine MPI_Comm_split(comm, color, key, newcomm, ierror)
       import
       integer, intent(in) :: comm
@@ -1976,6 +1986,19 @@ module mpi
       integer, intent(in) :: peer_comm
       integer, intent(in) :: remote_leader
       integer, intent(in) :: tag
+      integer :: newintercomm
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Intercomm_create_from_groups(local_group, local_leader, remote_group, remote_leader, stringtag, &
+        info, errhandler, newintercomm, ierror)
+      import
+      integer, intent(in) :: local_group
+      integer, intent(in) :: local_leader
+      integer, intent(in) :: remote_group
+      integer, intent(in) :: remote_leader
+      character(len=*), intent(in) :: stringtag
+      integer, intent(in) :: info
+      integer, intent(in) :: errhandler
       integer :: newintercomm
       integer :: ierror
     end subroutine
@@ -3901,29 +3924,6 @@ module mpi
       integer, intent(in) :: session
       character(len=*), intent(in) :: pset_name
       integer :: newgroup
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Comm_create_from_group(group, stringtag, info, errhandler, newcomm, &
-        ierror)
-      import
-      integer, intent(in) :: group
-      character(len=*), intent(in) :: stringtag
-      integer, intent(in) :: info
-      integer, intent(in) :: errhandler
-      integer :: newcomm
-      integer :: ierror
-    end subroutine
-    subroutine MPI_Intercomm_create_from_groups(local_group, local_leader, remote_group, remote_leader, stringtag, &
-        info, errhandler, newintercomm, ierror)
-      import
-      integer, intent(in) :: local_group
-      integer, intent(in) :: local_leader
-      integer, intent(in) :: remote_group
-      integer, intent(in) :: remote_leader
-      character(len=*), intent(in) :: stringtag
-      integer, intent(in) :: info
-      integer, intent(in) :: errhandler
-      integer :: newintercomm
       integer :: ierror
     end subroutine
     subroutine MPI_Session_call_errhandler(session, errorcode, ierror)

@@ -32,9 +32,11 @@ static void groups(void) {
     CHECK((created == MPI_COMM_NULL) == rank % 2);
     if (rank % 2) return;
     MPI_Comm_create_group(WORLD, even, 5, &alone);
+    MPI_Comm_free(&created);
+    MPI_Comm_create_from_group(even, "even", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &created);
     MPI_Group_free(&even);
     CHECK(rank_in(alone) == last / 2 - rank / 2 && compared(created, alone) == MPI_CONGRUENT);
-    CHECK(sum_over(alone, 1) == last / 2 + 1);
+    CHECK(sum_over(alone, 1) == last / 2 + 1 && sum_over(created, 1) == last / 2 + 1);
 }
 
 static void a_split_renumbers_sources(void) {

@@ -24,6 +24,8 @@ pub struct Context(u64);
 impl Context {
     pub const WORLD: Self = Self(0);
     pub const SELF: Self = Self(1 << TRAFFIC_BITS);
+    /// For agreeing on the context of a communicator that has no parent.
+    pub const ORPHANS: Self = Self(2 << TRAFFIC_BITS);
 
     pub fn fresh() -> Self {
         let serial = MADE.with(|made| std::mem::replace(made, *made + 1)) << TRAFFIC_BITS;

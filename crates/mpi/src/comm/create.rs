@@ -6,6 +6,7 @@ use super::{Comm, Context};
 use crate::abi::Slot;
 use crate::collective::{self, Channel, Link, Plan};
 use crate::constants::*;
+use crate::error::handler::Errhandler;
 use crate::error::{Result, bail, ensure, natural};
 use crate::group::Group;
 use crate::handle::Handle;
@@ -83,6 +84,26 @@ pub fn comm_create_group(comm: Handle<Comm>, group: Handle<Group>, tag: i32, out
     Comm::give(Some(child), out)
 }
 
+/// Gives a communicator that has no parent its context. Its members make such communicators in the same
+/// order, since the calls block and threads take turns. So the program's string tag is not needed.
+pub(super) fn give_orphan(comm: Option<Comm>, hints: Handle<Info>, out: Slot<Comm>) -> Result<()> {
+    if let Some(comm) = &comm {
+        comm.hints.update(hints)?;
+        comm.context.set(agree_on_context(comm)?);
+    }
+    Comm::give(comm, out)
+}
+
+pub fn comm_create_from_group(
+    group: Handle<Group>,
+    _tag: String,
+    hints: Handle<Info>,
+    errhandler: Handle<Errhandler>,
+    out: Slot<Comm>,
+) -> Result<()> {
+    give_orphan(Comm::orphan(group, errhandler)?, hints, out)
+}
+
 /// The members of `group` that chose `color`, ordered by key and then by rank.
 fn of_color(group: &Group, choices: &[u8], color: i32) -> Rc<Group> {
     let numbers: Vec<_> = choices.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes)).collect();
@@ -122,7 +143,7 @@ pub fn comm_split_type(
     hints: Handle<Info>,
     out: Slot<Comm>,
 ) -> Result<()> {
-    let comm = Comm::intra(comm)?;
+    let comm = comm.get()?;
     let by_memory = match kind {
         COMM_TYPE_SHARED => true,
         COMM_TYPE_HW_GUIDED => {
@@ -132,7 +153,8 @@ pub fn comm_split_type(
         _ => bail!(ERR_ARG, "{kind} is not a type of split."),
     };
     let alone = || comm.child(Context::fresh(), Rc::new(Group::from_iter([environment::world_rank()])));
-    Comm::give(by_memory.then(alone).flatten(), out)
+    // No domain holds ranks of both groups of an intercommunicator.
+    Comm::give((by_memory && comm.remote.is_none()).then(alone).flatten(), out)
 }
 
 pub fn comm_free(comm: Slot<Comm>) -> Result<()> {

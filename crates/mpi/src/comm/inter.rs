@@ -2,13 +2,15 @@
 
 use std::rc::Rc;
 
-use super::{Comm, Context, inspect};
+use super::{Comm, Context, create, inspect};
 use crate::abi::Slot;
 use crate::collective::{self, Channel, Link};
 use crate::constants::{ERR_COMM, ERR_RANK, ERR_TAG};
+use crate::error::handler::Errhandler;
 use crate::error::{Result, ensure, index, natural};
 use crate::group::Group;
 use crate::handle::Handle;
+use crate::info::Info;
 
 /// Sends `ours` to the other group's leader, and gives every member of this group what that one sent.
 async fn trade(members: Link<'_>, leader: Option<(Link<'_>, usize)>, ours: &[u8], theirs: &mut [u8]) {
@@ -17,6 +19,12 @@ async fn trade(members: Link<'_>, leader: Option<(Link<'_>, usize)>, ours: &[u8]
         bridge.receive(other, theirs).await;
     }
     collective::broadcast(members, theirs).await;
+}
+
+fn check_disjoint(local: &Group, remote: &Group) -> Result<()> {
+    let disjoint = !remote.members().any(|member| local.contains(member));
+    ensure!(disjoint, ERR_COMM, "The two groups have a rank in common.");
+    Ok(())
 }
 
 pub fn intercomm_create(
@@ -53,10 +61,26 @@ pub fn intercomm_create(
             members.into_iter().map(u32::from_le_bytes).collect::<Group>(),
         )
     })?;
-    let disjoint = !remote.members().any(|member| local.group.contains(member));
-    ensure!(disjoint, ERR_COMM, "The two groups have a rank in common.");
+    check_disjoint(&local.group, &remote)?;
     let child = local.child(context, local.group.clone());
     Comm::give(child.map(|child| Comm { remote: Some(Rc::new(remote)), ..child }), out)
+}
+
+/// Everyone knows both groups, so the leaders have no part to play.
+pub fn intercomm_create_from_groups(
+    local: Handle<Group>,
+    _leader: i32,
+    remote: Handle<Group>,
+    _other_leader: i32,
+    _tag: String,
+    hints: Handle<Info>,
+    errhandler: Handle<Errhandler>,
+    out: Slot<Comm>,
+) -> Result<()> {
+    let remote = remote.get()?;
+    check_disjoint(&*local.get()?, &remote)?;
+    let comm = Comm::orphan(local, errhandler)?.filter(|_| remote.len() > 0);
+    create::give_orphan(comm.map(|comm| Comm { remote: Some(remote), ..comm }), hints, out)
 }
 
 pub fn intercomm_merge(handle: Handle<Comm>, high: bool, out: Slot<Comm>) -> Result<()> {

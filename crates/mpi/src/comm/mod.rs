@@ -77,6 +77,13 @@ impl Comm {
         Self::new(context, group, self.errhandler.borrow().clone())
     }
 
+    /// Like a child, but made from a group alone.
+    fn orphan(group: Handle<Group>, errhandler: Handle<Errhandler>) -> Result<Option<Self>> {
+        let errhandler =
+            if errhandler.is_null() { Errhandler::named(ERRORS_ARE_FATAL) } else { errhandler.get()? };
+        Ok(Self::new(Context::ORPHANS, group.get()?, errhandler))
+    }
+
     pub fn with_topology(self, topology: Topology) -> Self {
         Self { topology: Some(Rc::new(topology)), ..self }
     }

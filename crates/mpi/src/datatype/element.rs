@@ -17,6 +17,7 @@ pub enum Element {
     /// Apart from the other 64-bit integers because `external32` gives them four bytes.
     Long,
     UnsignedLong,
+    F16,
     F32,
     F64,
     /// x87's 80 bits, in 16 bytes.
@@ -36,7 +37,7 @@ impl Element {
     pub fn size(self) -> usize {
         match self {
             Self::Byte | Self::Bool | Self::I8 | Self::U8 => 1,
-            Self::I16 | Self::U16 => 2,
+            Self::I16 | Self::U16 | Self::F16 => 2,
             Self::Logical | Self::I32 | Self::U32 | Self::F32 => 4,
             Self::I64 | Self::U64 | Self::Long | Self::UnsignedLong | Self::F64 | Self::ComplexF32 => 8,
             Self::F80 | Self::F128 | Self::ComplexF64 => 16,

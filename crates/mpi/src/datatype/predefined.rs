@@ -9,6 +9,9 @@ use crate::error::{Result, bail};
 use crate::global::Global;
 use crate::handle::Handle;
 
+/// MPICH's extension `MPIX_C_FLOAT16`, which mpi4py uses for NumPy's halves.
+const FLOAT16: i32 = 0x4c00_0246;
+
 /// The same arguments must give the same handle. Each entry is the combiner and its arguments.
 type Precision = (i32, Vec<i32>);
 static BY_PRECISION: Global<Vec<(Precision, Handle<Datatype>)>> = Global::new(Vec::new());
@@ -28,6 +31,7 @@ fn element(raw: i32) -> Option<Element> {
         UNSIGNED_LONG_LONG | UINT64_T => Element::U64,
         LONG => Element::Long,
         UNSIGNED_LONG => Element::UnsignedLong,
+        FLOAT16 => Element::F16,
         FLOAT | REAL | REAL4 => Element::F32,
         DOUBLE | DOUBLE_PRECISION | REAL8 => Element::F64,
         LONG_DOUBLE => Element::LONG_DOUBLE,
@@ -61,7 +65,8 @@ pub fn named(raw: i32) -> Option<Datatype> {
     };
     let datatype = Datatype::new(shape, COMBINER_NAMED, Vec::new(), Vec::new());
     datatype.committed.set(true);
-    datatype.name.replace(DATATYPE_NAMES.iter().find(|(value, _)| *value == raw)?.1.into());
+    let mut names = DATATYPE_NAMES.iter().chain(&[(FLOAT16, "MPIX_C_FLOAT16")]);
+    datatype.name.replace(names.find(|(value, _)| *value == raw)?.1.into());
     Some(datatype)
 }
 

@@ -1,6 +1,6 @@
 //! The loops of the predefined operations.
 
-use super::numbers::{F80, F128, Number, Real};
+use super::numbers::{F16, F80, F128, Number, Real};
 use crate::constants::*;
 use crate::datatype::{Element, Shape};
 
@@ -92,6 +92,7 @@ pub fn find(op: i32, shape: &Shape) -> Option<Kernel> {
             Element::U16 => integer!(u16, op),
             Element::U32 => integer!(u32, op),
             Element::U64 | Element::UnsignedLong => integer!(u64, op),
+            Element::F16 => real::<F16>(op),
             Element::F32 => real::<f32>(op),
             Element::F64 => real::<f64>(op),
             Element::F80 => real::<F80>(op),

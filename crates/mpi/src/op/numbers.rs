@@ -3,7 +3,7 @@
 use std::ops::{Add, Mul, Sub};
 
 use rustc_apfloat::Float;
-use rustc_apfloat::ieee::{Quad, X87DoubleExtended};
+use rustc_apfloat::ieee::{Half, Quad, X87DoubleExtended};
 
 pub trait Number: Copy {
     const SIZE: usize;
@@ -31,7 +31,7 @@ macro_rules! primitives {
         }
     )*};
 }
-primitives!(i8 i16 i32 i64 u8 u16 u32 u64 u128 f32 f64);
+primitives!(i8 i16 i32 i64 u8 u16 u32 u64 f32 f64);
 
 /// A complex number, or a value with its index. Packed, so there is no padding between the two.
 impl<A: Number, B: Number> Number for (A, B) {
@@ -52,18 +52,21 @@ impl<A: Number, B: Number> Number for (A, B) {
 /// A format that Rust has no type for, computed in software and rounded to nearest.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub struct Soft<F>(F);
+pub type F16 = Soft<Half>;
 pub type F80 = Soft<X87DoubleExtended>;
 pub type F128 = Soft<Quad>;
 
 impl<F: Float> Number for Soft<F> {
-    const SIZE: usize = 16;
+    const SIZE: usize = F::BITS.next_power_of_two() / 8;
 
     fn load(bytes: &[u8]) -> Self {
-        Self(F::from_bits(u128::load(bytes) & u128::MAX >> (128 - F::BITS)))
+        let mut bits = [0; 16];
+        bits[..F::BITS / 8].copy_from_slice(&bytes[..F::BITS / 8]);
+        Self(F::from_bits(u128::from_le_bytes(bits)))
     }
 
     fn store(self, bytes: &mut [u8]) {
-        self.0.to_bits().store(bytes);
+        bytes[..Self::SIZE].copy_from_slice(&self.0.to_bits().to_le_bytes()[..Self::SIZE]);
     }
 }
 
