@@ -28,3 +28,10 @@ byte for byte the same on 1 rank as on 7 ranks of 2 threads.
 
 **CPU time includes the daemons.** They detach, so `time` misses them. `bench/desk` makes itself a subreaper, and reaps
 every descendant before it reads its children's usage.
+
+## What went wrong
+
+The first coastal model was checked over one tide, and was unstable from hour 18 of the second: it carried the mean of two
+cells' surfaces across a face. Every comparison still passed, because nonsense is reproduced bit for bit like anything else.
+Reading the demo's output found it. With the upstream surface, 40 tides at 96 cells, 20 at 192 and 6 at 384 all stay within
+2 m in their last tide, and the model now stops if its levels or currents run away.

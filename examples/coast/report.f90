@@ -36,6 +36,7 @@ contains
     write (line, '("hour ", f5.1, "   water level ", sp, f5.2, " to ", f5.2, ss, " m   fastest current ", f4.2, " m/s")') &
       o%step * o%dt / 3600, -extremes(1), extremes(2), extremes(3)
     call say(line)
+    if (any(extremes > 5)) error stop "coast: the solution has become unstable."
   end subroutine
 
   ! The current's speed, from blank in slack water to @ in a race. Land is #.
