@@ -122,15 +122,6 @@ contains
     flux = current * ((o%depth(i, j) + o%depth(k, l)) / 2 + merge(o%eta(i, j), o%eta(k, l), current > 0))
   end function
 
-  ! What `current` carries from cell (i, j) to (k, l). It has the surface of the cell upstream: with the
-  ! mean of the two, ripples of the grid's own size grow until they swamp the tide.
-  pure real(dp) function flow(o, current, i, j, k, l)
-    type(ocean), intent(in) :: o
-    real(dp), intent(in) :: current
-    integer, intent(in) :: i, j, k, l
-    flow = current * ((o%depth(i, j) + o%depth(k, l)) / 2 + merge(o%eta(i, j), o%eta(k, l), current > 0))
-  end function
-
   ! The height of the water between two cells.
   pure real(dp) function column(o, i, j, k, l)
     type(ocean), intent(in) :: o
