@@ -44,6 +44,7 @@ pub struct Env {
     pub censor: Option<Censor>,
     /// The moment that the next fault is waiting for, and how many more of them to let pass.
     pub ambush: Option<(Moment, usize)>,
+    pub fails_next_start: bool,
     /// Whether lingering ranks may exit.
     pub may_finish: bool,
     /// How often each noteworthy thing has happened.
@@ -70,6 +71,7 @@ impl Env {
             checkers: Checkers::new(&scenario),
             censor: None,
             ambush: None,
+            fails_next_start: false,
             may_finish: false,
             tally: BTreeMap::new(),
             scenario,

@@ -23,6 +23,12 @@ struct Arguments {
     /// How many threads to use [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
+    /// Use Raft and gossip in every run, rather than in one of twelve
+    #[arg(long)]
+    real_control: bool,
+    /// Make every run a long succession of losses, rather than one in a hundred
+    #[arg(long)]
+    marathon: bool,
     /// Add a deliberate bug, to see a checker fire
     #[arg(long)]
     bug: Option<Bug>,
@@ -34,11 +40,11 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, seed, trace, jobs, bug } = Arguments::parse();
+    let Arguments { seeds, seed, trace, jobs, real_control, marathon, bug } = Arguments::parse();
     let jobs = jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let started = Instant::now();
     let summary = sweep(seed.map_or(seeds, |seed| seed..seed + 1), jobs, |seed| {
-        let scenario = Scenario { bug, trace, ..Scenario::draw(seed) };
+        let scenario = Scenario { bug, trace, ..Scenario::draw_with(seed, real_control, marathon) };
         if trace {
             println!("{scenario:?}");
         }

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub transfer: Duration,
     /// The longest that the modelled consensus takes to decide, and again to spread the news.
     pub deliberation: Duration,
+    /// The percentage of rosters that take up to seconds longer still to reach a machine.
+    pub stale_rosters: usize,
     pub clock_skew: Duration,
 
     /// It clears once the last fault has struck.
@@ -79,6 +81,7 @@ impl Scenario {
             round: Duration::ZERO,
             transfer: Duration::from_millis(2),
             deliberation: Duration::from_millis(2),
+            stale_rosters: 0,
             clock_skew: Duration::ZERO,
             weather: Weather::default(),
             faults: Vec::new(),
@@ -88,13 +91,20 @@ impl Scenario {
     }
 
     pub fn draw(seed: u64) -> Scenario {
+        Scenario::draw_with(seed, false, false)
+    }
+
+    /// Insists on the real control plane, or on a long succession of losses, where `draw` leaves it to chance.
+    pub fn draw_with(seed: u64, real_control: bool, marathon: bool) -> Scenario {
         let dice = &mut Dice::new(seed);
         let replicas = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
-        let machines = dice.between(replicas + 1, 2 * replicas + 3);
-        let ranks = dice.scale(2, 7) as u32;
-        let real_control = dice.one_in(12);
-        let is_marathon = replicas > 1 && dice.one_in(100);
-        let (phases, pace) = if is_marathon { (60, 1000) } else { (dice.scale(2, 16), dice.scale(5, 400)) };
+        let is_large = dice.one_in(100);
+        let machines =
+            if is_large { dice.between(10, 20) } else { dice.between(replicas + 1, 2 * replicas + 3) };
+        let ranks = if is_large { dice.between(8, 24) } else { dice.scale(2, 7) } as u32;
+        let real_control = dice.one_in(12) || real_control;
+        let is_marathon = replicas > 1 && (dice.one_in(100) || marathon);
+        let (phases, pace) = if is_marathon { (60, 1000) } else { (dice.scale(3, 40), dice.scale(5, 400)) };
         let log_size = dice.scale(if is_marathon { 1024 } else { 128 }, 4096);
         let limits = draw_limits(dice, log_size);
         let mut scenario = Scenario {
@@ -114,6 +124,7 @@ impl Scenario {
             round: if dice.one_in(2) { Duration::ZERO } else { dice.micros(10, 2000) },
             transfer: dice.millis(1, 200),
             deliberation: dice.millis(1, 500),
+            stale_rosters: dice.pick(&[0, 0, 10, 70]),
             clock_skew: if dice.one_in(2) { Duration::ZERO } else { Duration::from_secs(100) },
             weather: draw_weather(dice),
             ..Scenario::calm(Workload::draw(dice, ranks, phases, pace, log_size), replicas)

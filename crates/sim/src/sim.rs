@@ -28,6 +28,8 @@ pub struct Sim {
     best_informed: Node,
     /// The report of the latest daemon that gave up on reaching a quorum.
     cut_off: Option<End>,
+    /// The latest of the job's events that the trace has shown.
+    narrated: u64,
     events: u64,
 }
 
@@ -54,6 +56,7 @@ impl Sim {
             model,
             best_informed: 0,
             cut_off: None,
+            narrated: 0,
             events: 0,
         };
         for (slot, founder) in sim.env.scenario.founders().into_iter().enumerate() {
@@ -143,7 +146,11 @@ impl Sim {
         }
         let node = self.boot(description.clone(), !same_name);
         if self.model.is_some() {
-            let join = Command::Join(self.daemons[node].here.id, description);
+            let join = Command::Join {
+                id: self.daemons[node].here.id,
+                machine: description,
+                born: self.env.now.as_millis() as u64,
+            };
             model::after(Duration::ZERO, model::Event::Submit(node, join), &mut self.env);
         }
     }
@@ -232,10 +239,12 @@ impl Sim {
         let member = self.daemons[node].member.as_ref().expect("only a member has a view");
         let (ledger, best) = (member.control.ledger(), self.ledger().expect("every member has a ledger"));
         let (version, best_version) = (ledger.roster().version, best.roster().version);
-        if self.env.scenario.trace {
-            let known = best.events().last().map_or(0, |event| event.number);
-            let news = ledger.events().iter().filter(|event| event.number > known);
-            news.for_each(|event| trace!(self.env, "decided: {}", event.what));
+        for event in ledger.events().iter().skip_while(|event| event.number <= self.narrated) {
+            trace!(self.env, "decided: {}", event.what);
+        }
+        self.narrated = self.narrated.max(ledger.events().last().map_or(0, |event| event.number));
+        if member.control.is_leader() {
+            trace!(self.env, "{:?} leads {:?}", self.daemons[node].here.id, ledger.voting_machines());
         }
         if version > best_version || version == best_version && member.control.is_leader() {
             self.best_informed = node;

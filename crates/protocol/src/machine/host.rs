@@ -71,6 +71,8 @@ pub struct Host {
     /// The roster lists older sets, and has not yet been asked to drop them.
     unsettled: bool,
     replaying: bool,
+    /// It is a restarted rank that has gone past all that its predecessors released.
+    on_new_ground: bool,
     capturing: bool,
     /// The multiple of the checkpoint interval in which the latest checkpoint was asked for.
     period: u128,
@@ -110,6 +112,7 @@ impl Host {
             set: 0,
             unsettled: false,
             replaying: life.incarnation > 0,
+            on_new_ground: false,
             capturing: false,
             period: period(cx),
             deliveries,
@@ -222,6 +225,7 @@ impl Host {
             Report::Throttle(source) => self.incoming.throttle(source, true, cx),
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
             Report::CaughtUp => self.caught_up(cx),
+            Report::NewGround => self.on_new_ground = true,
         }
     }
 
@@ -306,6 +310,14 @@ impl Host {
     }
 
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
+        if self.on_new_ground {
+            // A replay that sent less than the first time would wait for an answer forever. Output
+            // may still be on its way from the rank, so that is judged at its exit.
+            self.halt_if(
+                self.log.shortfall().filter(|DivergedAt(to)| matches!(to, Destination::Rank(_))),
+                cx,
+            );
+        }
         if self.stage == Stage::Halted {
             return;
         }
@@ -376,7 +388,9 @@ impl Host {
                 });
             }
             Stage::Reported { exit: exit @ Exit::Early(code), at, deserted: false }
-                if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)] =>
+                if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)]
+                    // The job takes its code from the roster, and proposals may overtake each other.
+                    && cx.roster.placement(life.rank).is_some_and(|placement| placement.exit.is_some()) =>
             {
                 self.stage = Stage::Reported { exit, at, deserted: true };
                 cx.world.propose(Proposal::Deserted { life });

@@ -32,9 +32,13 @@ pub struct Sending {
 pub struct Engine<B> {
     mailbox: Mailbox<B>,
     script: Script,
+    /// It has been restarted, and has not yet reported [`Report::NewGround`].
+    is_retracing: bool,
     call: Call,
     /// The latest missed poll that has no receipt yet.
     missed: Option<Call>,
+    /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
+    told_of_miss: Call,
     /// Acknowledgements that have their receipt, and go into the log before anything else.
     acknowledgements: VecDeque<Sending>,
     throttled: BTreeSet<Rank>,
@@ -47,8 +51,10 @@ impl<B: Buffer> Engine<B> {
         Engine {
             mailbox: Mailbox::new(ranks),
             script: Script::default(),
+            is_retracing: false,
             call: ORIGIN,
             missed: None,
+            told_of_miss: 0,
             acknowledgements: VecDeque::new(),
             throttled: BTreeSet::new(),
             unmatched_limit,
@@ -59,6 +65,7 @@ impl<B: Buffer> Engine<B> {
     pub fn resume(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
         self.script = Script::new(receipts);
         self.mailbox.live = false;
+        self.is_retracing = true;
         self.throttled.clear();
         self.replay(port).map(drop)
     }
@@ -130,6 +137,9 @@ impl<B: Buffer> Engine<B> {
             let needs_receipts = bound || self.mailbox.requests.posted(request).is_some();
             if self.is_replaying() && needs_receipts && missing != Some(Missing::Message) {
                 return Err(OTHER_CALLS);
+            }
+            if !self.is_replaying() && needs_receipts {
+                self.break_new_ground(port);
             }
             self.take_or_stall(port, None)?;
         }
@@ -219,13 +229,13 @@ impl<B: Buffer> Engine<B> {
         loop {
             let missing = self.progress(port)?;
             if !self.is_replaying() {
+                self.break_new_ground(port);
                 return Ok(Recorded::Nothing);
             }
             match (self.script.next_bound(self.call), missing) {
-                (Some(Receipt::Missed { through }), _) => {
-                    if through == self.call && missing.is_none() {
-                        self.pop_and_replay(port)?;
-                    }
+                (Some(Receipt::Missed { .. }), _) => {
+                    self.told_of_miss = self.call;
+                    self.replay(port)?;
                     return Ok(Recorded::Missed);
                 }
                 (Some(Receipt::Decided { call, outcome }), None) if call == self.call => {
@@ -311,7 +321,7 @@ impl<B: Buffer> Engine<B> {
                         return Ok(missing);
                     }
                 }
-                Some(Receipt::Missed { through }) if through < self.call => {}
+                Some(Receipt::Missed { through }) if through < self.call || through == self.told_of_miss => {}
                 Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),
                 Some(_) => break,
                 None => {
@@ -324,6 +334,12 @@ impl<B: Buffer> Engine<B> {
             self.script.pop();
         }
         Ok(None)
+    }
+
+    fn break_new_ground(&mut self, port: &mut impl Port) {
+        if std::mem::take(&mut self.is_retracing) {
+            port.report(Report::NewGround);
+        }
     }
 
     fn pop_and_replay(&mut self, port: &mut impl Port) -> Result<(), Stall> {
@@ -412,7 +428,7 @@ impl<B: Buffer> Engine<B> {
     }
 
     fn miss(&mut self, port: &mut impl Port) {
-        self.missed = Some(self.call);
+        (self.missed, self.told_of_miss) = (Some(self.call), self.call);
         port.missed(self.call);
     }
 

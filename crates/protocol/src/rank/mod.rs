@@ -98,6 +98,8 @@ pub enum Report {
     Unthrottle(Rank),
     /// Replay is over.
     CaughtUp,
+    /// A restarted rank needs a receipt that it did not inherit. So it has sent again all that ever left it.
+    NewGround,
 }
 
 /// What the protocol needs to know of a rank's memory when it is captured.

@@ -19,8 +19,11 @@ impl Answer {
         let workload = &common.scenario.workload;
         match *fact {
             Fact::Exited { life, record } => {
-                let first = self.records.entry(life.rank).or_insert_with(|| record.clone());
-                ensure!(common.diverges || first == record, "{life:?} ended otherwise than its predecessor");
+                let known = self.records.entry(life.rank).or_insert_with(|| record.clone());
+                ensure!(common.diverges || known == record, "{life:?} ended otherwise than its predecessor");
+                if common.is_current(life) {
+                    known.clone_from(record);
+                }
             }
             Fact::Ended(Some(End { code: 0, .. })) => {
                 ensure!(self.records.len() == workload.ops.len(), "the job finished before all ranks had");

@@ -2,19 +2,49 @@
 
 use super::{Common, Fact, Verdict, ensure};
 use crate::workload::Op;
+use regrow_protocol::Life;
 use regrow_protocol::machine::Exit;
+use regrow_protocol::roster::{End, ReplicaSet};
+use std::collections::BTreeSet;
 
 const HALTED: i32 = 70;
 const SEGMENTATION_FAULT: i32 = 128 + 11;
 
-pub fn observe(fact: &Fact, common: &Common) -> Verdict {
-    let &Fact::Ended(end) = fact else { return Ok(()) };
+#[derive(Default)]
+pub struct Halting {
+    was_partitioned: bool,
+    crashed: BTreeSet<Life>,
+    /// A partition has cost a rank k of its replicas at once, and it crashed before it had new ones.
+    crashed_unprotected: bool,
+}
+
+impl Halting {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        match *fact {
+            Fact::Partitioned => self.was_partitioned = true,
+            Fact::Crashed(life) => drop(self.crashed.insert(life)),
+            Fact::Decided(roster) if self.was_partitioned => {
+                self.crashed_unprotected |= self.crashed.iter().any(|life| {
+                    let placement = &roster.ranks[life.rank as usize];
+                    let is_lost = |set: &ReplicaSet| !set.is_readable(common.k(), |id| !roster.is_lost(id));
+                    placement.incarnation == life.incarnation + 1
+                        && placement.sets.iter().any(|set| set.writer == life.incarnation && is_lost(set))
+                });
+            }
+            Fact::Ended(end) => judge(end, common.is_beyond_limits || self.crashed_unprotected, common)?,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn judge(end: Option<&End>, is_beyond_limits: bool, common: &Common) -> Verdict {
     let Some(end) = end else {
-        ensure!(common.is_beyond_limits, "every daemon has gone, and none said why");
+        ensure!(is_beyond_limits, "every daemon has gone, and none said why");
         return Ok(());
     };
     if end.halted {
-        let is_excused = common.is_beyond_limits || common.diverges && end.report.contains("diverged");
+        let is_excused = is_beyond_limits || common.diverges && end.report.contains("diverged");
         ensure!(is_excused, "the job halted within its limits: {}", end.report);
         ensure!(end.code == HALTED && !end.report.is_empty(), "the job halted without a report: {end:?}");
         return Ok(());

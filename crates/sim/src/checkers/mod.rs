@@ -31,7 +31,7 @@ use std::time::Duration;
 /// How long a healed job gets to repair itself and tidy up.
 const TIME_TO_REST: Duration = Duration::from_secs(90);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Promise {
     /// Nothing leaves a rank before the receipts that it depends on are saved on k machines.
     SavedFirst,
@@ -65,6 +65,8 @@ pub enum Fact<'a> {
     Failed(MachineId),
     Crashed(Life),
     BeyondLimits,
+    /// More machines than the job can lose have been cut off, and will come back.
+    Partitioned,
     /// Nothing has been wrong since then. Repeated as time passes.
     Healed(Time),
     /// With the receipts to replay, which start `at` this position.
@@ -191,6 +193,7 @@ pub struct Checkers {
     answer: answer::Answer,
     survivors: survivors::Survivors,
     durable: durable::Durable,
+    halting: halting::Halting,
     progress: progress::Progress,
     output: output::Output,
     memory: memory::Memory,
@@ -216,6 +219,7 @@ impl Checkers {
             answer: Default::default(),
             survivors: Default::default(),
             durable: Default::default(),
+            halting: Default::default(),
             progress: Default::default(),
             output: Default::default(),
             memory: Default::default(),
@@ -253,7 +257,7 @@ impl Checkers {
         self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;
         self.memory.observe(fact, common).map_err(Promise::BoundedMemory.broken())?;
         self.progress.observe(fact, common).map_err(Promise::NeverHangs.broken())?;
-        halting::observe(fact, common).map_err(Promise::HaltsOnlyBeyondLimits.broken())?;
+        self.halting.observe(fact, common).map_err(Promise::HaltsOnlyBeyondLimits.broken())?;
         self.answer.observe(fact, common).map_err(Promise::SameAnswer.broken())?;
         self.output.observe(fact, common).map_err(Promise::OutputOnce.broken())
     }

@@ -17,7 +17,9 @@ impl Output {
         match *fact {
             Fact::Printed { rank, to, bytes } => self.shown.entry((rank, to)).or_default().extend(bytes),
             Fact::Exited { life, record } => {
-                self.printed.entry((life.rank, Destination::Stdout)).or_insert_with(|| record.stdout.clone());
+                if common.is_current(life) {
+                    self.printed.insert((life.rank, Destination::Stdout), record.stdout.clone());
+                }
                 // Replay is not held to what was said on stderr.
                 if !common.diverges {
                     self.printed.insert((life.rank, Destination::Stderr), record.stderr.clone());

@@ -31,7 +31,7 @@ pub struct Member {
 impl Member {
     pub fn new(config: Config, env: &mut Env) -> Member {
         let node = node(config.id);
-        let control = Control::new(config, env.dice.any(), env.now, 0);
+        let control = Control::new(config, env.dice.any(), env.now, env.now.as_millis() as u64);
         let mut member = Member { control, standing: Standing::Joining, node, timeout: None, version: 0 };
         member.poll(env);
         member

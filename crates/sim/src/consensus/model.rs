@@ -85,7 +85,8 @@ impl Model {
                 }
             }
             Event::Inform(to) => {
-                let delay = delay(env);
+                let is_stale = env.dice.percent(env.scenario.stale_rosters);
+                let delay = if is_stale { env.dice.millis(100, 3000) } else { delay(env) };
                 env.tell(to, delay, daemon::Event::Roster(self.ledger.roster().clone()));
             }
         }

@@ -130,6 +130,10 @@ impl Daemon {
         }
         let report = match event {
             Event::Write { id, checkpoint, from } => {
+                // Only this transfer still refers to it, so it has been unpinned, which abandons deposits.
+                if Rc::strong_count(&checkpoint) == 1 && env.dice.one_in(2) {
+                    return;
+                }
                 // Its sender may have died, or been cut off, just after the last byte left.
                 let is_whole = is_linked(here.id, from, env) || env.dice.one_in(2);
                 if here.vault.is_full || !is_whole {

@@ -92,6 +92,11 @@ impl World for Surroundings<'_> {
     }
 
     fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
+        if std::mem::take(&mut self.env.fails_next_start) {
+            self.env.observe(Fact::Crashed(life));
+            self.propose(Proposal::Unfit { life, reason: "it is out of memory".into() });
+            return false;
+        }
         let from = checkpoint.map(|id| {
             let fetched = self.here.vault.fetched.remove(&life.rank).expect("it has been fetched");
             self.here.vault.pinned.insert(life.rank, (id, fetched.clone()));

@@ -12,6 +12,12 @@ impl Sim {
         let (scenario, impaired) = (&self.env.scenario, self.impaired());
         let k = scenario.replicas;
         let claimed = match self.ledger().filter(|ledger| ledger.has_started()) {
+            // A failure that the job has not noticed yet may be of a machine that is about to become a voter.
+            Some(ledger) if scenario.real_control => {
+                let unnoticed = impaired.difference(ledger.suspects()).count() as u32;
+                ledger.can_lose(&impaired).min(ledger.can_lose(ledger.suspects()).saturating_sub(unnoticed))
+                    as usize
+            }
             Some(ledger) => ledger.can_lose(&impaired) as usize,
             None if scenario.odd_platform => 0,
             None => self.most_losses(scenario.machines).saturating_sub(impaired.len()),

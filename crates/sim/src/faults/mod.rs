@@ -26,6 +26,8 @@ pub enum Fault {
     /// SIGKILL for any one rank.
     CrashAnyRank,
     CrashRank(Rank),
+    /// The next rank to be started cannot be, on that machine.
+    FailStart,
     ResetLinks,
     DamageCopies,
     FillDisks,
@@ -83,6 +85,7 @@ impl Fault {
             Fault::CutOff(Cut::Control) => "fault: machines cut off from the control plane",
             Fault::Partition => "fault: too many cut off, then healed",
             Fault::CrashAnyRank | Fault::CrashRank(_) => "fault: rank crashed",
+            Fault::FailStart => "fault: rank could not start",
             Fault::ResetLinks => "fault: links reset",
             Fault::DamageCopies => "fault: copies damaged",
             Fault::FillDisks => "fault: disks full",
@@ -95,7 +98,7 @@ impl Fault {
     }
 }
 
-const SURVIVABLE: [Fault; 22] = {
+const SURVIVABLE: [Fault; 23] = {
     use Fault::*;
     [
         LoseMachines,
@@ -120,6 +123,7 @@ const SURVIVABLE: [Fault; 22] = {
         FillDisks,
         SlowDisks,
         KillConsole,
+        FailStart,
     ]
 };
 
@@ -142,7 +146,7 @@ pub(crate) fn trigger(dice: &mut Dice) -> Trigger {
 
 /// A few faults of any kind, often aimed at the recovery from the one before.
 pub(crate) fn assortment(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
-    let count = dice.between(1, 6);
+    let count = dice.scale(1, 7) + dice.below(4);
     let draw = |index| {
         let in_recovery = index > 0 && dice.one_in(2);
         let when =

@@ -6,6 +6,7 @@ use crate::consensus::member;
 use crate::env::{self, trace};
 use crate::network::{Health, Node, node};
 use crate::{Cut, Sim, Weather, daemon};
+use regrow_control::Ledger;
 use regrow_protocol::{Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -141,9 +142,16 @@ impl Sim {
             Fault::CutOff(cut) => self.silence(&victims, Some(cut), Some(lasts)),
             // Machines that are already dead would make the wait longer than the cut.
             Fault::Partition if !self.impaired().is_empty() => return false,
-            Fault::Partition => self.silence(&victims, Some(Cut::Both), Some(lasts)),
+            Fault::Partition => self.partition(&victims, lasts),
             Fault::CrashAnyRank => return self.crash(rank),
             Fault::CrashRank(rank) => return self.crash(rank),
+            // A few such failures in a row, or one with nowhere else to go, rightly halt a job.
+            Fault::FailStart
+                if self.env.scenario.odd_platform || self.env.tally.contains_key(fault.name()) =>
+            {
+                return false;
+            }
+            Fault::FailStart => self.env.fails_next_start = true,
             Fault::ResetLinks => victims.iter().for_each(|&victim| {
                 self.env.network.sites[victim].reset = self.env.now;
                 self.break_connections(victim);
@@ -225,6 +233,17 @@ impl Sim {
             self.note_failure(victim);
             lasts.into_iter().for_each(|lasts| self.mend(lasts, Event::Release(victim)));
         }
+    }
+
+    /// If the voters go with the victims, it is the other machines that have been cut off.
+    fn partition(&mut self, victims: &[Node], lasts: Duration) {
+        let voters = self.ledger().map_or_else(Vec::new, Ledger::voting_machines);
+        let taken = voters.iter().filter(|&&voter| victims.contains(&node(voter))).count();
+        if self.env.scenario.real_control && 2 * taken >= voters.len() {
+            (0..self.daemons.len()).for_each(|node| self.note_failure(node));
+        }
+        self.env.observe(Fact::Partitioned);
+        self.silence(victims, Some(Cut::Both), Some(lasts));
     }
 
     pub(crate) fn release(&mut self, node: Node) {

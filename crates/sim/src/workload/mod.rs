@@ -72,7 +72,7 @@ pub enum Op {
     /// Keeps the job alive until it has been healed and inspected.
     Linger,
     Exit(Exit),
-    /// A flaw: the state comes to depend on something that no receipt records.
+    /// A flaw: the state, and the next message's length, come to depend on something that no receipt records.
     Diverge,
     /// A flaw: a segmentation fault, in every incarnation.
     Crash,

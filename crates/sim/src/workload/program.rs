@@ -95,6 +95,8 @@ pub struct Program {
     arrived: u64,
     latest_source: Rank,
     sent_to: Vec<u64>,
+    /// Added to the length of the next message, by a program that has diverged.
+    padding: usize,
 }
 
 impl Program {
@@ -110,6 +112,7 @@ impl Program {
             due: Vec::new(),
             arrived: 0,
             latest_source: 0,
+            padding: 0,
             sent_to: vec![0; workload.ops.len()],
         }
     }
@@ -175,7 +178,11 @@ impl Program {
             Op::Finish => self.call(|engine| engine.poll_finish(system))?,
             Op::Linger => return Ok(Step::Linger),
             Op::Exit(exit) => return Ok(Step::Exit(exit)),
-            Op::Diverge => self.record.state = mix(self.record.state, system.clock()),
+            Op::Diverge => {
+                let unrecorded = system.clock();
+                self.record.state = mix(self.record.state, unrecorded);
+                self.padding = [0, 200][unrecorded as usize % 2];
+            }
             Op::Crash => return Ok(Step::Crash),
         }
         self.next += 1;
@@ -207,6 +214,7 @@ impl Program {
             self.sent_to[to as usize] += 1;
             let seed = mix(mix(self.record.state, to.into()), self.sent_to[to as usize]);
             let len = if self.sensitive && len > 0 { len + seed as usize % 4 } else { len };
+            let len = len + std::mem::take(&mut self.padding);
             let payload: Vec<u8> = (0..).flat_map(|word| mix(seed, word).to_le_bytes()).take(len).collect();
             self.record.sent.push(Letter { peer: to, context, tag, payload: Mark::START.after(&payload) });
             self.call = Call::Sending(self.engine.start_send(address, len, synchronous), payload);

@@ -1,0 +1,50 @@
+//! Each checker fires: for every deliberate bug, some seed breaks the very promise that it should.
+
+use clap::ValueEnum;
+use regrow_sim::{Bug, Promise, Scenario, Sim};
+use std::collections::BTreeSet;
+
+fn assert_caught(bug: Bug) {
+    let is_caught = |seed| {
+        let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw(seed) }).run();
+        outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
+    };
+    assert!((0..20_000).any(is_caught), "{bug:?} never broke {:?}", bug.breaks());
+}
+
+macro_rules! caught {
+    ($($test:ident: $bug:ident,)*) => {
+        $(
+            #[test]
+            fn $test() {
+                assert_caught(Bug::$bug);
+            }
+        )*
+
+        #[test]
+        fn every_bug_is_tried_and_every_promise_has_one() {
+            assert_eq!([$(Bug::$bug),*], Bug::value_variants());
+            let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
+            assert!(broken.iter().eq(Promise::value_variants()));
+        }
+    };
+}
+
+caught! {
+    releasing_early_is_caught: ReleaseEarly,
+    skipping_the_seal_is_caught: SkipSeal,
+    a_wiped_replica_that_answers_nothing_is_caught: WipedReplica,
+    trimming_early_is_caught: TrimEarly,
+    leaving_the_tail_out_is_caught: LeaveTailOut,
+    ignoring_receipts_is_caught: IgnoreReceipts,
+    forgetting_missed_polls_is_caught: ForgetMisses,
+    hiding_divergence_is_caught: HideDivergence,
+    restarting_a_survivor_is_caught: RestartNeighbour,
+    a_needless_halt_is_caught: CryWolf,
+    a_hang_is_caught: NeverRewind,
+    repeated_output_is_caught: PrintRepeats,
+    ignoring_windows_is_caught: IgnoreWindows,
+    hoarding_checkpoints_is_caught: HoardCheckpoints,
+    overlapping_leases_are_caught: LongLease,
+    redundancy_that_never_returns_is_caught: NeverSettle,
+}

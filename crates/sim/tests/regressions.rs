@@ -1,0 +1,47 @@
+//! Bugs in the protocol that seeds have found, retold as stories. journal/simulator.md has the list.
+
+use regrow_protocol::Destination;
+use regrow_protocol::machine::Exit;
+use regrow_protocol::rank::Pattern;
+use regrow_sim::workload::{Op, Workload};
+use regrow_sim::{Scenario, Story};
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn from(source: u32) -> Pattern {
+    Pattern { source: Some(source), context: 0, tag: None }
+}
+
+#[test]
+fn a_miss_that_both_the_rank_and_its_daemon_recorded_does_not_prolong_replay() {
+    let ops = [Op::Glance(from(1)), Op::Print(Destination::Stdout), Op::send(1, 0, 8), Op::Compute(HOUR)];
+    let workload = Workload::of([ops.into(), vec![Op::Post(from(0)), Op::Wait]]);
+    let mut job = Story::new(Scenario::calm(workload, 2));
+    job.run_for(Duration::from_secs(1)).crash(0).await_incarnation(0, 1);
+    job.run_until(|job| !job.placement(0).recovering);
+}
+
+#[test]
+fn a_replay_that_sends_too_little_halts_rather_than_hangs() {
+    let asker = [Op::Diverge, Op::send(1, 0, 8), Op::Compute(Duration::from_secs(1)), Op::send(1, 0, 8)];
+    let asker = [&asker[..], &[Op::Post(from(1)), Op::Wait]].concat();
+    let answerer = vec![Op::Post(from(0)), Op::Wait, Op::Post(from(0)), Op::Wait, Op::send(0, 0, 8)];
+    // Whether the replay is longer, shorter or only different depends on the seed.
+    for seed in 0..16 {
+        let calm = Scenario::calm(Workload::of([asker.clone(), answerer.clone()]), 2);
+        let mut job = Story::new(Scenario { seed, ..calm });
+        job.run_for(Duration::from_millis(500)).crash(0).finish().assert_reported(70, "diverged");
+    }
+}
+
+#[test]
+fn a_deserted_job_ends_with_the_code_of_the_rank_that_failed() {
+    let workload = Workload::of([vec![Op::Exit(Exit::Early(3))], vec![Op::Post(from(0)), Op::Wait]]);
+    // Consensus is so slow that a later proposal is often decided first.
+    for seed in 0..64 {
+        let calm = Scenario::calm(workload.clone(), 2);
+        let mut job = Story::new(Scenario { seed, deliberation: Duration::from_secs(10), ..calm });
+        job.finish().assert_reported(3, "without calling MPI_Finalize");
+    }
+}

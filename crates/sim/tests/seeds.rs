@@ -1,0 +1,69 @@
+//! A few thousand seeds keep every promise, and between them meet every fault and reach every bound.
+
+use regrow_sim::{Scenario, Sim, Summary, sweep};
+
+fn run(seeds: std::ops::Range<u64>, draw: impl Fn(u64) -> Scenario + Sync) -> Summary {
+    let summary = sweep(seeds, std::thread::available_parallelism().map_or(1, usize::from), draw);
+    assert!(summary.violations.is_empty(), "see `regrow-sim --seed N --trace`: {:#?}", summary.violations);
+    summary
+}
+
+#[test]
+fn every_promise_holds_under_every_fault() {
+    let summary = run(0..4000, Scenario::draw);
+    for what in [
+        "fault: machines lost",
+        "fault: rack lost",
+        "fault: machine restarted",
+        "fault: machines paused",
+        "fault: machines cut off",
+        "fault: machines cut off one way",
+        "fault: machines cut off from the control plane",
+        "fault: too many cut off, then healed",
+        "fault: rank crashed",
+        "fault: rank could not start",
+        "fault: links reset",
+        "fault: copies damaged",
+        "fault: disks full",
+        "fault: disks slow",
+        "fault: console killed",
+        "fault: too many lost",
+        "fault: every copy damaged",
+        "fault: no matching machine left",
+        "end: finished",
+        "end: halted, diverged",
+        "end: halted, too much lost",
+        "end: the program failed",
+        "captures during replay",
+        "congested ranks",
+        "damaged copies read",
+        "forwarded copies",
+        "full inboxes",
+        "full logs",
+        "jobs seen at rest",
+        "leases",
+        "machines joined",
+        "output left for a later console",
+        "restarts after a last checkpoint",
+        "restarts from a checkpoint",
+        "restarts from the beginning",
+        "runs with the real control plane",
+        "throttles",
+        "zombies dismissed",
+    ] {
+        assert!(summary.tally.contains_key(what), "no seed had: {what}");
+    }
+}
+
+#[test]
+fn raft_and_gossip_outlast_long_successions_of_losses() {
+    run(0..20, |seed| Scenario::draw_with(seed, true, true));
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    for seed in 0..60 {
+        let run = || Sim::new(Scenario::draw_with(seed, seed % 3 == 0, false)).run();
+        assert_eq!(run(), run(), "seed {seed}");
+    }
+}
