@@ -1,0 +1,16 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what went wrong.
+
+| Entry | Decision |
+|---|---|
+| [Pessimistic or causal](pessimistic-or-causal.md) | pessimistic logging, which holds what a rank emits and never the rank |
+| [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
+| [Streams](streams.md) | the sender log is a byte stream for each destination |
+| [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
+| [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
+| [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
+| [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
+| [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
+| [Output](output.md) | stdout is a logged stream whose receiver is the console |
+| [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
