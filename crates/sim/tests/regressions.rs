@@ -4,7 +4,7 @@ use regrow_protocol::Destination;
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::Pattern;
 use regrow_sim::workload::{Op, Workload};
-use regrow_sim::{Scenario, Story};
+use regrow_sim::{Scenario, Sim, Story};
 use std::time::Duration;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -41,7 +41,7 @@ fn a_deserted_job_ends_with_the_code_of_the_rank_that_failed() {
     // Consensus is so slow that a later proposal is often decided first.
     for seed in 0..64 {
         let calm = Scenario::calm(workload.clone(), 2);
-        let mut job = Story::new(Scenario { seed, deliberation: Duration::from_secs(10), ..calm });
-        job.finish().assert_reported(3, "without calling MPI_Finalize");
+        let outcome = Sim::new(Scenario { seed, deliberation: Duration::from_secs(10), ..calm }).run();
+        assert_eq!((outcome.violation, outcome.end.map(|end| end.code)), (None, Some(3)));
     }
 }
