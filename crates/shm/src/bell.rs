@@ -3,9 +3,10 @@
 //! The sleeper raises its flag and then looks for work. The waker publishes work and then looks at
 //! the flag. With a full fence in the middle of each, at least one of them sees the other.
 
+use crate::sync::{AtomicU32, fence};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, fence};
 
+#[derive(Default)]
 #[repr(C, align(128))]
 pub struct Bell(pub AtomicU32);
 

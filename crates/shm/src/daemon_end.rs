@@ -1,11 +1,10 @@
 //! The daemon's end of the link to one rank.
 
-use crate::layout::{Header, Mapping, Setup, VERSION};
+use crate::layout::{Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
-use rustix::thread::futex;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
@@ -94,7 +93,7 @@ impl DaemonEnd {
 
     /// Whether an inbox that was full is worth trying again.
     pub fn inbox_has_emptied(&self) -> bool {
-        self.header().from_daemon.inbox_is_full.load(Relaxed) != 0 && self.inbox.unread() < 512 << 10
+        self.header().from_daemon.inbox_is_full.load(Relaxed) != 0 && self.inbox.unread() < INBOX as u64 / 2
     }
 
     pub fn forget_inbox_was_full(&self) {
@@ -136,7 +135,7 @@ impl DaemonEnd {
     /// Wakes the rank, if it sleeps and there is anything for it.
     pub fn wake_rank(&mut self) {
         if std::mem::take(&mut self.has_news) && self.header().rank_bell.ring() {
-            let _ = futex::wake(&self.header().rank_bell.0, futex::Flags::empty(), 1);
+            crate::sync::wake_rank(&self.header().rank_bell.0);
         }
     }
 

@@ -10,16 +10,17 @@
 
 use crate::bell::Bell;
 use crate::ring::{Positions, Ring};
+use crate::sync::{AtomicU32, AtomicU64};
 use regrow_protocol::{Incarnation, Rank};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 
 const HEADER: usize = 4 << 10;
 const EMPTY_PAGES: usize = 4 << 10;
-const INBOX: usize = 1 << 20;
+/// Loom has to try every way of filling it.
+pub const INBOX: usize = if cfg!(loom) { 64 } else { 1 << 20 };
 const OUTBOX: usize = 1 << 20;
 const LOG_START: usize = HEADER + EMPTY_PAGES + INBOX + OUTBOX;
 
@@ -41,6 +42,7 @@ pub struct Setup {
     pub pages: u32,
 }
 
+#[derive(Default)]
 #[repr(C, align(128))]
 pub struct FromDaemon {
     /// Counts requests for a capture.
@@ -55,6 +57,7 @@ pub struct FromDaemon {
     pub lease: AtomicU64,
 }
 
+#[derive(Default)]
 #[repr(C, align(128))]
 pub struct FromRank {
     /// The latest poll that missed.
@@ -72,7 +75,7 @@ pub struct Header {
     pub from_rank: FromRank,
     pub rank_bell: Bell,
     pub daemon_bell: Bell,
-    rings: [Positions; 3],
+    pub rings: [Positions; 3],
 }
 
 const _: () = assert!(size_of::<Header>() <= HEADER);
@@ -111,6 +114,7 @@ impl Mapping {
         Ok(Mapping { start: start.cast(), len })
     }
 
+    #[cfg(not(loom))]
     pub fn header(&self) -> &Header {
         // SAFETY: the mapping starts with a header, for which any bytes are valid.
         unsafe { &*self.start.cast() }

@@ -5,10 +5,14 @@
 
 mod bell;
 mod daemon_end;
+#[cfg(all(test, loom))]
+mod interleavings;
 mod layout;
 mod rank_end;
 mod record;
 mod ring;
+#[cfg_attr(loom, path = "interleavings/sync.rs")]
+mod sync;
 
 pub use daemon_end::{DaemonEnd, Pages};
 pub use layout::Setup;

@@ -5,16 +5,13 @@ use crate::fd;
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, split_piece};
 use crate::ring::{Reader, Writer};
+use crate::sync::{self, SPIN};
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::{Mark, Rank};
-use rustix::thread::futex;
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
-
-/// How long a waiting rank keeps looking, and offering its core to others, before it sleeps.
-const SPIN: Duration = Duration::from_micros(200);
 
 const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
 
@@ -29,6 +26,8 @@ pub struct RankEnd {
     needs_page: bool,
     /// Whether the daemon has something to hear.
     has_news: bool,
+    /// Whether room has been made in the inbox, which the daemon may be waiting for.
+    has_taken: bool,
     /// Whether a receipt has been made since an effect was last permitted.
     has_unsaved: bool,
     captures: u32,
@@ -49,21 +48,26 @@ impl RankEnd {
             return Err(io::Error::other("the library and the daemon are from different versions of Regrow"));
         }
         let setup: Setup = postcard::from_bytes(&mapping.header().setup).map_err(io::Error::other)?;
+        Ok(Some(RankEnd::new(mapping, setup)))
+    }
+
+    pub(crate) fn new(mapping: Mapping, setup: Setup) -> RankEnd {
         // SAFETY: the mapping is kept beside the rings, and one process at a time is the rank.
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
-        Ok(Some(RankEnd {
+        RankEnd {
             empty_pages: empty_pages.reader(),
             inbox: inbox.reader(),
             outbox: outbox.writer(),
             open: vec![Span { page: 0, offset: 0, len: 0 }; setup.ranks as usize],
             needs_page: false,
             has_news: false,
+            has_taken: false,
             has_unsaved: setup.incarnation > 0,
             captures: 0,
             scratch: Vec::with_capacity(256),
             setup,
             mapping,
-        }))
+        }
     }
 
     /// Drops a link that was captured in a checkpoint. Its mapping did not come back, and its
@@ -90,9 +94,13 @@ impl RankEnd {
 
     /// Wakes the daemon, if it sleeps and there is anything for it.
     pub fn wake_daemon(&mut self) {
+        if std::mem::take(&mut self.has_taken) && !self.has_news {
+            // As with a bell: either the daemon sees the room when it dozes, or we see its flag.
+            sync::fence(SeqCst);
+            self.has_news = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
+        }
         if std::mem::take(&mut self.has_news) && self.header().daemon_bell.ring() {
-            // SAFETY: the descriptor was inherited with the link, and is never closed.
-            let _ = rustix::io::write(unsafe { BorrowedFd::borrow_raw(fd::BELL) }, &1u64.to_ne_bytes());
+            sync::wake_daemon();
         }
     }
 
@@ -144,10 +152,7 @@ impl RankEnd {
             }
             self.header().rank_bell.doze();
             if !is_ready(self) {
-                // The timeout lets a capture that had to be put off be tried again.
-                let timeout = futex::Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
-                let _ =
-                    futex::wait(&self.header().rank_bell.0, futex::Flags::empty(), ASLEEP, Some(&timeout));
+                sync::sleep_while(&self.header().rank_bell.0, ASLEEP);
             }
             self.header().rank_bell.rise();
         }
@@ -164,8 +169,7 @@ impl Port for RankEnd {
             let (source, bytes, end) = split_piece(record).expect(CORRUPT);
             consume(source, bytes, end)
         });
-        self.has_news |= self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
-        taken.expect(CORRUPT)
+        taken.expect(CORRUPT).inspect(|_| self.has_taken = true)
     }
 
     fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {

@@ -9,7 +9,7 @@
 //! Both positions only grow, and wrap by remainder. Records start at multiples of 8, and are never
 //! split: where one does not fit before the end, a marker sends the reader back to the start.
 
-use std::sync::atomic::AtomicU64;
+use crate::sync::{self, AtomicU64};
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 const PREFIX: usize = 8;
@@ -19,9 +19,11 @@ const WRAP: u64 = u64::MAX;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Corrupt;
 
+#[derive(Default)]
 #[repr(C, align(128))]
 pub struct Position(AtomicU64);
 
+#[derive(Default)]
 #[repr(C)]
 pub struct Positions {
     written: Position,
@@ -79,6 +81,10 @@ impl Ring {
         unsafe { &(*self.positions).read.0 }
     }
 
+    fn accessing(&self, at: *const u8, len: usize) {
+        sync::accessing(self.positions.addr(), at.addr() - self.bytes.addr(), len);
+    }
+
     /// The address of a position, and how many bytes follow it before the end.
     fn locate(&self, position: u64) -> (*mut u8, usize) {
         let offset = position as usize & (self.capacity - PREFIX);
@@ -110,9 +116,11 @@ impl Writer {
         unsafe {
             let mut at = here;
             if skipped > 0 {
+                self.ring.accessing(here, PREFIX);
                 here.cast::<u64>().write(WRAP);
                 at = self.ring.bytes;
             }
+            self.ring.accessing(at, size);
             at.cast::<u64>().write(len as u64);
             at = at.add(PREFIX);
             for part in parts {
@@ -145,6 +153,7 @@ impl Reader {
         }
         let prefix = |position| {
             let (at, to_end) = self.ring.locate(position);
+            self.ring.accessing(at, PREFIX);
             // SAFETY: `locate` gives an aligned address with at least a prefix before the end.
             (unsafe { at.cast::<u64>().read_volatile() }, at, to_end)
         };
@@ -161,6 +170,7 @@ impl Reader {
         }
         // SAFETY: the record is inside the ring, and the writer keeps off it until `read` moves on.
         let consumed = consume(unsafe { std::slice::from_raw_parts(at.add(PREFIX), len as usize) });
+        self.ring.accessing(at, footprint(len as usize));
         self.read = start + footprint(len as usize) as u64;
         self.ring.read().store(self.read, Release);
         Ok(Some(consumed))
@@ -173,3 +183,6 @@ impl Reader {
         self.pop_seen(consume)
     }
 }
+
+#[cfg(all(test, not(loom)))]
+mod tests;

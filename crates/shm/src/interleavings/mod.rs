@@ -1,0 +1,162 @@
+//! Runs both ends of a link under loom, which tries every schedule and every reordering that the
+//! memory model allows. `scripts/test` runs these with `RUSTFLAGS="--cfg loom"`.
+
+use crate::layout::Mapping;
+use crate::{DaemonEnd, RankEnd, Record, Setup, sync};
+use regrow_protocol::Mark;
+use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::receipt::Receipt;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+/// `preemptions` bounds how often a thread that could go on is made to wait. `None` tries everything.
+fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut RankEnd)) {
+    let mut model = loom::model::Builder::new();
+    model.preemption_bound = preemptions;
+    model.check(move || {
+        let setup = Setup {
+            rank: 0,
+            incarnation: 0,
+            ranks: 1,
+            protected: true,
+            machine: String::new(),
+            created: Duration::ZERO,
+            page_size: 8,
+            pages: 2,
+        };
+        let (mut daemon_end, file) = DaemonEnd::create(&setup).unwrap();
+        let mut rank_end = RankEnd::new(Mapping::new(file.as_fd()).unwrap(), setup);
+        let process = loom::thread::spawn(move || {
+            rank(&mut rank_end);
+            rank_end.wake_daemon();
+        });
+        daemon(&mut daemon_end);
+        daemon_end.wake_rank();
+        process.join().unwrap();
+    });
+}
+
+/// Sleeps as the daemon's main loop does.
+fn await_news(daemon: &mut DaemonEnd, has_news: fn(&mut DaemonEnd) -> bool) {
+    daemon.wake_rank();
+    while !has_news(daemon) {
+        daemon.doze();
+        if !has_news(daemon) {
+            sync::await_bell();
+        }
+        daemon.rise();
+    }
+}
+
+fn await_record(daemon: &mut DaemonEnd) -> Record {
+    await_news(daemon, DaemonEnd::look);
+    daemon.next_record().unwrap().unwrap()
+}
+
+fn deliver(daemon: &mut DaemonEnd, piece: &[u8]) {
+    while !daemon.deliver(0, piece, Mark::START) {
+        await_news(daemon, |daemon| daemon.inbox_has_emptied());
+        daemon.forget_inbox_was_full();
+    }
+    daemon.wake_rank();
+}
+
+fn receive(rank: &mut RankEnd, expected: &[u8]) {
+    while rank.take(|_, piece, _| assert_eq!(piece, expected)).is_none() {
+        rank.wait(Duration::ZERO);
+    }
+}
+
+#[test]
+fn a_sleeping_rank_hears_of_a_piece() {
+    check(None, |daemon| deliver(daemon, b"halo"), |rank| receive(rank, b"halo"));
+}
+
+#[test]
+fn a_sleeping_daemon_hears_of_a_record() {
+    check(
+        None,
+        |daemon| assert_eq!(await_record(daemon), Record::Finalized),
+        |rank| rank.tell(&Record::Finalized),
+    );
+}
+
+#[test]
+fn a_sleeping_daemon_hears_that_a_full_inbox_has_room() {
+    // Two of these fill the inbox.
+    const PIECES: [&[u8]; 3] = [b"11111111", b"22222222", b"33333333"];
+    check(
+        Some(3),
+        |daemon| PIECES.iter().for_each(|piece| deliver(daemon, piece)),
+        |rank| PIECES.iter().for_each(|piece| receive(rank, piece)),
+    );
+}
+
+#[test]
+fn records_stay_whole_across_the_wrap() {
+    // They take 24, 32, 24 and 32 bytes of 64, so the third leaves a marker and overwrites the first.
+    const PIECES: [&[u8]; 4] = [b"", b"22222", b"", b"44444444"];
+    check(
+        Some(2),
+        |daemon| PIECES.iter().for_each(|piece| deliver(daemon, piece)),
+        |rank| PIECES.iter().for_each(|piece| receive(rank, piece)),
+    );
+}
+
+#[test]
+fn a_rank_that_is_out_of_pages_hears_of_one() {
+    check(
+        Some(3),
+        |daemon| {
+            assert!(daemon.give_page(1));
+            let Record::Appended { span, .. } = await_record(daemon) else { panic!("it appends") };
+            assert_eq!(daemon.pages().bytes(span), b"tide");
+        },
+        |rank| {
+            while rank.append(0, [b"ti", b"de"]) == 0 {
+                rank.wait(Duration::ZERO);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_capture_is_asked_for_and_answered() {
+    check(
+        Some(3),
+        |daemon| {
+            daemon.want_capture();
+            assert_eq!(await_record(daemon), Record::Paused);
+            daemon.hear_pause();
+        },
+        |rank| {
+            rank.wait(Duration::ZERO);
+            rank.pause();
+        },
+    );
+}
+
+#[test]
+fn a_permit_brings_its_lease() {
+    check(
+        Some(3),
+        |daemon| {
+            assert_eq!(await_record(daemon), Record::Effect);
+            daemon.permit_effect(Duration::from_nanos(u64::MAX));
+        },
+        // With a stale lease it would ask again, and wait for ever.
+        |rank| rank.await_lease(Duration::ZERO),
+    );
+}
+
+#[test]
+fn a_missed_poll_is_never_seen_before_the_receipts_that_precede_it() {
+    check(
+        None,
+        |daemon| assert!(daemon.missed() == 0 || daemon.look()),
+        |rank| {
+            rank.report(Report::Receipt(Receipt::Acknowledged { call: 1 }));
+            rank.missed(2);
+        },
+    );
+}
