@@ -1,0 +1,75 @@
+//! Deliberate bugs, which show that the properties can fail. The protocol has no hooks for them: each
+//! is made by forging what a machine hears, says or stores.
+
+use crate::packet::{Content, Packet};
+use crate::process::Checkpoint;
+use regrow_protocol::message::{Message, Offer, Pressure};
+use regrow_protocol::roster::Roster;
+use regrow_protocol::{MachineId, Mark};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// One logger's acknowledgement counts for all.
+    ReleaseEarly,
+    /// A send goes out at once, past the queue that waits for receipts.
+    SendUnsaved,
+    /// One vault's copy counts for all.
+    DurableEarly,
+    /// A restarted rank takes the checkpoint that it found to be durable, without storing it again.
+    TrustWhatWasFound,
+    /// A replica answers a seal, and goes on listening to the old incarnation.
+    SkipTheSeal,
+    /// Recovery takes the first answer for everyone's.
+    ReadTooFew,
+    /// A logger offers a later incarnation's log before it has all that this inherited.
+    TrustPartialCopy,
+    /// A vault whose copy is damaged says that it has none.
+    HideDamage,
+    /// A vault acknowledges a partner's checkpoint that never reached its disk.
+    SkipTheSync,
+    /// Older sets are forgotten as soon as there is a new one.
+    SettleEarly,
+    /// A replica retires on any roster that leaves it out, even if it has heard from a later writer.
+    RetireOnStaleRoster,
+    /// A sender frees whatever has arrived.
+    TrimEarly,
+    /// A checkpoint leaves out the sender log's tail.
+    LeaveTheTailOut,
+}
+
+impl Bug {
+    /// What arrives in place of `packet`.
+    pub(crate) fn forge(self, mut packet: Packet, roster: &Roster) -> Vec<Packet> {
+        let Content::Message(message, _) = &mut packet.content else { return vec![packet] };
+        let mut speaks_for_all = false;
+        match (self, message) {
+            (Bug::ReleaseEarly, Message::Saved { .. })
+            | (Bug::DurableEarly, Message::Holding { .. })
+            | (Bug::ReadTooFew, Message::Sealed { .. }) => speaks_for_all = true,
+            (Bug::TrustWhatWasFound, Message::Holding { writer, checkpoints }) => {
+                let incarnation = writer.life.incarnation;
+                checkpoints.iter_mut().for_each(|id| id.incarnation = incarnation);
+                speaks_for_all = incarnation > 0;
+            }
+            (Bug::TrustPartialCopy, Message::Receipts { span, .. }) => span.inherited = span.base,
+            (Bug::TrimEarly, Message::Want(want)) => want.covered = want.received,
+            // A receiver says what has arrived only when it is asked.
+            (Bug::TrimEarly, &mut Message::Payload { from, to, at }) => {
+                let offer =
+                    Offer { from, to, base: Mark::START, sent: at, released: at, pressure: Pressure::None };
+                let content = Content::Message(Message::Offer(offer), Vec::new());
+                return vec![packet.clone(), Packet { content, ..packet }];
+            }
+            _ => {}
+        }
+        let speakers: Vec<MachineId> =
+            if speaks_for_all { roster.machines.keys().copied().collect() } else { vec![packet.from] };
+        speakers.into_iter().map(|from| Packet { from, ..packet.clone() }).collect()
+    }
+}
+
+pub(crate) fn leave_the_tail_out(checkpoint: &mut Checkpoint) {
+    for tail in &mut checkpoint.manifest.tails {
+        tail.base = Mark::START.after(&checkpoint.memory.sent);
+    }
+}

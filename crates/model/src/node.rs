@@ -1,0 +1,303 @@
+//! One daemon: the real [`Machine`], in a [`World`] that is plain data.
+
+use crate::packet::{Content, Packet};
+use crate::process::{Checkpoint, Process, offset};
+use crate::{Bug, Scenario, bug};
+use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEvent, VaultEvent, World};
+use regrow_protocol::message::Message;
+use regrow_protocol::rank::Report;
+use regrow_protocol::roster::{Proposal, Roster};
+use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Clocks stand still, or no two states would be alike. But each receipt takes this long, which
+/// sends it to the loggers on standby too, so that any k may be the ones that save it.
+const RECEIPT_TIME: Duration = Duration::from_millis(50);
+/// Longer than the protocol waits for anything.
+const TIMEOUT: Duration = Duration::from_secs(11);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Input {
+    Packet(Packet),
+    Roster(Arc<Roster>),
+    Step(Rank),
+    Rot(CheckpointId),
+    Timeout,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub machine: Machine,
+    pub site: Site,
+    now: Time,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Site {
+    me: MachineId,
+    pub processes: BTreeMap<Rank, Process>,
+    /// `None` for a copy that has rotted.
+    pub vault: BTreeMap<CheckpointId, Option<Checkpoint>>,
+    pinned: BTreeMap<Rank, Checkpoint>,
+    fetched: BTreeMap<Rank, Checkpoint>,
+}
+
+/// What a node did, besides changing.
+#[derive(Default)]
+pub struct Output {
+    pub packets: Vec<Packet>,
+    pub proposals: Vec<Proposal>,
+    /// Checkpoints that it found to be durable, as the step at which they were taken.
+    pub durable: Vec<(Life, usize)>,
+    /// It read a part of a sender log that it had freed.
+    pub read_freed: bool,
+}
+
+struct Surroundings<'a> {
+    site: &'a mut Site,
+    output: &'a mut Output,
+    bug: Option<Bug>,
+}
+
+impl Node {
+    pub fn new(me: MachineId, k: usize) -> Node {
+        let never = Duration::from_secs(1 << 30);
+        // A receipt takes four bytes, so a log of two is copied in two batches that split one.
+        let limits = Limits { batch: 6, receipts_per_checkpoint: 0, ..Limits::default() };
+        let config = Config {
+            me,
+            replicas: k,
+            protected: true,
+            checkpoint_every: never,
+            wait_for_machines: never,
+            limits,
+        };
+        let site = Site {
+            me,
+            processes: BTreeMap::new(),
+            vault: BTreeMap::new(),
+            pinned: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+        };
+        Node { machine: Machine::new(config), site, now: Time::ZERO }
+    }
+
+    /// Does one round of the daemon's loop, in which it also hears all that it says to itself.
+    pub fn handle(&mut self, input: &Input, scenario: &Scenario) -> Output {
+        let mut output = Output::default();
+        match input {
+            Input::Packet(packet) => self.receive(packet.clone(), scenario.bug, &mut output),
+            Input::Roster(roster) => self.learn(roster, scenario, &mut output),
+            &Input::Step(rank) => self.step(rank, scenario, &mut output),
+            &Input::Rot(id) => drop(self.site.vault.insert(id, None)),
+            Input::Timeout => self.now += TIMEOUT,
+        }
+        loop {
+            let world = &mut Surroundings { site: &mut self.site, output: &mut output, bug: scenario.bug };
+            self.machine.flush(self.now, world);
+            for (rank, process) in world.site.processes.clone() {
+                if !process.is_replaying() {
+                    self.machine.handle_rank(rank, RankEvent::Report(Report::CaughtUp), self.now, world);
+                }
+            }
+            self.machine.tick(self.now, world);
+            let is_looped = |packet: &Packet| packet.to == self.site.me && packet.message().is_some();
+            let Some(index) = output.packets.iter().position(is_looped) else { return output };
+            self.receive(output.packets.remove(index), scenario.bug, &mut output);
+        }
+    }
+
+    fn step(&mut self, rank: Rank, scenario: &Scenario, output: &mut Output) {
+        let process = self.site.processes.get_mut(&rank);
+        let Some(event) = process.and_then(|process| process.step(scenario.programs[rank as usize])) else {
+            return;
+        };
+        if let RankEvent::Report(Report::Receipt(_)) = event {
+            self.now += RECEIPT_TIME;
+        }
+        let world = &mut Surroundings { site: &mut self.site, output, bug: scenario.bug };
+        if let (Some(Bug::SendUnsaved), &RankEvent::Appended { to, .. }) = (scenario.bug, &event) {
+            let process = world.process(rank).clone();
+            let home = self.machine.roster().ranks[process.peer() as usize].machine;
+            let payload = Message::Payload { from: process.life, to, at: ORIGIN };
+            world.send(Peer::Machine(home), &payload, &process.memory.sent);
+        }
+        self.machine.handle_rank(rank, event, self.now, world);
+    }
+
+    fn learn(&mut self, roster: &Arc<Roster>, scenario: &Scenario, output: &mut Output) {
+        let mut sets = roster.ranks.iter().flat_map(|rank| &rank.sets);
+        if scenario.bug == Some(Bug::RetireOnStaleRoster)
+            && !sets.any(|set| set.members.contains(&self.site.me))
+        {
+            *self = Node::new(self.site.me, scenario.k);
+        }
+        let world = &mut Surroundings { site: &mut self.site, output, bug: scenario.bug };
+        self.machine.handle_roster(roster.clone(), self.now, world);
+        if scenario.bug == Some(Bug::SettleEarly) {
+            for (rank, placement) in (0..).zip(&roster.ranks) {
+                let life = Life { rank, incarnation: placement.incarnation };
+                world.propose(Proposal::Settled { life, set: roster.version });
+            }
+        }
+    }
+
+    fn receive(&mut self, packet: Packet, bug: Option<Bug>, output: &mut Output) {
+        let packets = match bug {
+            Some(bug) => bug.forge(packet, self.machine.roster()),
+            None => vec![packet],
+        };
+        let world = &mut Surroundings { site: &mut self.site, output, bug };
+        for packet in packets {
+            world.dispatch(&mut self.machine, packet, self.now);
+        }
+    }
+}
+
+impl Surroundings<'_> {
+    fn dispatch(&mut self, machine: &mut Machine, Packet { from, content, .. }: Packet, now: Time) {
+        let reason = "the model says so".to_string();
+        match content {
+            Content::Message(seal @ Message::Seal { .. }, _) if self.bug == Some(Bug::SkipTheSeal) => {
+                machine.clone().handle_message(Peer::Machine(from), &seal, &[], now, self);
+            }
+            Content::Message(message, body) => {
+                machine.handle_message(Peer::Machine(from), &message, &body, now, self);
+            }
+            Content::Deposit(id, checkpoint) => {
+                let is_written = self.bug != Some(Bug::SkipTheSync) || from == self.site.me;
+                self.site.vault.insert(id, is_written.then_some(checkpoint));
+                machine.handle_vault(VaultEvent::Arrived(id), now, self);
+            }
+            Content::DepositFailed(id) => {
+                machine.handle_vault(VaultEvent::DepositFailed { id, to: from, reason }, now, self);
+            }
+            Content::Fetch(id) => {
+                let copy = self.site.vault.get(&id).cloned();
+                if copy == Some(None) {
+                    machine.handle_vault(VaultEvent::Damaged(id), now, self);
+                }
+                self.post(from, Content::Fetched(id, copy.flatten()));
+            }
+            Content::Fetched(id, Some(checkpoint)) => {
+                if machine.handle_fetched(id, &checkpoint.manifest) {
+                    self.site.fetched.insert(id.rank, checkpoint);
+                }
+            }
+            Content::Fetched(id, None) => {
+                machine.handle_vault(VaultEvent::FetchFailed { id, from, reason }, now, self);
+            }
+        }
+    }
+
+    fn post(&mut self, to: MachineId, content: Content) {
+        self.output.packets.push(Packet { from: self.site.me, to, content });
+    }
+
+    fn process(&mut self, rank: Rank) -> &mut Process {
+        self.site.processes.get_mut(&rank).expect("the machine acts only on ranks that it has started")
+    }
+
+    fn read(&mut self, rank: Rank, range: Range<u64>) -> Vec<u8> {
+        self.output.read_freed |= !range.is_empty() && offset(range.start) < self.process(rank).freed;
+        self.process(rank).memory.sent[offset(range.start)..offset(range.end)].to_vec()
+    }
+}
+
+impl World for Surroundings<'_> {
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        let Peer::Machine(to) = to else { unreachable!("no rank prints") };
+        let mut message = message.clone();
+        if let (Some(Bug::HideDamage), Message::Sealed { checkpoint, .. }) = (self.bug, &mut message) {
+            checkpoint.take_if(|id| self.site.vault.get(id) == Some(&None));
+        }
+        self.post(to, Content::Message(message, body.to_vec()));
+    }
+
+    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+        let body = self.read(from.rank, range.clone());
+        self.send(to, &Message::Payload { from, to: stream, at: range.start }, &body);
+    }
+
+    fn digest(&mut self, rank: Rank, _: Destination, start: Mark, end: u64) -> Mark {
+        start.after(&self.read(rank, start.position..end))
+    }
+
+    fn free(&mut self, rank: Rank, _: Destination, end: u64) {
+        self.process(rank).freed = offset(end);
+    }
+
+    fn leave_output(&mut self, _: Rank, _: Destination, _: Range<u64>) -> bool {
+        unreachable!("no rank prints")
+    }
+
+    fn deliver(&mut self, rank: Rank, _: Rank, bytes: &[u8], _: Mark) -> bool {
+        self.process(rank).memory.arrived.extend(bytes);
+        true
+    }
+
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
+        let fetched = self.site.fetched.remove(&life.rank);
+        assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
+        self.site.processes.insert(life.rank, Process::start(life, fetched.as_ref(), receipts));
+        self.site.pinned.extend(fetched.map(|fetched| (life.rank, fetched)));
+        true
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        self.site.processes.remove(&rank);
+        self.site.pinned.remove(&rank);
+        self.site.fetched.remove(&rank);
+    }
+
+    fn permit_effect(&mut self, _: Rank, _: Time) {
+        unreachable!("no rank changes files")
+    }
+
+    fn request_capture(&mut self, rank: Rank) {
+        self.process(rank).is_capture_wanted = true;
+    }
+
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        let mut checkpoint =
+            Checkpoint { manifest: manifest.clone(), memory: self.process(id.rank).memory.clone() };
+        if self.bug == Some(Bug::LeaveTheTailOut) {
+            bug::leave_the_tail_out(&mut checkpoint);
+        }
+        self.site.pinned.insert(id.rank, checkpoint);
+    }
+
+    fn unpin(&mut self, rank: Rank) {
+        let checkpoint = self.site.pinned.remove(&rank).expect("what is unpinned was pinned");
+        let life = self.process(rank).life;
+        self.output.durable.push((life, checkpoint.memory.step));
+    }
+
+    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+        self.post(to, Content::Deposit(id, self.site.pinned[&id.rank].clone()));
+    }
+
+    fn forward(&mut self, id: CheckpointId, to: MachineId) {
+        if let Some(Some(checkpoint)) = self.site.vault.get(&id).cloned() {
+            self.post(to, Content::Deposit(id, checkpoint));
+        }
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+        self.post(from, Content::Fetch(id));
+    }
+
+    fn remove(&mut self, id: CheckpointId) {
+        self.site.vault.remove(&id);
+    }
+
+    fn propose(&mut self, proposal: Proposal) {
+        // The others only inform the user.
+        if let Proposal::Settled { .. } | Proposal::Halt { .. } = proposal {
+            self.output.proposals.push(proposal);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! What must hold in every state. It is judged from what ranks are given, never from a machine's insides.
+
+use crate::node::Node;
+use crate::process::{Choice, Process};
+use regrow_protocol::roster::Roster;
+use regrow_protocol::{Incarnation, Life, Rank};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Property {
+    /// A receipt that any incarnation has counted as saved is replayed by every later one.
+    SavedIsKept,
+    /// No incarnation starts from before a checkpoint that an earlier one has counted as durable.
+    DurableIsKept,
+    /// No sender has freed a byte that the receiver's newest incarnation lacks.
+    FreedIsNotNeeded,
+    /// What a receiver has is what its sender's newest incarnation sends.
+    StreamsAgree,
+    /// Once faults stop, every rank finishes its program and regains its k copies. None halts.
+    RecoveryIsPossible,
+}
+
+/// All that any incarnation has ever relied on, even a zombie that found out after its successor started.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Promised {
+    /// By rank and index: the choice, and the earliest incarnation that counted it as saved.
+    saved: BTreeMap<(Rank, usize), (Choice, Incarnation)>,
+    /// The steps at which durable checkpoints were taken.
+    durable: BTreeSet<(Life, usize)>,
+}
+
+/// The receipts that a node counts as saved, and the checkpoints that it has just found durable.
+#[derive(Default, PartialEq, Eq, Hash)]
+pub struct Claims {
+    saved: Vec<(Life, Vec<Choice>)>,
+    durable: Vec<(Life, usize)>,
+}
+
+impl Claims {
+    pub fn of(node: &Node, durable: Vec<(Life, usize)>) -> Claims {
+        let saved = node.machine.statuses().map(|status| {
+            let history = node.site.processes[&status.life.rank].history();
+            (status.life, history[..status.receipts_saved as usize].to_vec())
+        });
+        Claims { saved: saved.collect(), durable }
+    }
+}
+
+impl Promised {
+    pub fn with(&self, claims: &Claims) -> Result<Promised, Property> {
+        let mut promised = self.clone();
+        promised.durable.extend(&claims.durable);
+        for (life, choices) in &claims.saved {
+            for (index, &choice) in choices.iter().enumerate() {
+                let (first, by) =
+                    promised.saved.entry((life.rank, index)).or_insert((choice, life.incarnation));
+                require(*first == choice, Property::SavedIsKept)?;
+                *by = life.incarnation.min(*by);
+            }
+        }
+        Ok(promised)
+    }
+
+    pub fn check(&self, processes: &[&Process], roster: &Roster) -> Result<(), Property> {
+        let is_newest = |process: &&&Process| !roster.has_replaced(process.life);
+        for process in processes.iter().filter(is_newest) {
+            for sender in processes.iter().filter(|sender| sender.life.rank != process.life.rank) {
+                require(sender.freed <= process.memory.arrived.len(), Property::FreedIsNotNeeded)?;
+                let agree = std::iter::zip(&sender.memory.sent, &process.memory.arrived).all(|(a, b)| a == b);
+                require(agree || !is_newest(&sender), Property::StreamsAgree)?;
+            }
+            let is_earlier =
+                |rank, incarnation| rank == process.life.rank && incarnation < process.life.incarnation;
+            for (&(rank, index), &(choice, by)) in &self.saved {
+                let is_kept = process.inherited.get(index) == Some(&choice);
+                require(is_kept || !is_earlier(rank, by), Property::SavedIsKept)?;
+            }
+            for &(by, step) in &self.durable {
+                require(
+                    process.restored_at >= step || !is_earlier(by.rank, by.incarnation),
+                    Property::DurableIsKept,
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn require(holds: bool, property: Property) -> Result<(), Property> {
+    if holds { Ok(()) } else { Err(property) }
+}

@@ -1,0 +1,100 @@
+//! What one search covers: the machines, the programs, and what goes wrong.
+
+use crate::Bug;
+use regrow_protocol::Rank;
+
+/// One step of a rank's program. There are at most two ranks, so each has one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Makes a receipt. Every incarnation that is free to choose chooses differently.
+    Choose,
+    /// Sends a byte that depends on every choice so far.
+    Send,
+    /// Waits for a byte, and makes a receipt.
+    Receive,
+    /// Answers the daemon's request for a capture, which follows any new receipt. Replay skips it.
+    Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Victim {
+    HomeOf(Rank),
+    /// Each machine that has no rank is tried.
+    Bystander,
+}
+
+/// Machines are lost only while `can_lose` says that one may be.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// The rank is restarted where it is.
+    Crash(Rank),
+    /// The rank is restarted elsewhere. Its old machine stays a replica, and runs it until it hears.
+    Move(Rank),
+    /// The machine is gone, with its disk. What it had sent may still arrive.
+    Die(Victim),
+    /// The machine is declared lost, but goes on as a zombie.
+    Replace(Victim),
+    /// Any one copy of a checkpoint rots. Its vault finds out when it next reads it.
+    Damage,
+}
+
+#[derive(Clone, Copy, Debug)]
+#[must_use]
+pub struct Scenario {
+    pub k: usize,
+    pub machines: usize,
+    /// Indexed by rank. Each rank starts on the machine with its number.
+    pub programs: &'static [&'static [Step]],
+    /// How many steps of each program are run, and all their messages delivered, before the search.
+    pub calm: usize,
+    /// These happen in this order, each at any moment.
+    pub faults: &'static [Fault],
+    /// How often a packet may overtake its like, be repeated, fail, or have its answers delayed.
+    /// Delaying a packet, even for ever, is always free.
+    pub mishaps: u8,
+    /// Whether machines that have no rank hear of rosters, and so retire their replicas.
+    pub bystanders_learn: bool,
+    /// The faults exceed k-1, so the job may halt. It still may not go on from the wrong state.
+    pub may_halt: bool,
+    pub bug: Option<Bug>,
+}
+
+impl Scenario {
+    pub const fn new(programs: &'static [&'static [Step]], faults: &'static [Fault]) -> Scenario {
+        Scenario {
+            k: 2,
+            machines: 4,
+            programs,
+            calm: 0,
+            faults,
+            mishaps: 0,
+            bystanders_learn: false,
+            may_halt: false,
+            bug: None,
+        }
+    }
+
+    pub const fn replicas(self, k: usize, machines: usize) -> Scenario {
+        Scenario { k, machines, ..self }
+    }
+
+    pub const fn calm(self, calm: usize) -> Scenario {
+        Scenario { calm, ..self }
+    }
+
+    pub const fn mishaps(self, mishaps: u8) -> Scenario {
+        Scenario { mishaps, ..self }
+    }
+
+    pub const fn bystanders_learn(self) -> Scenario {
+        Scenario { bystanders_learn: true, ..self }
+    }
+
+    pub const fn may_halt(self) -> Scenario {
+        Scenario { may_halt: true, ..self }
+    }
+
+    pub const fn with(self, bug: Bug) -> Scenario {
+        Scenario { bug: Some(bug), ..self }
+    }
+}

@@ -1,0 +1,154 @@
+//! Runs the real code once for each pair of a state and an input, and remembers the answer.
+//!
+//! A system has millions of states, but each of its machines has only thousands. So nearly every
+//! step of the search is a look-up.
+
+use crate::node::{Input, Node};
+use crate::packet::{Lane, Packet};
+use crate::properties::{Claims, Promised};
+use crate::table::{Id, Table};
+use crate::{Property, Scenario};
+use regrow_control::{Berth, Command, Ledger};
+use regrow_protocol::roster::{Machine, Proposal};
+use regrow_protocol::{MachineId, Rank};
+use rustc_hash::FxHashMap;
+use std::rc::Rc;
+
+/// A packet, as an [`Input`], with the numbers of its lane and its destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flight {
+    pub input: Id,
+    pub lane: u16,
+    pub to: u16,
+}
+
+pub struct Outcome {
+    pub node: Id,
+    pub answers: Vec<Flight>,
+    pub others: Vec<Flight>,
+    pub commands: Vec<Id>,
+    pub claims: Id,
+    pub read_freed: bool,
+    pub halts: bool,
+    /// Nothing changed, and nothing was said.
+    pub is_idle: bool,
+}
+
+/// The consensus group, which is taken to be right: a ledger, and each roster so far as an [`Input`].
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Consensus {
+    pub ledger: Ledger,
+    pub rosters: Vec<(u64, Id)>,
+}
+
+pub struct Steps {
+    pub scenario: Scenario,
+    pub nodes: Table<Node>,
+    pub inputs: Table<Input>,
+    pub commands: Table<Command>,
+    pub consensus: Table<Consensus>,
+    pub promised: Table<Promised>,
+    claims: Table<Claims>,
+    lanes: Table<Lane>,
+    outcomes: FxHashMap<(Id, Id), Rc<Outcome>>,
+    decisions: FxHashMap<(Id, Id), Id>,
+    promises: FxHashMap<(Id, Id), Result<Id, Property>>,
+}
+
+pub fn machine_id(index: usize) -> MachineId {
+    MachineId(index as u64 + 1)
+}
+
+pub fn index_of(machine: MachineId) -> usize {
+    machine.0 as usize - 1
+}
+
+impl Steps {
+    pub fn new(scenario: Scenario) -> Steps {
+        Steps {
+            scenario,
+            nodes: Table::new(),
+            inputs: Table::new(),
+            commands: Table::new(),
+            consensus: Table::new(),
+            promised: Table::new(),
+            claims: Table::new(),
+            lanes: Table::new(),
+            outcomes: FxHashMap::default(),
+            decisions: FxHashMap::default(),
+            promises: FxHashMap::default(),
+        }
+    }
+
+    /// The consensus group of a job that has just started, with each machine in a rack of its own.
+    pub fn found(&mut self) -> Id {
+        let ranks = self.scenario.programs.len() as Rank;
+        let berth = |index: usize| {
+            let name = format!("n{index}");
+            let address = ([127, 0, 0, 1], index as u16).into();
+            let machine =
+                Machine { name: name.clone(), rack: name.clone(), address, pid: 0, platform: 0, lost: false };
+            let ranks = ranks.min(index as Rank)..ranks.min(index as Rank + 1);
+            Berth { name, ranks, machine: Some((machine_id(index), machine)), voter: None }
+        };
+        let start = self.commands.id(Command::Start((0..self.scenario.machines).map(berth).collect()));
+        let empty =
+            self.consensus.id(Consensus { ledger: Ledger::new(self.scenario.k, true), rosters: Vec::new() });
+        self.decide(empty, start)
+    }
+
+    pub fn run(&mut self, node: Id, input: Id) -> Rc<Outcome> {
+        if let Some(outcome) = self.outcomes.get(&(node, input)) {
+            return outcome.clone();
+        }
+        let mut next = self.nodes[node].clone();
+        let output = next.handle(&self.inputs[input], &self.scenario);
+        let (answers, others): (Vec<_>, Vec<_>) = output.packets.into_iter().partition(
+            |packet| matches!(&self.inputs[input], Input::Packet(request) if packet.answers(request)),
+        );
+        let (halts, proposals): (Vec<_>, Vec<_>) =
+            output.proposals.into_iter().partition(|proposal| matches!(proposal, Proposal::Halt { .. }));
+        let claims = self.claims.id(Claims::of(&next, output.durable));
+        let next = self.nodes.id(next);
+        let outcome = Rc::new(Outcome {
+            node: next,
+            is_idle: next == node && answers.is_empty() && others.is_empty(),
+            answers: answers.into_iter().map(|packet| self.flight(packet)).collect(),
+            others: others.into_iter().map(|packet| self.flight(packet)).collect(),
+            commands: proposals.into_iter().map(|asked| self.commands.id(Command::Propose(asked))).collect(),
+            claims,
+            read_freed: output.read_freed,
+            halts: !halts.is_empty(),
+        });
+        self.outcomes.insert((node, input), outcome.clone());
+        outcome
+    }
+
+    pub fn decide(&mut self, consensus: Id, command: Id) -> Id {
+        *self.decisions.entry((consensus, command)).or_insert_with(|| {
+            let mut next = self.consensus[consensus].clone();
+            next.ledger.apply(0, [&self.commands[command]]);
+            let roster = next.ledger.roster();
+            if next.rosters.last().is_none_or(|&(version, _)| version < roster.version) {
+                next.rosters.push((roster.version, self.inputs.id(Input::Roster(roster.clone()))));
+            }
+            self.consensus.id(next)
+        })
+    }
+
+    pub fn promise(&mut self, promised: Id, claims: Id) -> Result<Id, Property> {
+        *self.promises.entry((promised, claims)).or_insert_with(|| {
+            self.promised[promised].with(&self.claims[claims]).map(|next| self.promised.id(next))
+        })
+    }
+
+    pub fn flight(&mut self, packet: Packet) -> Flight {
+        let (lane, to) = (self.lanes.id(packet.lane()) as u16, index_of(packet.to) as u16);
+        Flight { input: self.inputs.id(Input::Packet(packet)), lane, to }
+    }
+
+    pub fn packet(&self, flight: Flight) -> &Packet {
+        let Input::Packet(packet) = &self.inputs[flight.input] else { unreachable!("only packets fly") };
+        packet
+    }
+}

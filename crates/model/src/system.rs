@@ -1,0 +1,327 @@
+//! The state of all machines and the network, and everything that can happen next.
+
+use crate::node::{Input, Node};
+use crate::packet::{Content, Packet};
+use crate::properties::{Promised, require};
+use crate::steps::{Flight, Steps, index_of, machine_id};
+use crate::table::Id;
+use crate::{Fault, Property, Victim};
+use regrow_control::{Command, Silence};
+use regrow_protocol::roster::{Proposal, Roster};
+use regrow_protocol::{Life, Rank};
+use std::collections::BTreeSet;
+
+const MOST_MACHINES: usize = 6;
+/// How many rounds of timeouts a recovery may need, once nothing else goes wrong.
+const MOST_TIMEOUTS: usize = 8;
+
+#[derive(Clone, Hash)]
+pub struct System {
+    /// `None` once dead.
+    nodes: [Option<Id>; MOST_MACHINES],
+    /// By lane, and then oldest first.
+    network: Vec<Flight>,
+    proposed: Vec<Id>,
+    consensus: Id,
+    promised: Id,
+    faults: u8,
+    mishaps: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    /// A machine hears of a roster, or one of its ranks takes a step.
+    Local {
+        machine: usize,
+        input: Id,
+    },
+    Deliver {
+        flight: Flight,
+        mishap: Option<Mishap>,
+    },
+    Decide {
+        command: Id,
+    },
+    /// The scenario's next fault.
+    Strike {
+        command: Id,
+        kills: Option<usize>,
+    },
+    Rot {
+        machine: usize,
+        input: Id,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    /// It passes older packets of its lane, which may come later or never.
+    Overtakes,
+    Repeated,
+    /// Its answers join the network, to come later or never.
+    AnsweredLate,
+    /// A transfer of a checkpoint breaks off.
+    Fails,
+}
+
+impl System {
+    pub fn start(steps: &mut Steps) -> Result<System, Property> {
+        let mut system = System {
+            nodes: [None; MOST_MACHINES],
+            network: Vec::new(),
+            proposed: Vec::new(),
+            consensus: steps.found(),
+            promised: steps.promised.id(Promised::default()),
+            faults: 0,
+            mishaps: 0,
+        };
+        let (_, roster) = steps.consensus[system.consensus].rosters[0];
+        for machine in 0..steps.scenario.machines {
+            system.nodes[machine] = Some(steps.nodes.id(Node::new(machine_id(machine), steps.scenario.k)));
+        }
+        for machine in 0..steps.scenario.machines {
+            system.apply(Action::Local { machine, input: roster }, steps)?;
+        }
+        system.run_fairly(steps.scenario.calm, steps)?;
+        Ok(system)
+    }
+
+    /// What can happen if nothing more goes wrong, with programs stopping short of step `until`.
+    pub fn ordinary_actions(&self, until: usize, steps: &mut Steps) -> Vec<Action> {
+        let mut actions = Vec::new();
+        for lane in self.network.chunk_by(|a, b| a.lane == b.lane) {
+            if !self.is_idle(lane[0], steps) {
+                actions.push(Action::Deliver { flight: lane[0], mishap: None });
+            }
+        }
+        actions.extend(self.proposed.iter().map(|&command| Action::Decide { command }));
+        for (machine, node) in self.live() {
+            if steps.scenario.bystanders_learn || self.is_home(machine, steps) {
+                let known = steps.nodes[node].machine.roster().version;
+                let news =
+                    steps.consensus[self.consensus].rosters.iter().filter(|(version, _)| *version > known);
+                actions.extend(news.map(|&(_, input)| Action::Local { machine, input }));
+            }
+            for rank in 0..steps.scenario.programs.len() as Rank {
+                if steps.nodes[node]
+                    .site
+                    .processes
+                    .get(&rank)
+                    .is_some_and(|process| process.memory.step < until)
+                {
+                    let input = steps.inputs.id(Input::Step(rank));
+                    if !steps.run(node, input).is_idle {
+                        actions.push(Action::Local { machine, input });
+                    }
+                }
+            }
+        }
+        actions
+    }
+
+    pub fn add_mishaps(&self, actions: &mut Vec<Action>, steps: &mut Steps) {
+        if self.mishaps == steps.scenario.mishaps {
+            return;
+        }
+        for (index, &flight) in self.network.iter().enumerate() {
+            let mut add = |mishap| actions.push(Action::Deliver { flight, mishap: Some(mishap) });
+            if index > 0 && self.network[index - 1].lane == flight.lane {
+                add(Mishap::Overtakes);
+                continue;
+            }
+            add(Mishap::Repeated);
+            add(Mishap::AnsweredLate);
+            if failure_of(steps.packet(flight)).is_some() {
+                add(Mishap::Fails);
+            }
+        }
+    }
+
+    pub fn add_faults(&self, actions: &mut Vec<Action>, steps: &mut Steps) {
+        let Some(&fault) = steps.scenario.faults.get(self.faults as usize) else { return };
+        let life =
+            |rank: Rank| Life { rank, incarnation: self.roster(steps).ranks[rank as usize].incarnation };
+        let proposal = match fault {
+            Fault::Crash(rank) => Proposal::Crashed { life: life(rank), signal: 9, progress: 0 },
+            Fault::Move(rank) => Proposal::Unfit { life: life(rank), reason: String::new() },
+            Fault::Die(victim) => return self.add_losses(victim, true, actions, steps),
+            Fault::Replace(victim) => return self.add_losses(victim, false, actions, steps),
+            Fault::Damage => {
+                for (machine, node) in self.live() {
+                    for &id in steps.nodes[node].site.vault.keys() {
+                        actions.push(Action::Rot { machine, input: steps.inputs.id(Input::Rot(id)) });
+                    }
+                }
+                return;
+            }
+        };
+        actions.push(Action::Strike { command: steps.commands.id(Command::Propose(proposal)), kills: None });
+    }
+
+    fn add_losses(&self, victim: Victim, dies: bool, actions: &mut Vec<Action>, steps: &mut Steps) {
+        if steps.consensus[self.consensus].ledger.can_lose(&BTreeSet::new()) == 0 {
+            return;
+        }
+        for (machine, _) in self.live() {
+            let (id, roster) = (machine_id(machine), self.roster(steps));
+            let is_victim = match victim {
+                Victim::HomeOf(rank) => roster.ranks[rank as usize].machine == id,
+                Victim::Bystander => !roster.is_lost(id) && !self.is_home(machine, steps),
+            };
+            if is_victim {
+                let command = steps.commands.id(Command::Silence(Silence::overdue([id])));
+                actions.push(Action::Strike { command, kills: dies.then_some(machine) });
+            }
+        }
+    }
+
+    pub fn apply(&mut self, action: Action, steps: &mut Steps) -> Result<(), Property> {
+        match action {
+            Action::Local { machine, input } => self.feed(machine, input, true, steps)?,
+            Action::Deliver { flight, mishap } => {
+                self.mishaps += u8::from(mishap.is_some());
+                if mishap != Some(Mishap::Repeated) {
+                    let index = self.network.iter().position(|&other| other == flight);
+                    self.network.remove(index.expect("it is on its way"));
+                }
+                let failure =
+                    (mishap == Some(Mishap::Fails)).then(|| failure_of(steps.packet(flight))).flatten();
+                let flight = failure.map_or(flight, |failure| steps.flight(failure));
+                self.feed(flight.to.into(), flight.input, mishap != Some(Mishap::AnsweredLate), steps)?;
+            }
+            Action::Decide { command } => self.consensus = steps.decide(self.consensus, command),
+            Action::Strike { command, kills } => {
+                self.faults += 1;
+                self.consensus = steps.decide(self.consensus, command);
+                kills.into_iter().for_each(|machine| self.nodes[machine] = None);
+            }
+            Action::Rot { machine, input } => {
+                self.faults += 1;
+                self.feed(machine, input, true, steps)?;
+            }
+        }
+        self.sweep(steps);
+        Ok(())
+    }
+
+    pub fn check(&self, steps: &Steps) -> Result<(), Property> {
+        let processes = self.live().flat_map(|(_, node)| steps.nodes[node].site.processes.values());
+        steps.promised[self.promised].check(&processes.collect::<Vec<_>>(), self.roster(steps))
+    }
+
+    /// Lets zombies die, time pass and everything arrive, until the job has recovered.
+    pub fn check_recovery(mut self, steps: &mut Steps) -> Result<(), Property> {
+        for (machine, _) in self.clone().live() {
+            self.nodes[machine]
+                .take_if(|_| steps.consensus[self.consensus].ledger.roster().is_lost(machine_id(machine)));
+        }
+        let input = steps.inputs.id(Input::Timeout);
+        for _ in 0..MOST_TIMEOUTS {
+            if self.has_recovered(steps) {
+                return Ok(());
+            }
+            for (machine, _) in self.clone().live() {
+                self.apply(Action::Local { machine, input }, steps)?;
+            }
+            self.run_fairly(usize::MAX, steps)?;
+        }
+        require(steps.scenario.may_halt, Property::RecoveryIsPossible)
+    }
+
+    fn has_recovered(&self, steps: &Steps) -> bool {
+        (0..).zip(&self.roster(steps).ranks).all(|(rank, placement)| {
+            let node = &steps.nodes[self.nodes[index_of(placement.machine)].expect("a home is alive")];
+            let life = Life { rank, incarnation: placement.incarnation };
+            let status = node.machine.statuses().find(|status| status.life == life);
+            placement.sets.len() == 1
+                && status.is_some_and(|status| status.receipts_saved == status.deliveries)
+                && node.site.processes[&rank].memory.step == steps.scenario.programs[rank as usize].len()
+        })
+    }
+
+    fn run_fairly(&mut self, until: usize, steps: &mut Steps) -> Result<(), Property> {
+        while let Some(&action) = self.ordinary_actions(until, steps).first() {
+            self.apply(action, steps)?;
+            self.check(steps)?;
+        }
+        Ok(())
+    }
+
+    fn feed(
+        &mut self,
+        machine: usize,
+        input: Id,
+        is_prompt: bool,
+        steps: &mut Steps,
+    ) -> Result<(), Property> {
+        let Some(node) = self.nodes[machine] else { return Ok(()) };
+        let outcome = steps.run(node, input);
+        require(!outcome.read_freed, Property::FreedIsNotNeeded)?;
+        require(!outcome.halts || steps.scenario.may_halt, Property::RecoveryIsPossible)?;
+        self.nodes[machine] = Some(outcome.node);
+        self.promised = steps.promise(self.promised, outcome.claims)?;
+        self.proposed.extend(&outcome.commands);
+        outcome.others.iter().for_each(|&flight| self.launch(flight));
+        for &answer in &outcome.answers {
+            if is_prompt {
+                self.feed(answer.to.into(), answer.input, true, steps)?;
+            } else {
+                self.launch(answer);
+            }
+        }
+        Ok(())
+    }
+
+    fn launch(&mut self, flight: Flight) {
+        if !self.network.contains(&flight) {
+            self.network.insert(self.network.partition_point(|other| other.lane <= flight.lane), flight);
+        }
+    }
+
+    /// Drops what would be ignored, or states would differ only in their litter. What a rank that
+    /// has yet to start would ignore is kept.
+    fn sweep(&mut self, steps: &mut Steps) {
+        let mut network = std::mem::take(&mut self.network);
+        network.retain(|&flight| !self.is_idle(flight, steps) || self.is_early(flight, steps));
+        self.network = network;
+        self.proposed.retain(|&command| steps.decide(self.consensus, command) != self.consensus);
+        self.proposed.sort_unstable();
+        self.proposed.dedup();
+    }
+
+    fn is_idle(&self, flight: Flight, steps: &mut Steps) -> bool {
+        self.nodes[flight.to as usize].is_none_or(|node| steps.run(node, flight.input).is_idle)
+    }
+
+    fn is_early(&self, flight: Flight, steps: &Steps) -> bool {
+        let (Some(node), Some(rank)) = (self.nodes[flight.to as usize], steps.packet(flight).addressee())
+        else {
+            return false;
+        };
+        let (roster, process) = (self.roster(steps), steps.nodes[node].site.processes.get(&rank));
+        roster.ranks[rank as usize].machine == machine_id(flight.to.into())
+            && process.is_none_or(|process| roster.has_replaced(process.life))
+    }
+
+    fn is_home(&self, machine: usize, steps: &Steps) -> bool {
+        self.roster(steps).ranks.iter().any(|rank| rank.machine == machine_id(machine))
+    }
+
+    fn roster<'a>(&self, steps: &'a Steps) -> &'a Roster {
+        steps.consensus[self.consensus].ledger.roster()
+    }
+
+    fn live(&self) -> impl Iterator<Item = (usize, Id)> {
+        self.nodes.iter().enumerate().filter_map(|(machine, node)| Some((machine, (*node)?)))
+    }
+}
+
+/// What the sender of a transfer hears if it breaks off.
+fn failure_of(packet: &Packet) -> Option<Packet> {
+    let content = match packet.content {
+        Content::Deposit(id, _) => Content::DepositFailed(id),
+        Content::Fetch(id) => Content::Fetched(id, None),
+        _ => return None,
+    };
+    Some(Packet { from: packet.to, to: packet.from, content })
+}

@@ -1,0 +1,59 @@
+//! Every property holds in each small scenario, and each deliberate bug breaks the one that it should.
+
+use regrow_model::catalogue::*;
+use regrow_model::{Bug, Property};
+
+macro_rules! holds {
+    ($($test:ident: $scenario:expr;)*) => {$(
+        #[test]
+        fn $test() {
+            assert!($scenario.check().unwrap().recoveries > 0);
+        }
+    )*};
+}
+
+macro_rules! caught {
+    ($($test:ident: $scenario:expr, $bug:ident breaks $property:ident;)*) => {$(
+        #[test]
+        fn $test() {
+            let found = $scenario.with(Bug::$bug).check().expect_err("the bug went unnoticed");
+            assert_eq!(found.broken, Property::$property, "{found:?}");
+        }
+    )*};
+}
+
+holds! {
+    a_zombie_saves_nothing_that_its_successor_lacks: ZOMBIE;
+    two_recoveries_agree: TWO_RECOVERIES;
+    three_recoveries_agree: THREE_RECOVERIES;
+    a_zombie_makes_nothing_durable_that_its_successor_lacks: ZOMBIE_CHECKPOINT;
+    a_checkpoint_on_too_few_vaults_may_come_and_go: STRAY_CHECKPOINT;
+    receipts_are_trimmed_only_behind_a_durable_checkpoint: TRIMMED_RECEIPTS;
+    a_damaged_copy_is_passed_over: DAMAGE;
+    a_damaged_last_copy_never_leads_to_an_older_state: DAMAGE_AND_LOSS;
+    a_settled_set_has_everything: NEW_SET;
+    a_stale_roster_retires_nothing_that_counts: STALE_ROSTERS;
+    a_lost_receiver_finds_its_payloads: RECEIVER_LOST;
+    a_lost_sender_repeats_its_stream: SENDER_LOST;
+    a_senders_checkpoint_feeds_a_receiver_lost_with_it: BOTH_LOST;
+    sender_and_receiver_may_be_lost_while_trimming: BOTH_LOST_WHILE_TRIMMING;
+    three_replicas_survive_two_losses: THREE_REPLICAS;
+}
+
+caught! {
+    releasing_early_is_caught: ZOMBIE, ReleaseEarly breaks SavedIsKept;
+    skipping_the_seal_at_loggers_is_caught: ZOMBIE, SkipTheSeal breaks SavedIsKept;
+    skipping_the_seal_at_vaults_is_caught: ZOMBIE_CHECKPOINT.calm(1), SkipTheSeal breaks DurableIsKept;
+    reading_too_few_is_caught: ZOMBIE, ReadTooFew breaks SavedIsKept;
+    trusting_a_partial_copy_is_caught: TWO_RECOVERIES, TrustPartialCopy breaks SavedIsKept;
+    calling_a_checkpoint_durable_early_is_caught: ZOMBIE_CHECKPOINT, DurableEarly breaks DurableIsKept;
+    trusting_what_recovery_found_is_caught: STRAY_CHECKPOINT, TrustWhatWasFound breaks DurableIsKept;
+    hiding_damage_is_caught: DAMAGE_AND_LOSS, HideDamage breaks DurableIsKept;
+    skipping_the_sync_is_caught: TRIMMED_RECEIPTS, SkipTheSync breaks RecoveryIsPossible;
+    settling_before_receipts_are_copied_is_caught: STALE_ROSTERS, SettleEarly breaks SavedIsKept;
+    settling_before_a_checkpoint_is_copied_is_caught: NEW_SET, SettleEarly breaks RecoveryIsPossible;
+    retiring_on_a_stale_roster_is_caught: STALE_ROSTERS, RetireOnStaleRoster breaks SavedIsKept;
+    trimming_early_is_caught: RECEIVER_LOST.calm(0), TrimEarly breaks FreedIsNotNeeded;
+    leaving_the_tail_out_is_caught: BOTH_LOST, LeaveTheTailOut breaks FreedIsNotNeeded;
+    sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
+}
