@@ -15,7 +15,7 @@ impl<T> Global<T> {
     }
 
     /// `visit` must not call the program, which may call MPI again.
-    #[inline]
+    #[inline(always)]
     pub fn with<R>(&self, visit: impl FnOnce(&mut T) -> R) -> R {
         visit(&mut self.0.borrow_mut())
     }

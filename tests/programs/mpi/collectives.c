@@ -18,7 +18,8 @@ static void broadcast(int length, int root, MPI_Datatype datatype) {
 static void even_blocks(int length, int root) {
     int *own = ints(length), *all = ints(2 * length * size), *turned = ints(length * size);
     for (int i = 0; i < length; i++) own[i] = word(rank, 0, i);
-    MPI_Gather(own, length, MPI_INT, rank == root ? all : NULL, length, rank == root ? spaced : MPI_DATATYPE_NULL, root, WORLD);
+    MPI_Gather(own, length, MPI_INT, rank == root ? all : NULL, length,
+               rank == root ? spaced : MPI_DATATYPE_NULL, root, WORLD);
     for (int i = 0; rank == root && i < length * size; i++) CHECK(all[2 * i] == word(i / length, 0, i % length));
 
     memset(own, 0, length * sizeof *own);

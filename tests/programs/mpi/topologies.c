@@ -34,7 +34,8 @@ static void ring_known_to_all(void) {
     int *ends = ints(size), *edges = ints(2 * size), in[2], found[2];
     MPI_Comm ring, copy;
     MPI_Request request;
-    for (int r = 0; r < size; r++) ends[r] = 2 * r + 2, edges[2 * r] = (r + size - 1) % size, edges[2 * r + 1] = (r + 1) % size;
+    for (int r = 0; r < size; r++)
+        ends[r] = 2 * r + 2, edges[2 * r] = (r + size - 1) % size, edges[2 * r + 1] = (r + 1) % size;
     MPI_Graph_create(WORLD, size, ends, edges, 0, &ring);
     MPI_Comm_dup(ring, &copy);
     MPI_Graphdims_get(copy, &found[0], &found[1]);
@@ -49,13 +50,15 @@ static void distributed(void) {
     int in, out, weighted, source, destination, weights[2], heard, one = 1;
     MPI_Comm graph;
     /* Each rank describes an edge that is not its own. */
-    MPI_Dist_graph_create(WORLD, 1, (int[]){along(1)}, &one, (int[]){along(2)}, (int[]){10 + along(1)}, MPI_INFO_NULL, 0, &graph);
+    MPI_Dist_graph_create(WORLD, 1, (int[]){along(1)}, &one, (int[]){along(2)}, (int[]){10 + along(1)},
+                          MPI_INFO_NULL, 0, &graph);
     MPI_Dist_graph_neighbors_count(graph, &in, &out, &weighted);
     MPI_Dist_graph_neighbors(graph, 1, &source, &weights[0], 1, &destination, &weights[1]);
     CHECK(in == 1 && out == 1 && weighted && source == along(-1) && destination == along(1));
     CHECK(weights[0] == 10 + source && weights[1] == 10 + rank);
 
-    MPI_Dist_graph_create_adjacent(WORLD, 1, &destination, MPI_UNWEIGHTED, 1, &source, MPI_UNWEIGHTED, MPI_INFO_NULL, 0, &graph);
+    MPI_Dist_graph_create_adjacent(WORLD, 1, &destination, MPI_UNWEIGHTED, 1, &source, MPI_UNWEIGHTED,
+                                   MPI_INFO_NULL, 0, &graph);
     MPI_Dist_graph_neighbors_count(graph, &in, &out, &weighted);
     MPI_Aint start = 0;
     MPI_Datatype type = MPI_INT;

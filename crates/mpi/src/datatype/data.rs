@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Deref, DerefMut};
 use std::rc::Rc;
 
 use super::Datatype;
-use super::layout::Layout;
+use super::layout::{Layout, Run};
 use super::shape::product;
 use crate::abi::Buffer;
 use crate::constants::{ERR_BUFFER, ERR_COUNT};
@@ -28,12 +28,12 @@ enum Storage<'a> {
 }
 
 impl Data {
-    #[inline]
+    #[inline(always)]
     pub fn new(buffer: Buffer, count: i64, datatype: Handle<Datatype>) -> Result<Self> {
         Self::of(buffer, natural(count, ERR_COUNT, "The count")?, Datatype::committed(datatype)?)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn of(buffer: Buffer, count: usize, datatype: Rc<Datatype>) -> Result<Self> {
         let len =
             product(count as i64, datatype.shape.size as i64).map_err(|error| error.with_class(ERR_COUNT))?;
@@ -108,7 +108,7 @@ impl Data {
         let start = packed.as_mut_ptr();
         // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
         self.each_piece(packed.len(), |block, position, len| unsafe {
-            copy(block, start.add(position), len)
+            block.copy_to(start.add(position), len)
         });
     }
 
@@ -117,38 +117,50 @@ impl Data {
         let start = packed.as_ptr();
         // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
         self.each_piece(packed.len(), |block, position, len| unsafe {
-            copy(start.add(position), block, len)
+            block.copy_from(start.add(position), len)
         });
     }
 
     /// Gives `visit` the address, packed position and length of each block in the first `limit` packed bytes.
-    fn each_piece(&self, limit: usize, visit: impl Fn(*mut u8, usize, usize)) {
+    fn each_piece(&self, limit: usize, visit: impl Fn(*mut u8, usize, usize) + Copy) {
         if let Some(start) = self.contiguous() {
             return visit(start, 0, limit.min(self.len()));
         }
-        let (shape, origin, mut position) = (&self.datatype.shape, self.buffer.address(), 0);
-        let _ = shape.layout.each_block_of_many(0, self.count, shape.extent(), &mut |offset, len| {
-            let len = len.min(limit - position);
-            visit(origin.wrapping_offset(offset as isize), position, len);
-            position += len;
-            if position == limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        let (shape, mut position) = (&self.datatype.shape, 0);
+        let _ = shape.layout.each_run(0, self.count, shape.extent(), &mut |run| {
+            let (first, room) =
+                (self.buffer.address().wrapping_offset(run.offset as isize), limit - position);
+            let times = if run.len * run.times <= room { run.times } else { room / run.len };
+            // A constant length makes a move where there would be a call.
+            let next = match run.len {
+                4 => each_block(first, position, Run { len: 4, times, ..run }, visit),
+                8 => each_block(first, position, Run { len: 8, times, ..run }, visit),
+                16 => each_block(first, position, Run { len: 16, times, ..run }, visit),
+                _ => each_block(first, position, Run { times, ..run }, visit),
+            };
+            position += times * run.len;
+            if times == run.times {
+                return ControlFlow::Continue(());
+            }
+            visit(next, position, limit - position);
+            ControlFlow::Break(())
         });
     }
 }
 
-/// # Safety
-/// Both are valid for `len` bytes.
+/// Returns where the block after the run would be.
 #[inline(always)]
-unsafe fn copy(from: *const u8, to: *mut u8, len: usize) {
-    // SAFETY: the caller's promise. A constant length makes a move where there would be a call.
-    unsafe {
-        match len {
-            4 => from.copy_to(to, 4),
-            8 => from.copy_to(to, 8),
-            16 => from.copy_to(to, 16),
-            _ => from.copy_to(to, len),
-        }
+fn each_block(
+    mut block: *mut u8,
+    mut position: usize,
+    run: Run,
+    visit: impl Fn(*mut u8, usize, usize),
+) -> *mut u8 {
+    for _ in 0..run.times {
+        visit(block, position, run.len);
+        (block, position) = (block.wrapping_offset(run.stride as isize), position.wrapping_add(run.len));
     }
+    block
 }
 
 impl Packed<'_> {

@@ -14,6 +14,15 @@ pub enum Layout {
     List { offset: i64, parts: Rc<[Layout]> },
 }
 
+/// Equal blocks at equal distances, such as a halo's column. Copying them is one tight loop.
+#[derive(Clone, Copy)]
+pub struct Run {
+    pub offset: i64,
+    pub len: usize,
+    pub times: usize,
+    pub stride: i64,
+}
+
 impl Layout {
     pub fn shifted(&self, by: i64) -> Self {
         let mut shifted = self.clone();
@@ -54,38 +63,29 @@ impl Layout {
         }
     }
 
-    /// Gives `visit` the offset and length of each block, in the order of packing, until it breaks.
-    pub fn each_block(
-        &self,
-        origin: i64,
-        visit: &mut impl FnMut(i64, usize) -> ControlFlow<()>,
-    ) -> ControlFlow<()> {
-        match self {
-            Self::Empty => ControlFlow::Continue(()),
-            Self::Block { offset, len } => visit(origin + offset, *len),
-            Self::Repeat { offset, times, stride, part } => {
-                part.each_block_of_many(origin + offset, *times, *stride, visit)
-            }
-            Self::List { offset, parts } => parts.iter().try_for_each(|part| match *part {
-                Self::Block { offset: own, len } => visit(origin + offset + own, len),
-                _ => part.each_block(origin + offset, visit),
-            }),
-        }
-    }
-
-    /// Like `each_block`, for several copies that are `stride` apart.
-    pub fn each_block_of_many(
+    /// Gives `visit` the blocks of `times` copies that are `stride` apart, in the order of packing, until it breaks.
+    pub fn each_run(
         &self,
         origin: i64,
         times: usize,
         stride: i64,
-        visit: &mut impl FnMut(i64, usize) -> ControlFlow<()>,
+        visit: &mut impl FnMut(Run) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let mut origins = (0..times as i64).map(|copy| origin + copy * stride);
         match *self {
-            // The column of a halo: worth a loop with no recursion in it.
-            Self::Block { offset, len } => origins.try_for_each(|origin| visit(origin + offset, len)),
-            _ => origins.try_for_each(|origin| self.each_block(origin, visit)),
+            Self::Empty => ControlFlow::Continue(()),
+            Self::Block { offset, len } => visit(Run { offset: origin + offset, len, times, stride }),
+            Self::Repeat { offset, times, stride, ref part } => {
+                origins.try_for_each(|origin| part.each_run(origin + offset, times, stride, visit))
+            }
+            Self::List { offset, ref parts } => origins.try_for_each(|origin| {
+                parts.iter().try_for_each(|part| match *part {
+                    Self::Block { offset: own, len } => {
+                        visit(Run { offset: origin + offset + own, len, times: 1, stride: 0 })
+                    }
+                    _ => part.each_run(origin + offset, 1, 0, visit),
+                })
+            }),
         }
     }
 }

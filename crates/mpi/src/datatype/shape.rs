@@ -51,6 +51,7 @@ impl Bounds {
 }
 
 /// A number of bytes, refused if it is absurd.
+#[inline]
 pub fn product(count: i64, bytes: i64) -> Result<i64> {
     let product = i128::from(count) * i128::from(bytes);
     ensure!(product.abs() <= LARGEST, ERR_ARG, "{count} times {bytes} bytes is more than memory can hold.");

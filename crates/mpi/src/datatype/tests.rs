@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 
 use proptest::prelude::*;
 
-use super::{Element, Shape, external, predefined};
+use super::{Data, Datatype, Element, Shape, external, predefined};
+use crate::abi::Buffer;
 use crate::constants::{DOUBLE_INT, SHORT_INT};
 
 type TypeMap = Vec<(i64, Element)>;
@@ -33,14 +34,28 @@ fn shapes() -> impl Strategy<Value = (Shape, TypeMap)> {
 
 fn blocks(shape: &Shape) -> Vec<(i64, usize)> {
     let mut blocks = Vec::new();
-    let _ = shape.layout.each_block(0, &mut |offset, len| {
-        blocks.push((offset, len));
+    let _ = shape.layout.each_run(0, 1, 0, &mut |run| {
+        blocks.extend((0..run.times as i64).map(|block| (run.offset + block * run.stride, run.len)));
         ControlFlow::Continue(())
     });
     blocks
 }
 
 proptest! {
+    #[test]
+    fn packing_may_stop_at_any_byte((shape, map) in shapes(), limit in 0..200_usize) {
+        const MIDDLE: i64 = 1024;
+        let mut memory: Vec<_> = (0..2 * MIDDLE).map(|at| (at % 251) as u8).collect();
+        let places = map.iter().flat_map(|&(at, element)| at..at + element.size() as i64);
+        let expected: Vec<_> = places.map(|at| memory[(MIDDLE + at) as usize]).take(limit).collect();
+        // SAFETY: no shape here reaches as far as MIDDLE in either direction.
+        let buffer = unsafe { Buffer::from_c(memory.as_mut_ptr().add(MIDDLE as usize)) };
+        let data = Data::of(buffer, 1, Datatype::new(shape, 0, Vec::new(), Vec::new()).into()).unwrap();
+        let mut packed = vec![0xff; expected.len() + 1];
+        data.pack_into(&mut packed[..expected.len()]);
+        prop_assert_eq!(packed, [expected, vec![0xff]].concat());
+    }
+
     #[test]
     fn bytes_and_bounds_are_those_of_the_type_map((shape, map) in shapes()) {
         let expected: Vec<_> = map.iter().flat_map(|&(at, element)| at..at + element.size() as i64).collect();

@@ -15,7 +15,7 @@ use crate::error::{Result, index, natural};
 use crate::status::Status;
 
 /// `None` for `MPI_PROC_NULL`.
-#[inline]
+#[inline(always)]
 fn address(comm: &Comm, destination: i32, tag: i32) -> Result<Option<Address>> {
     if destination == PROC_NULL {
         return Ok(None);
@@ -26,7 +26,7 @@ fn address(comm: &Comm, destination: i32, tag: i32) -> Result<Option<Address>> {
 }
 
 /// `None` for `MPI_PROC_NULL`.
-#[inline]
+#[inline(always)]
 fn pattern(comm: &Comm, source: i32, tag: i32) -> Result<Option<Pattern>> {
     let source = match source {
         PROC_NULL => return Ok(None),
@@ -37,7 +37,7 @@ fn pattern(comm: &Comm, source: i32, tag: i32) -> Result<Option<Pattern>> {
     Ok(Some(Pattern { source, context: comm.context.get().point_to_point(), tag }))
 }
 
-#[inline]
+#[inline(always)]
 fn status(comm: &Comm, matched: regrow_rank::Status) -> Status {
     if matched.cancelled {
         return Status { cancelled: true, ..Status::EMPTY };

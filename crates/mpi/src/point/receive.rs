@@ -31,7 +31,7 @@ pub struct Receiving {
 }
 
 impl Receive {
-    #[inline]
+    #[inline(always)]
     fn new(
         buffer: Buffer,
         count: i64,
@@ -48,7 +48,7 @@ impl Receive {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn post(&self) -> State {
         let Some(pattern) = self.pattern else { return State::Done(Outcome::of(Status::FROM_NOBODY)) };
         State::Receiving(Receiving { incoming: Incoming::post(pattern, &self.data), comm: self.comm.clone() })
@@ -60,7 +60,7 @@ impl Receiving {
         self.incoming.request
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn wait(self) -> Outcome {
         let (matched, capacity) = (progress::wait(self.request()), self.incoming.capacity);
         self.incoming.finish(matched);
@@ -81,7 +81,7 @@ impl Receiving {
 }
 
 impl Outcome {
-    #[inline]
+    #[inline(always)]
     pub(super) fn of_receive(status: Status, capacity: usize, comm: &Rc<Comm>) -> Self {
         let error = (status.bytes > capacity as u64).then(|| truncated(status.bytes, capacity).on(comm));
         Self { status: Status { bytes: status.bytes.min(capacity as u64), ..status }, error }

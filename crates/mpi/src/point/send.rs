@@ -24,7 +24,7 @@ pub(super) struct Send {
 }
 
 impl Send {
-    #[inline]
+    #[inline(always)]
     pub fn new(
         buffer: Buffer,
         count: i64,
@@ -37,7 +37,7 @@ impl Send {
         Ok(Self { data: Data::new(buffer, count, datatype)?, address })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn standard(&self) {
         if let Some(address) = self.address {
             regrow_rank::send(address, &self.data.packed());

@@ -21,7 +21,7 @@ fn stage(handle: Handle<Request>) -> Result<Stage> {
 }
 
 /// Waits for one request, and frees it unless it is persistent.
-#[inline]
+#[inline(always)]
 fn finish(requests: &Handles<Request>, index: usize) -> Result<Outcome> {
     let handle = requests.get(index)?;
     if handle.raw() == NULL.raw() || handle.raw() == SENT.raw() {

@@ -33,13 +33,13 @@ pub struct Request {
     sections: Vec<Section>,
 }
 
-#[inline]
+#[inline(always)]
 fn position(handle: Handle<Request>) -> usize {
     handle.raw().wrapping_sub(FIRST_HANDLE) as u32 as usize
 }
 
 /// `visit` must not call the program.
-#[inline]
+#[inline(always)]
 fn with<R>(handle: Handle<Request>, visit: impl FnOnce(&mut Request) -> R) -> Result<R> {
     let visited = TABLE.with(|table| table.entries.get_mut(position(handle))?.as_mut().map(visit));
     visited.ok_or_else(|| {
@@ -48,7 +48,7 @@ fn with<R>(handle: Handle<Request>, visit: impl FnOnce(&mut Request) -> R) -> Re
     })
 }
 
-#[inline]
+#[inline(always)]
 fn insert(request: Request) -> Handle<Request> {
     TABLE.with(|table| {
         let position = table.vacant.pop().unwrap_or_else(|| {
@@ -61,7 +61,7 @@ fn insert(request: Request) -> Handle<Request> {
     })
 }
 
-#[inline]
+#[inline(always)]
 fn remove(handle: Handle<Request>) -> Option<Request> {
     TABLE.with(|table| {
         table.vacant.push(position(handle));
@@ -69,13 +69,13 @@ fn remove(handle: Handle<Request>) -> Option<Request> {
     })
 }
 
-#[inline]
+#[inline(always)]
 fn take_state(handle: Handle<Request>) -> Result<State> {
     with(handle, |request| std::mem::replace(&mut request.state, State::Inactive))
 }
 
 /// Gives the program a request for an operation that has begun.
-#[inline]
+#[inline(always)]
 pub fn give(state: State, out: Slot<Request>) -> Result<()> {
     out.set(insert(Request { state, start: None, sections: Vec::new() }))
 }

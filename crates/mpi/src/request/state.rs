@@ -44,7 +44,7 @@ impl Outcome {
         Self { status, error: None }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn report(self, out: Statuses) -> Result<()> {
         out.set(self.status);
         self.error.map_or(Ok(()), Err)
@@ -72,7 +72,7 @@ impl State {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn wait(mut self) -> Outcome {
         while self.stage() == Stage::InBackground {
             progress::wait_any(&[]);
