@@ -1,0 +1,90 @@
+"""Shows that the checkers can fire: each forgery of a clean record must draw the complaint named for it."""
+
+import copy
+
+from record import Unchecked, violations
+
+
+def receives(record):
+    """Rank 1's events, and the places in them of its halos from rank 0."""
+    events = record.incarnations[1][0].events
+    return events, [i for i, event in enumerate(events) if event.kind == "recv" and event.args[:2] == ("0", "0")]
+
+
+def lose_message(record):
+    events, places = receives(record)
+    events[places[-1]] = events[places[-1]]._replace(kind="chose")
+
+
+def repeat_message(record):
+    events, places = receives(record)
+    events[places[3]] = events[places[3]]._replace(args=events[places[2]].args)
+
+
+def swap_messages(record):
+    events, (first, second, *_) = receives(record)
+    one, other = events[first], events[second]
+    events[first], events[second] = one._replace(args=other.args), other._replace(args=one.args)
+
+
+def alter_payload(record):
+    events, places = receives(record)
+    args = events[places[0]].args
+    events[places[0]] = events[places[0]]._replace(args=(*args[:3], "bad", *args[4:]))
+
+
+def restart(record, change=""):
+    life = record.incarnations[1][0]
+    first, *rest = life.events[len(life.events) // 2:]
+    events = [first._replace(after=first.after + change)]
+    events += [event._replace(before=event.before + change, after=event.after + change) for event in rest]
+    record.incarnations[1].append(life._replace(pid="0", events=events))
+
+
+def choose_differently(record):
+    restart(record, change="0")
+
+
+def change_result(record):
+    events = record.incarnations[1][0].events
+    place = max(i for i, event in enumerate(events) if event.kind == "step")
+    events[place] = events[place]._replace(args=(events[place].args[0], "bad"))
+
+
+def roll_back(record):
+    events = record.incarnations[1][0].events
+    events[50:50] = events[40:50]
+
+
+def repeat_line(record):
+    record.stdout += record.stdout.splitlines(keepends=True)[0]
+
+
+def lose_line(record):
+    record.stdout = record.stdout.split("\n", 1)[1]
+
+
+FORGERIES = [
+    (lose_message, 1, "was lost"),
+    (repeat_message, 1, "duplicate"),
+    (swap_messages, 1, "out of order"),
+    (alter_payload, 1, "not what was sent"),
+    (choose_differently, 2, "did not repeat"),
+    (change_result, 3, "other bits"),
+    (restart, 4, "was restarted"),
+    (roll_back, 4, "went from event"),
+    (repeat_line, 5, "repeated"),
+    (lose_line, 5, "missing"),
+]
+
+
+def forgeries_caught(clean):
+    """Yields each forgery's name, and whether it was caught. `clean` is a short run without failures."""
+    for forge, promise, complaint in FORGERIES:
+        record = copy.copy(clean)
+        record.incarnations = {rank: [life._replace(events=list(life.events)) for life in lives]
+                               for rank, lives in clean.incarnations.items()}
+        forge(record)
+        record.settle()
+        found = violations(record, clean)[promise]
+        yield forge.__name__, not isinstance(found, Unchecked) and any(complaint in text for text in found)

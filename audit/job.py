@@ -1,0 +1,221 @@
+"""Starts one job, watches it from outside, and fails its machines."""
+
+import ctypes
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+# No wait is longer. It is far more than anything needs, so that a busy machine breaks no promise.
+PATIENCE = 90
+
+
+class Broken(Exception):
+    """The scenario's promise does not hold."""
+
+
+class Hung(Broken):
+    pass
+
+
+def adopt_orphans():
+    """Keeps every daemon a descendant of this process, even when `regrow run` is gone."""
+    set_child_subreaper = 36
+    ctypes.CDLL(None).prctl(set_child_subreaper, 1, 0, 0, 0)
+
+
+def descendants(ancestor):
+    children, alive = {}, set()
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError, ValueError):
+            state, parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+            children.setdefault(int(parent), []).append(pid)
+            if state not in "ZX":
+                alive.add(pid)
+    found = list(children.get(ancestor, []))
+    for pid in found:
+        found += children.get(pid, [])
+    return [pid for pid in found if pid in alive]
+
+
+def send(pids, number):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def end_descendants():
+    while pids := descendants(os.getpid()):
+        send(pids, signal.SIGKILL)
+        time.sleep(0.05)
+
+
+class Job:
+    def __init__(self, build, programs, folder):
+        self.regrow, self.programs, self.folder = str(build / "bin/regrow"), programs, folder
+        self.directory, self.store = folder / "job", folder / "store"
+        self.began = time.monotonic()
+        self.console = None
+        self.paused = {}
+        (folder / "failed").touch()
+
+    def note(self, text):
+        with open(self.folder / "faults", "a") as faults:
+            print(f"{time.monotonic() - self.began:6.2f} s: {text}", file=faults)
+
+    def launch(self, *arguments, stdout="stdout", mode="w"):
+        self.note("regrow " + " ".join(map(str, arguments)))
+        with open(self.folder / stdout, mode) as out, open(self.folder / "stderr", "a") as err:
+            return subprocess.Popen([self.regrow, *map(str, arguments)], cwd=self.folder,
+                                    stdin=subprocess.DEVNULL, stdout=out, stderr=err)
+
+    def start(self, options, program, *arguments):
+        self.console = self.launch("run", "--job", self.directory, "--store", self.store, *options.split(),
+                                   "--", self.programs / program, self.folder, *arguments)
+
+    def text(self, name):
+        return (self.folder / name).read_text(errors="replace")
+
+    def signal(self, name):
+        (self.folder / name).touch()
+
+    def status(self):
+        def ask():
+            answer = subprocess.run([self.regrow, "status", self.directory, "--json"], capture_output=True,
+                                    timeout=PATIENCE)
+            return answer.returncode == 0 and json.loads(answer.stdout)
+
+        return self.until("`regrow status` answers", ask)
+
+    def machine(self, name):
+        return [machine for machine in self.status()["machines"] if machine["name"] == name][-1]
+
+    def until(self, what, condition):
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            ended = self.console.poll() is not None
+            if value := condition():
+                return value
+            if ended:
+                raise Broken(f"the job ended with {self.console.returncode} while waiting until {what}: "
+                             + " ".join(self.text("stderr").splitlines()[-2:]))
+            if time.monotonic() > deadline:
+                raise Hung(f"waited {PATIENCE} s in vain until {what}")
+            time.sleep(0.05)
+
+    def recorded(self, rank, kind):
+        """The arguments of the latest events of this kind, from each incarnation that has one near its end."""
+        found = []
+        for path in self.folder.glob(f"{rank}.*.record"):
+            with open(path, "rb") as file:
+                file.seek(max(0, path.stat().st_size - 16384))
+                rows = [line.split() for line in file.read().decode().split("\n")[:-1]]
+            found += [row[5:] for row in rows if row[4:5] == [kind]][-1:]
+        return found
+
+    def step(self):
+        return max((int(arguments[0]) for arguments in self.recorded(0, "step")), default=0)
+
+    def advance(self, steps=20):
+        """Steps are collective, so a few new ones prove that every rank has caught up."""
+        goal = self.step() + steps
+        self.until(f"the job reaches step {goal}", lambda: self.step() >= goal)
+
+    def checkpoints(self):
+        return [rank["checkpoints"] for rank in self.status()["ranks"]]
+
+    def checkpointed(self):
+        self.advance()
+        self.until("every rank has a checkpoint", lambda: min(self.checkpoints()) > 0)
+        self.advance(10)
+
+    def blame(self, pids):
+        with open(self.folder / "failed", "a") as failed:
+            failed.writelines(f"{os.uname().nodename}:{pid}\n" for pid in pids)
+
+    def processes(self, name):
+        daemon = self.machine(name)["pid"]
+        return [daemon, *descendants(daemon)]
+
+    def pause(self, *names, status=None):
+        daemons = {machine["name"]: machine["pid"] for machine in (status or self.status())["machines"]}
+        mine = descendants(os.getpid())
+        if strangers := [name for name in names if daemons[name] not in mine]:
+            raise Broken(f"`status` gives pids for {strangers} that are not the job's")
+        send([daemons[name] for name in names], signal.SIGSTOP)
+        self.note(f"paused {names}")
+        for name in names:
+            self.paused[name] = [daemons[name], *descendants(daemons[name])]
+            send(self.paused[name], signal.SIGSTOP)
+
+    def resume(self, *names):
+        self.note(f"resumed {names}")
+        for name in names:
+            send(self.paused.pop(name), signal.SIGCONT)
+
+    def silence(self, *names, status=None):
+        """A pause after which the machines' ranks may rightly be restarted."""
+        status = status or self.status()
+        self.pause(*names, status=status)
+        # A rank that has already exited is no longer among the machine's processes, but goes with it.
+        self.blame(rank["pid"] for rank in status["ranks"] if rank["machine"] in names)
+        for name in names:
+            self.blame(self.paused[name])
+
+    def destroy(self, *names, status=None):
+        """All stop before any dies, and their disks go first, so that none can help another."""
+        self.silence(*names, status=status)
+        for name in names:
+            shutil.rmtree(self.store / name, ignore_errors=True)
+        for name in names:
+            send(self.paused.pop(name), signal.SIGKILL)
+        self.note(f"killed and wiped {names}")
+
+    def kill_rank(self, rank):
+        pid = self.status()["ranks"][rank]["pid"]
+        if pid not in descendants(os.getpid()):
+            raise Broken(f"`status` gives a pid for rank {rank} that is not the job's")
+        self.blame([pid])
+        self.note(f"killed rank {rank}")
+        send([pid], signal.SIGKILL)
+
+    def filter(self, *rules):
+        """Only for a scenario that has a network namespace to itself."""
+        table = ["table ip audit {", "chain faults {", "type filter hook input priority 0", *rules, "}", "}", ""]
+        subprocess.run(["nft", "-f", "-"], input="\n".join(table).encode(), check=True)
+        self.note(f"filtering: {rules}")
+
+    def cut(self, name, directions):
+        address = self.machine(name)["address"].split(":")[0]
+        self.blame(self.processes(name))
+        self.filter(*[f"ip {direction} {address} drop" for direction in directions])
+
+    def heal(self):
+        subprocess.run(["nft", "delete", "table", "ip", "audit"], check=True)
+        self.note("healed")
+
+    def ended(self, *codes):
+        try:
+            code = self.console.wait(PATIENCE)
+        except subprocess.TimeoutExpired:
+            raise Hung(f"the job did not end within {PATIENCE} s") from None
+        (self.folder / "exit").write_text(f"{code}\n")
+        self.note(f"ended with {code}")
+        if codes and code not in codes:
+            raise Broken(f"the job ended with {code}, not {' or '.join(map(str, codes))}: "
+                         + " ".join(self.text("stderr").splitlines()[-2:]))
+        deadline = time.monotonic() + PATIENCE
+        while left := descendants(os.getpid()):
+            if time.monotonic() > deadline:
+                raise Hung(f"processes {left} were still there {PATIENCE} s after the job ended")
+            time.sleep(0.1)
+        return code
+
+    def finish(self):
+        self.advance()
+        self.signal("finish")
+        self.ended(0)

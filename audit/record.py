@@ -1,0 +1,219 @@
+"""Reads a folder of records, and checks it against promises 1 to 5.
+
+The folder holds, at any depth, the `*.record` files of programs/record.h, and beside them:
+
+    stdout    the job's output
+    exit      its exit code
+    failed    what was failed on purpose, one HOST or HOST:PID a line
+
+Each checker yields one sentence for each violation, and raises Unchecked if it lacks evidence.
+"""
+
+from collections import Counter, defaultdict, namedtuple
+from pathlib import Path
+
+Event = namedtuple("Event", "number before after kind args")
+Incarnation = namedtuple("Incarnation", "rank host pid began events")
+
+
+class Unchecked(Exception):
+    pass
+
+
+def read_incarnation(path):
+    rank, rest = path.stem.split(".", 1)
+    host, pid = rest.rsplit(".", 1)
+    # A machine that loses power may leave half a line, or zeros.
+    text = path.read_text(errors="replace").split("\0")[0]
+    rows = [line.split(" ") for line in text.split("\n")[:-1]]
+    events = [Event(int(row[1]), row[2], row[3], row[4], tuple(row[5:])) for row in rows]
+    return Incarnation(int(rank), host, pid, int(rows[0][0]) if rows else 0, events)
+
+
+def before_gap(incarnations, number):
+    """The last event before `number` that surely lasted: one that an incarnation was restored from.
+
+    Later events are no guide, as the incarnation whose file is gone may have undone them."""
+    for life in reversed(incarnations):
+        first = life.events[0]
+        if first.number < number:
+            for other in incarnations:
+                for event in other.events:
+                    if (event.number + 1, event.after) == (first.number, first.before):
+                        return event
+    return None
+
+
+def lasting_history(incarnations):
+    """The events that led to the rank's last state, by number. Those whose file is gone are left out."""
+    known = {(event.number, event.after): event for life in incarnations for event in life.events}
+    ended = [life for life in incarnations if life.events[-1].kind == "end"]
+    event = (ended or incarnations)[-1].events[-1]
+    history = {}
+    while event:
+        history[event.number] = event
+        number = event.number
+        event = known.get((number - 1, event.before))
+        if not event:
+            event = before_gap(incarnations, number)
+    return dict(sorted(history.items()))
+
+
+class Record:
+    def __init__(self, folder):
+        folder = Path(folder)
+
+        def optional(name):
+            return (folder / name).read_text(errors="replace") if (folder / name).is_file() else None
+
+        self.stdout, self.failed, code = optional("stdout"), optional("failed"), optional("exit")
+        self.finished = code is None or int(code) == 0
+        self.incarnations = defaultdict(list)
+        lives = [read_incarnation(path) for path in folder.rglob("*.record")]
+        for life in sorted(lives, key=lambda life: life.began):
+            if life.events:
+                self.incarnations[life.rank].append(life)
+        self.settle()
+
+    def settle(self):
+        self.history = {rank: lasting_history(lives) for rank, lives in self.incarnations.items()}
+        self.whole = {rank for rank, history in self.history.items() if len(history) == max(history)}
+
+    def every(self, *kinds):
+        """Events of all incarnations, whether they lasted or not."""
+        for lives in self.incarnations.values():
+            for life in lives:
+                yield from ((life, event) for event in life.events if event.kind in kinds)
+
+    def lines(self):
+        if self.stdout is None:
+            raise Unchecked("there is no file `stdout`")
+        return [line.split(" ") for line in self.stdout.splitlines()]
+
+    def steps(self):
+        return max((int(event.args[0]) for _, event in self.every("step")), default=0)
+
+    def summary(self):
+        kinds = Counter(event.kind for history in self.history.values() for event in history.values())
+        lives = [life for lives in self.incarnations.values() for life in lives]
+        again = sum(len(life.events) for life in lives) - sum(kinds.values())
+        text = (f"{self.steps()} steps, {kinds['recv']} messages, {kinds['chose']} choices, "
+                f"{len(lives) - len(self.history)} restarts, {again} events done again")
+        gaps = sorted(set(self.history) - self.whole)
+        return text + (f"; the records of ranks {gaps} have gaps, which are not checked" if gaps else "")
+
+
+def messages(record):
+    sent, received = {}, set()
+    for rank, history in record.history.items():
+        for event in history.values():
+            if event.kind == "send":
+                to, tag, sequence, digest = event.args
+                sent[rank, int(to), tag, int(sequence)] = digest
+    for rank, history in record.history.items():
+        due, previous, from_start = {}, 0, True
+        for event in history.values():
+            if event.number != previous + 1:
+                due, from_start = {}, False
+            previous = event.number
+            if event.kind != "recv":
+                continue
+            source, tag, sequence, digest = int(event.args[0]), event.args[1], int(event.args[2]), event.args[3]
+            key = source, rank, tag, sequence
+            name = f"rank {rank}, event {event.number}: message {sequence} with tag {tag} from rank {source}"
+            expected = due.get((source, tag), 0 if from_start else sequence)
+            if key in received:
+                yield f"{name} is a duplicate"
+            elif sequence != expected:
+                yield f"{name} is out of order: {expected} was due"
+            if sent.get(key, digest) != digest:
+                yield f"{name} is not what was sent"
+            if key not in sent and record.finished and source in record.whole:
+                yield f"{name} was never sent"
+            due[source, tag] = sequence + 1
+            received.add(key)
+    if record.finished:
+        for source, to, tag, sequence in sorted(sent.keys() - received):
+            if to in record.whole:
+                yield f"message {sequence} with tag {tag} from rank {source} to rank {to} was lost"
+
+
+def choices(record):
+    """Whatever anyone saw of a rank, even someone who died since, is part of the history that lasted."""
+    seen = [(f"rank {life.rank} (pid {life.pid})", event.args[0], *event.args[-2:])
+            for life, event in record.every("recv", "saw")]
+    if record.stdout is not None:
+        seen += [("stdout", *line[1:]) for line in record.lines() if is_printed(line)]
+    for witness, rank, number, state in seen:
+        event = record.history.get(int(rank), {}).get(int(number))
+        if event.after != state if event else record.finished and int(rank) in record.whole:
+            yield f"{witness} saw rank {rank} in state {state} at event {number}, which replay did not repeat"
+
+
+def result(record, reference):
+    if reference is None:
+        raise Unchecked("there is no failure-free run to compare with")
+    right = {(life.rank, event.args[0]): event.args[1] for life, event in reference.every("step")}
+    if reference.steps() < record.steps():
+        raise Unchecked("the failure-free run is shorter than this one")
+    for life, event in record.every("step"):
+        if right.get((life.rank, event.args[0])) != event.args[1]:
+            yield f"rank {life.rank} (pid {life.pid}) has other bits at step {event.args[0]}"
+
+
+def survivors(record):
+    for rank, lives in record.incarnations.items():
+        for life in lives:
+            for earlier, later in zip(life.events, life.events[1:]):
+                if (later.number, later.before) != (earlier.number + 1, earlier.after):
+                    yield f"rank {rank} (pid {life.pid}) went from event {earlier.number} to {later.number}"
+    if record.failed is None:
+        raise Unchecked("there is no file `failed` to say who should have survived")
+    failed = record.failed.split()
+    for rank, lives in record.incarnations.items():
+        for life in lives[:-1]:
+            if life.host not in failed and f"{life.host}:{life.pid}" not in failed:
+                yield f"rank {rank} (pid {life.pid} on {life.host}) was restarted, though nothing was done to it"
+
+
+def is_printed(line):
+    return len(line) == 4 and line[0] == "line" and line[1].isdigit() and line[2].isdigit()
+
+
+def output(record):
+    shown = defaultdict(list)
+    for line in record.lines():
+        if is_printed(line):
+            shown[int(line[1])].append(int(line[2]))
+        else:
+            yield f"stdout has a line that no rank printed: {' '.join(line)!r}"
+    for rank, numbers in shown.items():
+        for earlier, later in zip(numbers, numbers[1:]):
+            if later <= earlier:
+                yield f"rank {rank}'s line {later} is repeated or out of order"
+    for rank, history in record.history.items():
+        numbers = set(shown[rank])
+        # A job that halts may stop short, but may not leave holes.
+        due = max(history) if record.finished else max(numbers, default=0)
+        for event in history.values():
+            if event.kind == "print" and event.number <= due and event.number not in numbers:
+                yield f"rank {rank}'s line {event.number} is missing"
+        if record.finished and rank in record.whole and history[max(history)].kind != "end":
+            yield f"the job ended with 0, but rank {rank} never reached its end"
+
+
+def violations(record, reference):
+    """For each promise, a list of violations, or an Unchecked."""
+    found = {}
+    checkers = {1: messages(record), 2: choices(record), 3: result(record, reference),
+                4: survivors(record), 5: output(record)}
+    for promise, checker in checkers.items():
+        found[promise] = []
+        try:
+            if not record.history:
+                raise Unchecked("nothing was recorded")
+            for violation in checker:
+                found[promise].append(violation)
+        except Unchecked as reason:
+            found[promise] = found[promise] or reason
+    return found
