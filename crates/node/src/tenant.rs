@@ -225,6 +225,11 @@ impl Tenant {
             }
             Record::Report(report) => news.events.push(RankEvent::Report(report)),
             Record::Paused => {}
+            Record::Captured { image_len, .. }
+                if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
+            {
+                return Err(Corrupt);
+            }
             Record::Captured { capture, image_len } => {
                 self.is_capturing = false;
                 news.events.push(RankEvent::Captured { capture, image_len });

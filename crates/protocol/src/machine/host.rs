@@ -249,6 +249,9 @@ impl Host {
     }
 
     pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
+        if !self.is_possible(&capture) {
+            return self.disown(cx);
+        }
         let Capture { taken, unreplayed, deliveries } = capture;
         let receipts = self.saving.end() - unreplayed;
         self.capturing = false;
@@ -331,6 +334,27 @@ impl Host {
                 format!("its checkpoint cannot be stored on {} machines ({reason})", cx.config.replicas),
                 cx,
             );
+        }
+    }
+
+    /// A capture comes through memory that the program can overwrite, and senders trim by it.
+    fn is_possible(&self, capture: &Capture) -> bool {
+        let previous = self.storing.latest().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
+        self.capturing
+            && capture.unreplayed <= if self.replaying { self.saving.end() - previous } else { 0 }
+            && capture.deliveries <= self.deliveries
+            && self.incoming.could_have_taken(&capture.taken)
+    }
+
+    /// Treats a rank that talks nonsense as if its wild pointer had crashed it.
+    fn disown(&mut self, cx: &mut Context<impl World>) {
+        const SIGSEGV: i32 = 11;
+        if std::mem::replace(&mut self.stage, Stage::Halted) != Stage::Halted {
+            cx.world.propose(Proposal::Crashed {
+                life: self.life,
+                signal: SIGSEGV,
+                progress: self.deliveries,
+            });
         }
     }
 

@@ -148,6 +148,16 @@ impl Incoming {
         self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
     }
 
+    /// Whether the rank has been given all of this, and it includes all that senders may have freed.
+    pub fn could_have_taken(&self, taken: &[(Rank, Mark)]) -> bool {
+        let mut taken = taken.iter().peekable();
+        let fits = |(&source, stream): (&Rank, &Stream)| {
+            let mark = taken.next_if(|&&(from, _)| from == source).map_or(Mark::START, |&(_, mark)| mark);
+            (stream.covered.position..=stream.delivered).contains(&mark.position)
+        };
+        self.streams.iter().all(fits) && taken.next().is_none()
+    }
+
     /// Lets senders free what `checkpoint` contains. With protection on, nothing else lets them.
     pub fn cover(&mut self, checkpoint: &DurableCheckpoint, cx: &mut Context<impl World>) {
         for &(source, mark) in checkpoint.taken() {

@@ -315,6 +315,12 @@ impl<B: Buffer> Engine<B> {
     fn replay(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
         while self.is_replaying() {
             match self.script.head() {
+                Some(
+                    Receipt::Delivery { source, .. }
+                    | Receipt::Decided { outcome: Outcome::Probed { source, .. }, .. },
+                ) if source >= self.mailbox.ranks() => {
+                    return Err(Stall::Diverged("a receipt names a rank that does not exist"));
+                }
                 Some(Receipt::Delivery { source, sequence, receive }) => {
                     if let missing @ Some(_) = self.mailbox.replay_delivery(source, sequence, receive)? {
                         self.report_matches(port);

@@ -167,6 +167,10 @@ impl<B: Buffer> Mailbox<B> {
             || self.live && !(peer.posted.is_empty() && self.wildcards.is_empty())
     }
 
+    pub fn ranks(&self) -> Rank {
+        self.peers.len() as Rank
+    }
+
     pub fn has_arrived(&self, source: Rank, sequence: u64) -> bool {
         self.peers[source as usize].as_ref().is_some_and(|peer| sequence < peer.next_arriving)
     }

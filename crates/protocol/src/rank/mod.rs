@@ -105,7 +105,7 @@ pub enum Report {
 /// What the protocol needs to know of a rank's memory when it is captured.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Capture {
-    /// How much of each source's stream it contains.
+    /// How much of each source's stream it contains, in order of rank.
     pub taken: Vec<(Rank, Mark)>,
     /// How many bytes of receipts it has still to replay.
     pub unreplayed: u64,
