@@ -16,6 +16,8 @@ mod control;
 mod electing;
 mod event;
 mod founding;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod history;
 mod inquest;
 mod message;

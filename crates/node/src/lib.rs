@@ -10,6 +10,8 @@
 mod checkpoint;
 mod clients;
 mod courier;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod life;
 mod log;
 mod member;

@@ -22,7 +22,8 @@ const EMPTY_PAGES: usize = 4 << 10;
 /// Loom has to try every way of filling it.
 pub const INBOX: usize = if cfg!(loom) { 64 } else { 1 << 20 };
 const OUTBOX: usize = 1 << 20;
-const LOG_START: usize = HEADER + EMPTY_PAGES + INBOX + OUTBOX;
+pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
+const LOG_START: usize = OUTBOX_START + OUTBOX;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
 pub const VERSION: u64 = u64::from_le_bytes(*b"regrow01");
@@ -132,7 +133,7 @@ impl Mapping {
         [
             ring(0, HEADER, EMPTY_PAGES),
             ring(1, HEADER + EMPTY_PAGES, INBOX),
-            ring(2, LOG_START - OUTBOX, OUTBOX),
+            ring(2, OUTBOX_START, OUTBOX),
         ]
     }
 

@@ -5,6 +5,8 @@
 
 mod bell;
 mod daemon_end;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 #[cfg(all(test, loom))]
 mod interleavings;
 mod layout;

@@ -18,6 +18,8 @@ compile_error!("snapshots need x86-64 Linux with glibc");
 mod capture;
 mod context;
 mod error;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod image;
 mod launcher;
 mod loader;

@@ -5,6 +5,8 @@
 
 mod block;
 mod crew;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod message;
 mod scratch;
 mod shelf;

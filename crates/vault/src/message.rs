@@ -82,7 +82,7 @@ impl Channel {
     }
 }
 
-fn decode(frame: &[u8]) -> Result<Message<'_>, Failure> {
+pub fn decode(frame: &[u8]) -> Result<Message<'_>, Failure> {
     match postcard::from_bytes(frame).map_err(|_| Failure::Unexpected)? {
         Message::Failed { reason } => Err(Failure::Reported(reason.into())),
         message => Ok(message),

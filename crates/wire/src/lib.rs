@@ -10,6 +10,8 @@ mod datagram;
 mod dial;
 mod error;
 mod frame;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod handshake;
 mod listener;
 mod mesh;

@@ -11,6 +11,8 @@
 #![forbid(unsafe_code)]
 
 mod parse;
+#[cfg(any(test, feature = "fuzz"))]
+pub mod sample;
 
 use std::os::fd::{AsFd, RawFd};
 

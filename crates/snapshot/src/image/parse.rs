@@ -168,38 +168,7 @@ mod tests {
     use proptest::sample::Index;
 
     use super::*;
-    use crate::image::LockKind;
-    use crate::platform::Host;
-
-    const CONTENTS_END: u64 = CONTENTS_AT + 3 * PAGE;
-
-    fn manifest() -> Vec<u8> {
-        let start = 0x7000_0000_0000;
-        let page = |index| Extent { at: CONTENTS_AT + index * PAGE, len: PAGE };
-        let open = |fd, source| {
-            Record::Descriptor(Descriptor { fd, close_on_exec: false, flags: 2, offset: 0, source })
-        };
-        let records = [
-            open(3, Source::Path { path: b"/tide", size: Some(9) }),
-            Record::Lock(Lock { fd: 3, kind: LockKind::Posix, exclusive: true, start: 0, len: 0 }),
-            open(4, Source::Duplicate(3)),
-            open(5, Source::Unlinked { directory: b"/tmp", size: PAGE }),
-            Record::Contents { fd: 5, offset: 0, contents: page(0) },
-            Record::Mapping(Mapping { start, end: start + 4 * PAGE, protection: 3, backing: Backing::Stack }),
-            Record::Pages(Pages { address: start, contents: page(1), huge: false }),
-            Record::Pages(Pages { address: start + 2 * PAGE, contents: page(2), huge: false }),
-            Record::Process(Process {
-                platform: Host::get().unwrap().platform,
-                vdso_at: start - 16 * PAGE,
-                bounds: [start; 11],
-                auxiliary_vector: &[0; 16],
-                directory: b"/",
-                stack_pointer: start + 8,
-                thread_pointer: start + 2 * PAGE,
-            }),
-        ];
-        records.iter().flat_map(|record| postcard::to_stdvec(record).unwrap()).collect()
-    }
+    use crate::image::sample::{CONTENTS_END, manifest};
 
     fn file_with(manifest: &[u8]) -> File {
         let mut file = tempfile::tempfile().unwrap();

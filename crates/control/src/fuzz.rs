@@ -1,0 +1,25 @@
+//! Feeds arbitrary bytes to the decoders of the control plane. See `regrow-garbage`.
+
+use crate::consensus::RaftMessage;
+use crate::message::{decode, encode};
+use crate::swim::Swim;
+use regrow_protocol::MachineId;
+
+pub fn message(bytes: &[u8]) {
+    if let Some((header, body)) = decode(bytes) {
+        assert!(decode(&encode(&header, &body)).is_some());
+    }
+}
+
+pub fn raft(bytes: &[u8]) {
+    RaftMessage::decode(bytes);
+}
+
+pub fn gossip(bytes: &[u8]) {
+    let mut swim = Swim::new(MachineId(1), 0);
+    swim.set_members((1..4).map(MachineId).collect());
+    for packet in bytes.split(|&byte| byte == 0xfe) {
+        swim.handle(packet);
+        swim.tick();
+    }
+}

@@ -1,0 +1,185 @@
+//! A live [`Machine`] whose rank 0 says anything at all. It may get that rank restarted or the job
+//! halted, but neither now nor when the rank is restored may it panic the daemon.
+
+use crate::{decode_all, encode};
+use regrow_control::{Berth, Command, Ledger};
+use regrow_protocol::machine::{Config, Exit, Limits, Machine, Manifest, Peer, RankEvent, VaultEvent, World};
+use regrow_protocol::message::{Message, Pressure};
+use regrow_protocol::rank::{Capture, Report};
+use regrow_protocol::receipt::Receipt;
+use regrow_protocol::roster::{self, Proposal};
+use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+const ME: MachineId = MachineId(1);
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
+
+/// The first four are rank 0's records, as far as the daemon passes them on unchecked.
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Report(Report),
+    Captured { capture: Capture, image_len: u16 },
+    Appended { to_itself: bool, len: u8 },
+    Effect,
+    Exit,
+    Crash,
+    NeighbourSends(u8),
+    NeighbourIsFull,
+    CheckpointFallsDue,
+}
+
+enum Answer {
+    Message(Message, Vec<u8>),
+    Arrived(CheckpointId),
+    Fetched(CheckpointId),
+}
+
+/// The only machine of a job with k = 1. All payloads are zeros.
+struct Alone {
+    ledger: Ledger,
+    answers: VecDeque<Answer>,
+    vault: BTreeMap<CheckpointId, Manifest>,
+    fetched: BTreeMap<Rank, Manifest>,
+}
+
+pub fn feed(bytes: &[u8]) {
+    let (mut machine, mut world) = start();
+    let mut now = Time::ZERO;
+    for step in decode_all(bytes) {
+        world.settle(&mut machine, now);
+        let mut tell = |rank, event| machine.handle_rank(rank, event, now, &mut world);
+        let appended = |to, len: u8| RankEvent::Appended { to: Destination::Rank(to), len: len.into() };
+        match step {
+            Step::Report(report) => tell(0, RankEvent::Report(report)),
+            Step::Captured { capture, image_len } => {
+                tell(0, RankEvent::Captured { capture, image_len: image_len.into() })
+            }
+            Step::Appended { to_itself, len } => tell(0, appended((!to_itself).into(), len)),
+            Step::Effect => tell(0, RankEvent::Effect),
+            Step::Exit => tell(0, RankEvent::Exited(Exit::Orderly(0))),
+            Step::NeighbourSends(len) => tell(1, appended(0, len)),
+            Step::NeighbourIsFull => tell(1, RankEvent::Pressure(Pressure::Full)),
+            Step::Crash => {
+                let life = Life { rank: 0, incarnation: world.ledger.roster().ranks[0].incarnation };
+                world.propose(Proposal::Crashed { life, signal: 9, progress: 0 });
+            }
+            Step::CheckpointFallsDue => now += CHECKPOINT_EVERY,
+        }
+    }
+    world.settle(&mut machine, now);
+}
+
+pub fn samples() -> Vec<Vec<u8>> {
+    let taken = vec![(1, Mark::START.after(&[0; 9]))];
+    vec![encode(&[
+        Step::NeighbourSends(9),
+        Step::Report(Report::Receipt(Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN })),
+        Step::Appended { to_itself: false, len: 5 },
+        Step::CheckpointFallsDue,
+        Step::Captured { capture: Capture { taken, unreplayed: 0, deliveries: 1 }, image_len: 1 },
+        Step::NeighbourIsFull,
+        Step::Report(Report::Throttle(1)),
+        Step::Crash,
+        Step::NeighbourSends(9),
+        Step::Effect,
+        Step::Exit,
+    ])]
+}
+
+fn start() -> (Machine, Alone) {
+    let (name, address) = (String::from("alone"), ([127, 0, 0, 1], 1).into());
+    let machine =
+        roster::Machine { name: name.clone(), rack: name.clone(), address, pid: 0, platform: 0, lost: false };
+    let mut ledger = Ledger::new(1, true);
+    ledger.apply(
+        0,
+        [&Command::Start(vec![Berth { name, ranks: 0..2, machine: Some((ME, machine)), voter: None }])],
+    );
+    let config = Config {
+        me: ME,
+        replicas: 1,
+        protected: true,
+        checkpoint_every: CHECKPOINT_EVERY,
+        wait_for_machines: Duration::from_secs(300),
+        limits: Limits::default(),
+    };
+    (
+        Machine::new(config),
+        Alone { ledger, answers: VecDeque::new(), vault: BTreeMap::new(), fetched: BTreeMap::new() },
+    )
+}
+
+impl Alone {
+    fn settle(&mut self, machine: &mut Machine, now: Time) {
+        loop {
+            machine.handle_roster(self.ledger.roster().clone(), now, self);
+            machine.flush(now, self);
+            machine.tick(now, self);
+            match self.answers.pop_front() {
+                None => return,
+                Some(Answer::Message(message, body)) => {
+                    machine.handle_message(Peer::Machine(ME), &message, &body, now, self)
+                }
+                Some(Answer::Arrived(id)) => machine.handle_vault(VaultEvent::Arrived(id), now, self),
+                Some(Answer::Fetched(id)) => {
+                    machine.handle_fetched(id, &self.vault[&id]);
+                    self.fetched.insert(id.rank, self.vault[&id].clone());
+                }
+            }
+        }
+    }
+}
+
+impl World for Alone {
+    fn send(&mut self, _: Peer, message: &Message, body: &[u8]) {
+        self.answers.push_back(Answer::Message(message.clone(), body.to_vec()));
+    }
+
+    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+        self.send(to, &Message::Payload { from, to: stream, at: range.start }, &vec![0; range.count()]);
+    }
+
+    fn digest(&mut self, _: Rank, _: Destination, start: Mark, end: u64) -> Mark {
+        start.after(&vec![0; (start.position..end).count()])
+    }
+
+    fn leave_output(&mut self, _: Rank, _: Destination, _: Range<u64>) -> bool {
+        true
+    }
+
+    fn deliver(&mut self, _: Rank, _: Rank, _: &[u8], _: Mark) -> bool {
+        true
+    }
+
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, _: &[u8]) -> bool {
+        self.vault.extend(checkpoint.zip(self.fetched.remove(&life.rank)));
+        true
+    }
+
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        self.vault.insert(id, manifest.clone());
+    }
+
+    fn deposit(&mut self, id: CheckpointId, _: MachineId) {
+        self.answers.push_back(Answer::Arrived(id));
+    }
+
+    fn fetch(&mut self, id: CheckpointId, _: MachineId) {
+        self.answers.push_back(Answer::Fetched(id));
+    }
+
+    fn propose(&mut self, proposal: Proposal) {
+        self.ledger.apply(0, [&Command::Propose(proposal)]);
+    }
+
+    fn free(&mut self, _: Rank, _: Destination, _: u64) {}
+    fn stop(&mut self, _: Rank) {}
+    fn permit_effect(&mut self, _: Rank, _: Time) {}
+    fn request_capture(&mut self, _: Rank) {}
+    fn unpin(&mut self, _: Rank) {}
+    fn forward(&mut self, _: CheckpointId, _: MachineId) {}
+    fn remove(&mut self, _: CheckpointId) {}
+}

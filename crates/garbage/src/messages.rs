@@ -1,0 +1,75 @@
+//! The decoders that are public, and samples for some that are not.
+
+use crate::encode;
+use regrow_control::View;
+use regrow_job::{RankReport, Reply, Request};
+use regrow_protocol::machine::{Manifest, Tail};
+use regrow_protocol::message::{Message, ReceiptLog};
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Destination, Life, Mark, ORIGIN};
+use regrow_shm::Record;
+use regrow_wire::{Credentials, Key};
+
+const LIFE: Life = Life { rank: 1, incarnation: 2 };
+
+/// Without the key nothing opens, and with it anything comes back.
+pub fn datagram(bytes: &[u8]) {
+    for encrypt in [false, true] {
+        let credentials = Credentials::fresh(Key::generate(), encrypt);
+        assert_eq!(regrow_wire::open(&credentials, bytes), None);
+        assert_eq!(
+            regrow_wire::open(&credentials, &regrow_wire::seal(&credentials, bytes)).as_deref(),
+            Some(bytes)
+        );
+    }
+}
+
+pub fn message(bytes: &[u8]) {
+    if let Some((message, body)) = Message::decode(bytes) {
+        let mut frame = Vec::new();
+        message.encode(&mut frame);
+        frame.extend(body);
+        assert_eq!(Message::decode(&frame), Some((message, body)));
+    }
+}
+
+pub fn message_samples() -> Vec<Vec<u8>> {
+    let receipts = Some(ReceiptLog { writer: 1, end: ORIGIN, base: ORIGIN });
+    let payload = Message::Payload { from: LIFE, to: Destination::Stdout, at: ORIGIN };
+    vec![
+        encode(&(payload, "tide")),
+        encode(&Message::Sealed { by: LIFE, receipts, checkpoint: None }),
+        vec![0; 40],
+    ]
+}
+
+pub fn client(bytes: &[u8]) {
+    if let Some((request, rest)) = Request::decode(bytes) {
+        assert_eq!(Request::decode(&encode(&request)), Some((request, &[][..])));
+        message(rest);
+    }
+    let skimmed = Reply::skim_status(bytes);
+    if let Some((Reply::Status { ranks, view }, _)) = Reply::decode(bytes) {
+        assert_eq!(skimmed, Some((ranks, view.roster.version)));
+    }
+}
+
+pub fn client_samples() -> Vec<Vec<u8>> {
+    vec![
+        encode(&Request::Propose(Proposal::Halt { life: LIFE, reason: "ebb".into() })),
+        encode(&Reply::Status { ranks: vec![RankReport::default()], view: View::default() }),
+    ]
+}
+
+pub fn checkpoint_samples() -> Vec<Vec<u8>> {
+    let tails = vec![Tail { stream: Destination::Rank(1), base: Mark::START, end: ORIGIN + 30 }];
+    let taken = vec![(1, Mark::START)];
+    let manifest =
+        encode(&Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, image_len: 70, exit: None });
+    vec![[&4196u16.to_le_bytes()[..], &(manifest.len() as u64).to_le_bytes(), &manifest].concat()]
+}
+
+pub fn link_samples() -> Vec<Vec<u8>> {
+    let record = encode(&Record::Warn("flood!".into()));
+    vec![[[0, 16, record.len() as u64].map(u64::to_le_bytes).as_flattened(), &record].concat()]
+}

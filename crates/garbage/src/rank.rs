@@ -1,0 +1,117 @@
+//! A live [`Engine`] that is given arbitrary receipts to replay, and arbitrary streams of envelopes.
+
+use crate::{decode_all, encode};
+use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall};
+use regrow_protocol::receipt::{Outcome, Receipt};
+use regrow_protocol::{Mark, ORIGIN, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+const RANKS: u8 = 3;
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Arrive { source: u8, bytes: Vec<u8> },
+    Receive { source: Option<u8>, tag: Option<i32> },
+    SendSynchronously { to: u8 },
+    Wait,
+    Query { how_many: u8, probes: bool, blocking: bool },
+    Cancel,
+    Read,
+    Capture,
+}
+
+struct Sink;
+
+impl Buffer for Sink {
+    fn write(&mut self, _: u64, _: &[u8]) {}
+}
+
+struct Link {
+    inbox: VecDeque<(Rank, Vec<u8>)>,
+    ends: [Mark; RANKS as usize],
+}
+
+impl Port for Link {
+    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+        let (source, bytes) = self.inbox.pop_front()?;
+        let end = &mut self.ends[source as usize];
+        *end = end.after(&bytes);
+        Some(consume(source, &bytes, *end))
+    }
+
+    fn append(&mut self, _: Rank, parts: [&[u8]; 2]) -> usize {
+        parts[0].len() + parts[1].len()
+    }
+
+    fn report(&mut self, _: Report) {}
+
+    fn missed(&mut self, _: u64) {}
+}
+
+pub fn feed(bytes: &[u8]) {
+    let Ok((receipts, steps)) = postcard::take_from_bytes(bytes) else { return };
+    // A call that stalls ends the run: the program would be stuck in it, or halted.
+    let _ = run(receipts, steps);
+}
+
+fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
+    let link = &mut Link { inbox: VecDeque::new(), ends: [Mark::START; _] };
+    let rank = |byte: u8| Rank::from(byte % RANKS);
+    let (mut engine, mut requests) = (Engine::new(RANKS.into(), 100), Vec::new());
+    engine.resume(link, receipts)?;
+    for step in decode_all(steps) {
+        if let Step::Wait | Step::Query { .. } | Step::Cancel | Step::Read = step {
+            engine.begin();
+        }
+        match step {
+            Step::Arrive { source, bytes } => link.inbox.push_back((rank(source), bytes)),
+            Step::Receive { source, tag } => {
+                requests.push(engine.receive(
+                    link,
+                    Pattern { source: source.map(rank), context: 0, tag },
+                    Sink,
+                ));
+            }
+            Step::SendSynchronously { to } => {
+                let mut sending = engine.start_send(Address { to: rank(to), context: 0, tag: 0 }, 0, true);
+                engine.poll_send(link, &mut sending, &[])?;
+                requests.extend(sending.request);
+            }
+            Step::Wait => drop(requests.pop().map(|request| engine.poll_wait(link, request)).transpose()?),
+            Step::Query { how_many, probes, blocking } => {
+                let how_many = [HowMany::One, HowMany::Several, HowMany::All][usize::from(how_many % 3)];
+                let probe = probes.then_some(Pattern { source: None, context: 0, tag: None });
+                engine.poll_query(link, Query { requests: &requests, how_many, probe, blocking })?;
+            }
+            Step::Cancel => requests.last().map_or(Ok(()), |&request| engine.poll_cancel(link, request))?,
+            Step::Read => drop(engine.poll_read(link, || Some(Outcome::Number(1)))?),
+            Step::Capture => drop(engine.capture(link)?),
+        }
+    }
+    Ok(())
+}
+
+pub fn samples() -> Vec<Vec<u8>> {
+    let envelope = |kind: &[u8; 4], len: u64| [&kind[..], &[0; 12], &len.to_le_bytes()].concat();
+    let bytes = [envelope(b"sync", 2), vec![7, 7], envelope(b"send", 0), envelope(b"ackd", ORIGIN)].concat();
+    let receipts = encode(&[
+        Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN },
+        Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Several(vec![0]) },
+        Receipt::Missed { through: ORIGIN + 2 },
+        Receipt::Acknowledged { call: ORIGIN + 3 },
+        Receipt::Decided { call: ORIGIN + 3, outcome: Outcome::Probed { source: 1, sequence: ORIGIN + 1 } },
+    ]);
+    let steps = encode(&[
+        Step::Arrive { source: 1, bytes },
+        Step::Receive { source: None, tag: None },
+        Step::Query { how_many: 1, probes: false, blocking: true },
+        Step::Read,
+        Step::Query { how_many: 0, probes: true, blocking: false },
+        Step::SendSynchronously { to: 1 },
+        Step::Cancel,
+        Step::Wait,
+        Step::Capture,
+    ]);
+    [receipts, Vec::new()].map(|receipts| [encode(&receipts), steps.clone()].concat()).into()
+}

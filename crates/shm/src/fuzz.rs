@@ -1,0 +1,42 @@
+//! Overwrites a link as a rank with a wild pointer might. See `regrow-garbage`.
+
+use crate::layout::{Header, OUTBOX_START};
+use crate::ring::Positions;
+use crate::{DaemonEnd, Setup};
+use regrow_protocol::Mark;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+pub fn setup() -> Setup {
+    Setup {
+        rank: 0,
+        incarnation: 0,
+        ranks: 4,
+        protected: true,
+        machine: String::new(),
+        created: Duration::ZERO,
+        page_size: 64,
+        pages: 32,
+    }
+}
+
+/// The first word goes over the whole header, and then the next claims how much is in the outbox.
+pub fn link(bytes: &[u8]) {
+    let Some((word, rest)) = bytes.split_first_chunk::<8>() else { return };
+    let Some((written, records)) = rest.split_first_chunk::<8>() else { return };
+    let (mut daemon, file) = DaemonEnd::create(&setup()).expect("there is memory");
+    let overwrite = |bytes: &[u8], at: usize| file.write_all_at(bytes, at as u64).expect("there is memory");
+    overwrite(&word.repeat(size_of::<Header>() / 8), 0);
+    overwrite(written, std::mem::offset_of!(Header, rings) + 2 * size_of::<Positions>());
+    overwrite(records, OUTBOX_START);
+
+    daemon.look();
+    while let Ok(Some(_)) = daemon.next_record() {}
+    daemon.deliver(0, records, Mark::START);
+    daemon.inbox_has_emptied();
+    daemon.give_page(0);
+    daemon.want_capture();
+    daemon.hear_pause();
+    daemon.permit_effect(Duration::ZERO);
+    daemon.wake_rank();
+}
