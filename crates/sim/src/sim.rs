@@ -1,6 +1,6 @@
 //! The simulation's main loop: starts daemons, hands out events, and sees the job to its end.
 
-use crate::checkers::{Fact, Survey, Violation, weigh};
+use crate::checkers::{Fact, Promise, Survey, Violation, weigh};
 use crate::consensus::member::{self, Member};
 use crate::consensus::model::{self, Model};
 use crate::console::Console;
@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const INSPECTION: Duration = Duration::from_millis(250);
+/// Catches a storm of messages in which time hardly passes.
+const MOST_EVENTS: u64 = 30_000_000;
 
 pub struct Sim {
     pub(crate) env: Env,
@@ -105,6 +107,10 @@ impl Sim {
         let (at, event) = self.env.agenda.pop().expect("an inspection is always due");
         self.env.now = at;
         self.events += 1;
+        if self.events == MOST_EVENTS {
+            let what = format!("the job is still busy after {MOST_EVENTS} events");
+            self.env.checkers.violation = Some(Violation { promise: Promise::NeverHangs, what });
+        }
         match event {
             Event::Daemon(node, event) => match self.env.network.sites[node].health {
                 Health::Up => self.daemons[node].handle(event, &mut self.env),

@@ -16,6 +16,8 @@ pub struct Halting {
     crashed: BTreeSet<Life>,
     /// A partition has cost a rank k of its replicas at once, and it crashed before it had new ones.
     crashed_unprotected: bool,
+    /// If so, a rank that cannot start on that machine has nowhere to go.
+    has_one_machine: bool,
 }
 
 impl Halting {
@@ -24,6 +26,7 @@ impl Halting {
             Fact::Partitioned => self.was_partitioned = true,
             Fact::Crashed(life) => drop(self.crashed.insert(life)),
             Fact::Decided(roster) if self.was_partitioned => {
+                self.has_one_machine = roster.machines.values().filter(|machine| !machine.lost).count() == 1;
                 self.crashed_unprotected |= self.crashed.iter().any(|life| {
                     let placement = &roster.ranks[life.rank as usize];
                     let is_lost = |set: &ReplicaSet| !set.is_readable(common.k(), |id| !roster.is_lost(id));
@@ -31,7 +34,11 @@ impl Halting {
                         && placement.sets.iter().any(|set| set.writer == life.incarnation && is_lost(set))
                 });
             }
-            Fact::Ended(end) => judge(end, common.is_beyond_limits || self.crashed_unprotected, common)?,
+            Fact::Ended(end) => {
+                let is_homeless = self.has_one_machine
+                    && end.is_some_and(|end| end.report.contains("could not be started"));
+                judge(end, common.is_beyond_limits || self.crashed_unprotected || is_homeless, common)?;
+            }
             _ => {}
         }
         Ok(())

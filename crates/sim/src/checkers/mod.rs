@@ -130,6 +130,11 @@ pub enum Fact<'a> {
         vault: MachineId,
         id: CheckpointId,
     },
+    /// Its daemon has asked for all replica sets to be forgotten but the one of these machines.
+    Settled {
+        life: Life,
+        members: &'a [MachineId],
+    },
     /// `until` is by the simulator's clock.
     Leased {
         life: Life,
@@ -249,9 +254,9 @@ impl Checkers {
         if common.scenario.protected {
             let relied = self.saved.observe(fact, common).map_err(Promise::SavedFirst.broken())?;
             self.inherited.observe(fact, relied, common).map_err(Promise::SavedForGood.broken())?;
+            self.redundancy.observe(fact, relied, common).map_err(Promise::RedundancyReturns.broken())?;
             self.durable.observe(fact, common).map_err(Promise::FreedAfterDurable.broken())?;
         }
-        self.redundancy.observe(fact);
         self.history.observe(fact, common).map_err(Promise::OneHistory.broken())?;
         self.survivors.observe(fact, common).map_err(Promise::SurvivorsGoOn.broken())?;
         self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;

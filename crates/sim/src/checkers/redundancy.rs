@@ -1,20 +1,27 @@
 //! Redundancy comes back after every loss.
 //!
 //! At rest the job must claim that it can lose as many machines as ever, and that must be true: each
-//! rank's latest checkpoint and receipts are on k machines that are up.
+//! rank's latest checkpoint and receipts are on k machines that are up. Nor may it claim that sooner:
+//! a rank lets go of an old replica set only once k members of the new one have all that it needs.
 
 use super::{Common, Fact, Survey, Verdict, ensure};
-use regrow_protocol::{CheckpointId, Life, MachineId};
+use regrow_protocol::{CheckpointId, Life, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Redundancy {
     checkpoints: BTreeMap<Life, CheckpointId>,
+    stored: BTreeMap<(Rank, MachineId), CheckpointId>,
+    relied: BTreeMap<Life, u64>,
     acknowledged: BTreeMap<Life, BTreeMap<MachineId, u64>>,
 }
 
 impl Redundancy {
-    pub fn observe(&mut self, fact: &Fact) {
+    pub fn observe(&mut self, fact: &Fact, relied: Option<(Life, u64)>, common: &Common) -> Verdict {
+        if let Some((life, end)) = relied.filter(|&(_, end)| end > ORIGIN) {
+            let furthest = self.relied.entry(life).or_default();
+            *furthest = end.max(*furthest);
+        }
         match *fact {
             Fact::Pinned { id, .. } => {
                 // The one before is the latest that has to be durable by now.
@@ -26,8 +33,30 @@ impl Redundancy {
                 let said = self.acknowledged.entry(life).or_default().entry(logger).or_default();
                 *said = end.max(*said);
             }
+            Fact::Stored { vault, id } => {
+                let latest = self.stored.entry((id.rank, vault)).or_insert(id);
+                *latest = id.max(*latest);
+            }
+            Fact::Settled { life, members } => {
+                let has_receipts = |member: &&MachineId| {
+                    self.acknowledged.get(&life).and_then(|loggers| loggers.get(member))
+                        >= self.relied.get(&life)
+                };
+                let has_checkpoint = |&&member: &&MachineId| {
+                    self.stored.get(&(life.rank, member)) >= self.checkpoints.get(&life)
+                };
+                let (loggers, vaults) = (
+                    members.iter().filter(has_receipts).count(),
+                    members.iter().filter(has_checkpoint).count(),
+                );
+                ensure!(
+                    loggers.min(vaults) >= common.k(),
+                    "{life:?} let go of its old replicas with {loggers} new loggers and {vaults} new vaults"
+                );
+            }
             _ => {}
         }
+        Ok(())
     }
 
     pub fn inspect(&self, survey: &Survey, common: &Common) -> Verdict {

@@ -64,6 +64,7 @@ pub struct Premises {
     pub node: Node,
     /// How far this machine's clock is ahead of the simulator's.
     pub clock: Duration,
+    roster: Arc<Roster>,
     pub processes: BTreeMap<Rank, Process>,
     pub vault: Vault,
     /// What receivers have said that they got, for [`Bug::HideDivergence`] to repeat.
@@ -87,7 +88,15 @@ impl Daemon {
         let (processes, vault) = (BTreeMap::new(), Vault::default());
         Daemon {
             machine: Machine::new(config),
-            here: Premises { id, node, clock, processes, vault, overheard: Vec::new() },
+            here: Premises {
+                id,
+                node,
+                clock,
+                roster: Arc::default(),
+                processes,
+                vault,
+                overheard: Vec::new(),
+            },
             description,
             member: None,
             backlog: Vec::new(),
@@ -148,6 +157,7 @@ impl Daemon {
     fn take_roster(&mut self, roster: Arc<Roster>, env: &mut Env) {
         trace!(env, "{:?} has roster {}", self.here.id, roster.version);
         self.drive(env, |machine, now, world| machine.handle_roster(roster, now, world));
+        self.here.roster = self.machine.roster().clone();
     }
 
     fn receive(&mut self, packet: &Packet, env: &mut Env) {

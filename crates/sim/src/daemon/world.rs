@@ -210,7 +210,13 @@ impl World for Surroundings<'_> {
                 self.env.observe(Fact::Exited { life, record: &hosted(self.here, life.rank).program.record });
             }
             Proposal::Settled { .. } if self.env.has(Bug::NeverSettle) => return,
-            Proposal::Settled { life, .. } => self.reach(Moment::Settle, life.rank),
+            Proposal::Settled { life, set } => {
+                let sets = &self.here.roster.ranks[life.rank as usize].sets;
+                let members =
+                    &sets.iter().find(|listed| listed.version == set).expect("it is listed").members;
+                self.env.observe(Fact::Settled { life, members });
+                self.reach(Moment::Settle, life.rank);
+            }
             Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
             _ => {}
         }

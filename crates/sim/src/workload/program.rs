@@ -148,8 +148,10 @@ impl Program {
                 let Some(found) = self.probe(system, pattern, blocking)? else {
                     return Ok(self.miss(system));
                 };
-                let pattern = Pattern { source: Some(found.source), tag: Some(found.tag), ..pattern };
-                let posted = self.post(system, pattern);
+                // Programs expect to get what they have probed, even if they ask with wildcards again.
+                let exact = Pattern { source: Some(found.source), tag: Some(found.tag), ..pattern };
+                let posted = self.post(system, if self.next.is_multiple_of(2) { exact } else { pattern });
+                self.record.receives.last_mut().expect("it was just posted").0 = exact;
                 self.open.push(posted);
             }
             Op::Glance(pattern) => drop(self.probe(system, pattern, false)?),
