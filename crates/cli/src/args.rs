@@ -50,6 +50,9 @@ pub struct NodeArgs {
     /// Where to listen [default: the address that the job gives this name]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub address: Option<String>,
+    /// A machine that is in the job now. A copy of the job directory knows only those that founded it
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub via: Option<String>,
     /// This machine's rack [default: the rack that the job gives this name]
     #[arg(long)]
     pub rack: Option<String>,

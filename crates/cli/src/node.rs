@@ -32,6 +32,9 @@ fn serve(args: &NodeArgs) -> Result<i32> {
     if job.description().hosts.iter().all(|host| host.address != address) {
         job.announce(address)?;
     }
+    if let Some(member) = &args.via {
+        job.announce(parse_address(member, job.description().hosts[0].address.port())?)?;
+    }
 
     let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,regrow=info"));
     tracing_subscriber::fmt()
@@ -57,11 +60,15 @@ fn choose_address(job: &JobDir, args: &NodeArgs) -> Result<SocketAddr> {
             refusal!("the job lists no machine of that name. To join as a spare, give --address and --rack.")
         });
     };
+    parse_address(text, listed.unwrap_or(description.hosts[0].address).port())
+}
+
+fn parse_address(text: &str, default_port: u16) -> Result<SocketAddr> {
     let (host, port) = address::split(text);
     let ip = address::resolve(host).map_err(|cause| refusal!("cannot find the address {host}: {cause}."))?;
     let port = match port {
         Some(port) => port.parse::<NonZeroU16>().map_err(|_| refusal!("`{port}` is not a port."))?.get(),
-        None => listed.unwrap_or(description.hosts[0].address).port(),
+        None => default_port,
     };
     Ok(SocketAddr::new(ip, port))
 }

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-/// Everything but `id`, `machine` and `first_life` is the same on every machine of a job.
+/// Everything but `id`, `machine`, `first_life` and `contacts` is the same on every machine of a job.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: MachineId,
@@ -18,6 +18,8 @@ pub struct Config {
     pub k: usize,
     /// The machines that the job starts with.
     pub founders: Vec<Founder>,
+    /// Where else daemons of the job have been known to listen. The founders may all be gone.
+    pub contacts: Vec<SocketAddr>,
     /// With protection off, any crash, or the loss of a machine that hosts ranks, ends the job.
     pub protected: bool,
     /// How long to wait for silent machines that the job cannot do without, before halting.
@@ -38,6 +40,7 @@ impl Config {
             ranks,
             k,
             founders,
+            contacts: Vec::new(),
             protected: true,
             wait_for_machines: Duration::from_secs(300),
             wait_for_founders: Duration::from_secs(15),

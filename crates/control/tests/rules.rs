@@ -1,7 +1,7 @@
 //! The rules alone, as stories. Machine `i` is named `m{i}`, and hosts the ranks `2i` and `2i + 1`.
 
 use regrow_control::{Berth, Command, Founder, JobState, Ledger, Silence, What, deal_ranks};
-use regrow_protocol::roster::{End, Machine, Placement, Proposal};
+use regrow_protocol::roster::{End, Machine, Placement, Proposal, Urgency};
 use regrow_protocol::{Life, MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,6 +59,14 @@ impl Job {
 
     fn propose(&mut self, rank: Rank, proposal: impl Fn(Life) -> Proposal) -> &mut Job {
         self.decide(Command::Propose(proposal(Life { rank, incarnation: self.rank(rank).incarnation })))
+    }
+
+    fn bad_link(&mut self, ends: [u64; 2], urgency: Urgency) -> &mut Job {
+        self.decide(Command::Propose(Proposal::BadLink { ends: ends.map(MachineId), urgency }))
+    }
+
+    fn lost(&self) -> Vec<u64> {
+        self.0.roster().machines.iter().filter(|(_, machine)| machine.lost).map(|(id, _)| id.0).collect()
     }
 
     fn crash(&mut self, rank: Rank, signal: i32, progress: u64) -> &mut Job {
@@ -334,4 +342,35 @@ fn load_stays_even_and_sets_few_through_many_losses() {
         assert!(job.loads().values().all(|&load| load <= 7));
     }
     assert_eq!(job.0.roster().machines.len(), 512 + 128, "the oldest lost machines are forgotten");
+}
+
+#[test]
+fn a_replayed_hello_ousts_nobody_even_when_its_daemon_has_been_forgotten() {
+    let mut job = Job::on(6);
+    for id in 100..300 {
+        job.join(id, machine(6, 0)).repair();
+    }
+    assert!(!job.0.roster().machines.contains_key(&MachineId(100)));
+    assert!(!job.join(100, machine(6, 0)).0.roster().is_lost(MachineId(299)));
+}
+
+#[test]
+fn the_end_with_the_most_bad_links_is_lost() {
+    let mut job = Job::on(8);
+    assert_eq!(job.bad_link([1, 5], Urgency::Noted).bad_link([5, 6], Urgency::Noted).lost(), [0; 0]);
+    assert_eq!(job.bad_link([1, 5], Urgency::Overdue).bad_link([5, 6], Urgency::Overdue).lost(), [5]);
+}
+
+#[test]
+fn a_bad_link_to_a_spare_is_put_up_with_for_longer_and_then_costs_the_spare() {
+    let mut job = Job::on(6);
+    assert_eq!(job.join(6, machine(6, 0)).bad_link([1, 6], Urgency::Overdue).lost(), [0; 0]);
+    assert_eq!(job.bad_link([1, 6], Urgency::Expired).lost(), [6]);
+}
+
+#[test]
+fn a_bad_link_between_machines_that_are_both_needed_halts_the_job_after_the_wait() {
+    let mut job = Job::in_racks(1, &[2]);
+    assert_eq!(job.bad_link([0, 1], Urgency::Overdue).0.state(), JobState::Running);
+    job.bad_link([0, 1], Urgency::Expired).assert_halted(&["m0 and m1", "TCP"]);
 }

@@ -5,6 +5,7 @@
 
 use crate::checkpoint::Fetched;
 use crate::clients::Clients;
+use crate::links::Links;
 use crate::log::Spiller;
 use crate::site::{Site, Surroundings};
 use crate::tenant::News;
@@ -47,6 +48,7 @@ pub struct Courier {
     pub machine: Machine,
     pub site: Site,
     pub peers: Mesh,
+    pub links: Links,
     pub clients: Clients,
     pub spiller: Spiller,
     pub view: View,
@@ -122,6 +124,9 @@ impl Courier {
         for failure in self.peers.drain_failures() {
             tracing::debug!("lost a connection: {failure:?}");
             failure.peer.into_iter().for_each(|peer| self.site.member.unreachable(peer));
+            if let Some(complaint) = self.links.handle_failure(&failure, &self.view, now) {
+                self.site.member.propose(complaint);
+            }
         }
         has_worked
     }
@@ -181,6 +186,7 @@ impl Courier {
                 for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
                     self.peers.forget(id);
                 }
+                self.links.handle_view(&self.view);
                 self.clients.show(&self.view);
             }
         }

@@ -6,6 +6,7 @@
 //! | member | gossip and consensus, apart so that a busy machine is never taken for a dead one |
 //! | listener | authenticates callers |
 //! | spiller, and the vault's | everything that waits for a disk |
+//! | watchdog | ends the daemon if the courier is stuck |
 
 mod checkpoint;
 mod clients;
@@ -13,12 +14,15 @@ mod courier;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod life;
+mod links;
 mod log;
 mod member;
+mod platform;
 mod process;
 mod site;
 mod start;
 mod tenant;
+mod watchdog;
 
 pub use life::run;
 pub use process::restore;

@@ -38,6 +38,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
     for number in [SIGINT, SIGTERM] {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
+    crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     let (mut courier, serving) = start(job, &options)?;
     tracing::info!("machine {} is up as {:?}", options.name, courier.site.me);
 
@@ -51,7 +52,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
         Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => Some(128 + number),
-        Parting::Lost => None,
+        Parting::Lost => {
+            leave_contacts(&courier);
+            None
+        }
     };
     courier.site.member.stop();
     courier.site.vault.close();
@@ -117,6 +121,16 @@ fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
         tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
     }
     code
+}
+
+/// Its successor must find the job, and a copy of the job's directory names only the founders.
+fn leave_contacts(courier: &Courier) {
+    let (job, machines) = (&courier.site.job, &courier.view.roster.machines);
+    let known = job.addresses();
+    for machine in machines.values().filter(|machine| !machine.lost && !known.contains(&machine.address)) {
+        // Any one of the addresses will do, and the founders' may yet.
+        let _ = job.announce(machine.address);
+    }
 }
 
 /// Starts again as a new daemon, which remembers nothing and has a new identity.

@@ -134,11 +134,16 @@ struct Driver {
 impl Driver {
     fn run(mut self, changed: impl Fn()) {
         let mut events = Events::with_capacity(256);
+        let mut leads = false;
         loop {
             let is_flooded = self.receive();
             let goes_on = self.take_requests();
             self.control.handle_timeout(self.now());
             self.send();
+            let led = std::mem::replace(&mut leads, self.control.is_leader());
+            if leads && !led {
+                tracing::info!("this machine now leads the consensus group");
+            }
             if let Some(view) = self.control.poll_view() {
                 *self.view.lock().unwrap_or_else(PoisonError::into_inner) = view;
                 changed();

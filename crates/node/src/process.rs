@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 /// What the daemon starts every rank with.
@@ -70,7 +70,11 @@ impl Launcher {
                 command.arg("__restore").arg(checkpoint.image_offset.to_string());
                 command
             }
-            None => self.program(job),
+            None => {
+                let mut command = self.command(job, &job.program);
+                command.args(&job.args);
+                command
+            }
         };
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let mut inherited = vec![
@@ -129,9 +133,10 @@ impl Launcher {
         Ok(process)
     }
 
-    fn program(&self, job: &Description) -> Command {
-        let mut command = Command::new(&job.program);
-        command.args(&job.args).current_dir(&job.cwd).env_clear().envs(&job.environment);
+    /// Runs `program` in a rank's directory and environment.
+    pub fn command(&self, job: &Description, program: &Path) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(&job.cwd).env_clear().envs(&job.environment);
         for (variable, ours) in
             [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.lib.join("libmpi.so.12"))]
         {
@@ -155,7 +160,9 @@ impl Process {
         if self.pid().is_none_or(|own| own == pid) {
             return false;
         }
-        let pidfd = Pid::from_raw(pid as i32)
+        let pidfd = i32::try_from(pid)
+            .ok()
+            .and_then(Pid::from_raw)
             .and_then(|pid| rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok());
         if let Some(pidfd) = pidfd {
             let _ = registry.register(&mut SourceFd(&pidfd.as_raw_fd()), token, Interest::READABLE);

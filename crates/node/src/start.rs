@@ -2,6 +2,7 @@
 
 use crate::clients::Clients;
 use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
+use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
 use crate::process::Launcher;
@@ -72,11 +73,12 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     remove_old_spills(&store);
 
     let name = options.name.clone();
-    let platform = regrow_snapshot::platform();
+    let platform = crate::platform::platform(description, &launcher);
     let machine =
         roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
     let notify_of_view = notify.clone();
-    let config = description.config(me, machine, job.claim(&name));
+    let mut config = description.config(me, machine, job.claim(&name));
+    config.contacts = job.addresses().split_off(description.hosts.len());
     let member =
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;
 
@@ -94,6 +96,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     let clock = Clock::new(description.created);
     let courier = Courier {
         peers: mesh(Lane::Data, PEERS)?,
+        links: Links::new(me, description),
         clients: Clients::new(mesh(Lane::Client, CLIENTS)?),
         machine: Machine::new(Config {
             me,

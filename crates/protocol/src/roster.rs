@@ -98,6 +98,18 @@ pub enum Proposal {
     Warn { life: Life, text: String },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
     Interrupt { signal: i32 },
+    /// Both machines are alive, and no data connection between them works. `ends` is in order.
+    BadLink { ends: [MachineId; 2], urgency: Urgency },
+}
+
+/// How long a link has been bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Urgency {
+    Noted,
+    /// For a few failure timeouts.
+    Overdue,
+    /// For `wait_for_machines` after that.
+    Expired,
 }
 
 impl Roster {

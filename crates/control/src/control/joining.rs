@@ -5,11 +5,14 @@ use crate::consensus::Consensus;
 use crate::message::{self, Body, Header, Output, Peer};
 use crate::{Command, pace};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use regrow_protocol::roster::Machine;
 use std::net::SocketAddr;
 
 /// All founders greet the same few voters, so in a large job each does it less often.
 const HELLOS_PER_TICK: usize = 200;
+/// Late in a long job, most contacts are gone too.
+const CONTACTS_PER_HELLO: usize = 8;
 
 impl Control {
     pub(super) fn introduce(&mut self) {
@@ -36,6 +39,7 @@ impl Control {
             addresses
                 .push(self.config.founders[self.rng.random_range(0..self.config.founders.len())].address);
         }
+        addresses.extend((0..CONTACTS_PER_HELLO).filter_map(|_| self.config.contacts.choose(&mut self.rng)));
         addresses.sort_unstable();
         addresses.dedup();
         addresses.retain(|&address| address != self.config.machine.address);

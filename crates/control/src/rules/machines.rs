@@ -103,12 +103,16 @@ impl Ledger {
                     self.record(What::WaitOver);
                 }
                 if !overdue.is_empty() {
-                    self.revise();
-                    self.mark_lost(&overdue, "it stopped answering");
-                    self.replace(&overdue);
+                    self.lose(&overdue, "it stopped answering");
                 }
             }
         }
+    }
+
+    pub(super) fn lose(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {
+        self.revise();
+        self.mark_lost(lost, reason);
+        self.replace(lost);
     }
 
     fn silent_and_overdue(&self, silence: &Silence) -> (BTreeSet<MachineId>, BTreeSet<MachineId>) {
@@ -133,6 +137,7 @@ impl Ledger {
             Arc::make_mut(&mut self.suspects).remove(&id);
             self.leave_seat(id);
             self.births.remove(&id);
+            self.bad_links.retain(|ends| !ends.contains(&id));
             self.voters.strike(id);
             self.departed.push_back(id);
             self.degraded = self.protected;
@@ -204,7 +209,7 @@ impl Ledger {
         self.roster.machines.iter().filter(|(_, machine)| !machine.lost).map(|(&id, machine)| (id, machine))
     }
 
-    fn ranks_on(&self, machine: MachineId) -> impl Iterator<Item = Rank> {
+    pub(super) fn ranks_on(&self, machine: MachineId) -> impl Iterator<Item = Rank> {
         (0..).zip(&self.roster.ranks).filter(move |(_, rank)| rank.machine == machine).map(|(rank, _)| rank)
     }
 }

@@ -3,6 +3,7 @@
 //! Every machine applies the same commands in the same order to its own [`Ledger`], so a decision
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
+mod links;
 mod machines;
 mod partners;
 mod placing;
@@ -92,6 +93,8 @@ pub struct Ledger {
     departed: VecDeque<MachineId>,
     /// When each live machine was born. For a founder, the job's start stands in.
     births: BTreeMap<MachineId, u64>,
+    /// Links between live machines that have been reported bad. They may have mended since.
+    bad_links: BTreeSet<[MachineId; 2]>,
     notes: BTreeMap<Rank, RankNotes>,
     events: Arc<Vec<Event>>,
     /// The time of the command being applied.
@@ -114,6 +117,7 @@ impl Ledger {
             degraded: false,
             departed: VecDeque::new(),
             births: BTreeMap::new(),
+            bad_links: BTreeSet::new(),
             notes: BTreeMap::new(),
             events: Arc::default(),
             unix_ms: 0,

@@ -43,6 +43,7 @@ impl Ledger {
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
+            &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { life, .. }
             | Proposal::Unfit { life, .. }
             | Proposal::Abort { life, .. }
@@ -116,6 +117,7 @@ impl Ledger {
                 self.roster.name(self.home(life.rank)),
                 reason.trim_end_matches('.'),
             )),
+            Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Interrupt { signal } => {
                 self.end(128 + signal, format!("interrupted by {}.", name(signal)))
             }

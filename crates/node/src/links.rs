@@ -1,0 +1,65 @@
+//! Notices a peer that gossip finds alive, and with which no data connection works.
+//!
+//! Gossip clears a machine that answers by any path, and payloads have only one. Such a link would stall
+//! the job for ever, so it is put to the consensus group, ever more urgently as it stays bad.
+
+use regrow_control::View;
+use regrow_job::Description;
+use regrow_protocol::roster::{Proposal, Urgency};
+use regrow_protocol::{MachineId, Time};
+use regrow_wire::{Error, Failure};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+/// A link that is in use and bad fails more often than this: a call is given up after 10 s, and a
+/// connection that loses its packets after 6.
+const MENDED_AFTER: Duration = Duration::from_secs(15);
+/// The other ends of a machine's bad links get this long to report theirs, before the worst one is chosen.
+const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+const FAILURE_TIMEOUTS: u32 = 3;
+
+pub struct Links {
+    me: MachineId,
+    patience: Duration,
+    wait_for_machines: Duration,
+    /// The first and the latest of each unbroken run of failures.
+    bad: BTreeMap<MachineId, (Time, Time)>,
+}
+
+impl Links {
+    pub fn new(me: MachineId, job: &Description) -> Links {
+        let patience = LEAST_PATIENCE.max(job.failure_timeout * FAILURE_TIMEOUTS);
+        Links { me, patience, wait_for_machines: job.wait_for_machines, bad: BTreeMap::new() }
+    }
+
+    /// Silence that gossip knows of is for gossip to judge.
+    pub fn handle_view(&mut self, view: &View) {
+        self.bad.retain(|&peer, _| seems_alive(peer, view));
+    }
+
+    pub fn handle_failure(&mut self, failure: &Failure, view: &View, now: Time) -> Option<Proposal> {
+        let peer = failure.peer.filter(|&peer| seems_alive(peer, view))?;
+        let has_timed_out = matches!(&failure.error, Error::Io(error) if error.kind() == ErrorKind::TimedOut);
+        if failure.address.is_none() && !has_timed_out {
+            // It was up until it was reset, which the protocol takes in its stride.
+            self.bad.remove(&peer);
+            return None;
+        }
+        self.bad.retain(|_, &mut (_, latest)| now < latest + MENDED_AFTER);
+        let (first, latest) = self.bad.entry(peer).or_insert((now, now));
+        *latest = now;
+        let urgency = match now - *first {
+            lasted if lasted >= self.patience + self.wait_for_machines => Urgency::Expired,
+            lasted if lasted >= self.patience => Urgency::Overdue,
+            // A daemon that has died refuses too, and gossip is about to say so.
+            lasted if lasted < self.patience / 2 && failure.error.is_refusal() => return None,
+            _ => Urgency::Noted,
+        };
+        Some(Proposal::BadLink { ends: [self.me.min(peer), self.me.max(peer)], urgency })
+    }
+}
+
+fn seems_alive(peer: MachineId, view: &View) -> bool {
+    view.has_quorum && !view.roster.is_lost(peer) && !view.suspects.contains(&peer)
+}
