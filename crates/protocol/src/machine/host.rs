@@ -249,7 +249,7 @@ impl Host {
     }
 
     pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
-        if !self.is_possible(&capture) {
+        if !self.is_possible(&capture, cx) {
             return self.disown(cx);
         }
         let Capture { taken, unreplayed, deliveries } = capture;
@@ -338,9 +338,12 @@ impl Host {
     }
 
     /// A capture comes through memory that the program can overwrite, and senders trim by it.
-    fn is_possible(&self, capture: &Capture) -> bool {
+    /// One that was not asked for does no harm, unless another is still being stored.
+    fn is_possible(&self, capture: &Capture, cx: &Context<impl World>) -> bool {
         let previous = self.storing.latest().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
-        self.capturing
+        cx.config.protected
+            && self.stage == Stage::Running
+            && !self.storing.is_busy()
             && capture.unreplayed <= if self.replaying { self.saving.end() - previous } else { 0 }
             && capture.deliveries <= self.deliveries
             && self.incoming.could_have_taken(&capture.taken)
