@@ -3066,6 +3066,16 @@ module mpi
       integer, intent(in) :: win
       integer :: ierror
     end subroutine
+    subroutine MPI_File_open(comm, filename, amode, info, fh, &
+        ierror)
+      import
+      integer, intent(in) :: comm
+      character(len=*), intent(in) :: filename
+      integer, intent(in) :: amode
+      integer, intent(in) :: info
+      integer :: fh
+      integer :: ierror
+    end subroutine
     subroutine MPI_File_close(fh, ierror)
       import
       integer :: fh
@@ -3077,23 +3087,28 @@ module mpi
       integer, intent(in) :: info
       integer :: ierror
     end subroutine
+    subroutine MPI_File_get_size(fh, size, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND) :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_set_size(fh, size, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_preallocate(fh, size, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: size
+      integer :: ierror
+    end subroutine
     subroutine MPI_File_get_amode(fh, amode, ierror)
       import
       integer, intent(in) :: fh
       integer :: amode
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_get_atomicity(fh, flag, ierror)
-      import
-      integer, intent(in) :: fh
-      logical :: flag
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_get_byte_offset(fh, offset, disp, ierror)
-      import
-      integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: offset
-      integer(MPI_OFFSET_KIND) :: disp
       integer :: ierror
     end subroutine
     subroutine MPI_File_get_group(fh, group, ierror)
@@ -3108,29 +3123,38 @@ module mpi
       integer :: info_used
       integer :: ierror
     end subroutine
-    subroutine MPI_File_get_position(fh, offset, ierror)
+    subroutine MPI_File_set_info(fh, info, ierror)
       import
       integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND) :: offset
+      integer, intent(in) :: info
       integer :: ierror
     end subroutine
-    subroutine MPI_File_get_position_shared(fh, offset, ierror)
+    subroutine MPI_File_get_atomicity(fh, flag, ierror)
       import
       integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND) :: offset
+      logical :: flag
       integer :: ierror
     end subroutine
-    subroutine MPI_File_get_size(fh, size, ierror)
+    subroutine MPI_File_set_atomicity(fh, flag, ierror)
       import
       integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND) :: size
+      logical, intent(in) :: flag
       integer :: ierror
     end subroutine
-    subroutine MPI_File_get_type_extent(fh, datatype, extent, ierror)
+    subroutine MPI_File_sync(fh, ierror)
       import
       integer, intent(in) :: fh
-      integer, intent(in) :: datatype
-      integer(MPI_ADDRESS_KIND) :: extent
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_set_view(fh, disp, etype, filetype, datarep, &
+        info, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: disp
+      integer, intent(in) :: etype
+      integer, intent(in) :: filetype
+      character(len=*), intent(in) :: datarep
+      integer, intent(in) :: info
       integer :: ierror
     end subroutine
     subroutine MPI_File_get_view(fh, disp, etype, filetype, datarep, &
@@ -3143,134 +3167,44 @@ module mpi
       character(len=*) :: datarep
       integer :: ierror
     end subroutine
-    subroutine MPI_File_iread(fh, buf, count, datatype, request, &
-        ierror)
+    subroutine MPI_File_get_type_extent(fh, datatype, extent, ierror)
       import
       integer, intent(in) :: fh
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
       integer, intent(in) :: datatype
-      integer :: request
+      integer(MPI_ADDRESS_KIND) :: extent
       integer :: ierror
     end subroutine
-    subroutine MPI_File_iread_all(fh, buf, count, datatype, request, &
-        ierror)
-      import
-      integer, intent(in) :: fh
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_iread_at(fh, offset, buf, count, datatype, &
-        request, ierror)
+    subroutine MPI_File_get_byte_offset(fh, offset, disp, ierror)
       import
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
+      integer(MPI_OFFSET_KIND) :: disp
       integer :: ierror
     end subroutine
-    subroutine MPI_File_iread_at_all(fh, offset, buf, count, datatype, &
-        request, ierror)
+    subroutine MPI_File_seek(fh, offset, whence, ierror)
       import
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
+      integer, intent(in) :: whence
       integer :: ierror
     end subroutine
-    subroutine MPI_File_iread_shared(fh, buf, count, datatype, request, &
-        ierror)
-      import
-      integer, intent(in) :: fh
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_iwrite(fh, buf, count, datatype, request, &
-        ierror)
-      import
-      integer, intent(in) :: fh
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_iwrite_all(fh, buf, count, datatype, request, &
-        ierror)
-      import
-      integer, intent(in) :: fh
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_iwrite_at(fh, offset, buf, count, datatype, &
-        request, ierror)
+    subroutine MPI_File_seek_shared(fh, offset, whence, ierror)
       import
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
+      integer, intent(in) :: whence
       integer :: ierror
     end subroutine
-    subroutine MPI_File_iwrite_at_all(fh, offset, buf, count, datatype, &
-        request, ierror)
+    subroutine MPI_File_get_position(fh, offset, ierror)
       import
       integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: offset
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
+      integer(MPI_OFFSET_KIND) :: offset
       integer :: ierror
     end subroutine
-    subroutine MPI_File_iwrite_shared(fh, buf, count, datatype, request, &
-        ierror)
+    subroutine MPI_File_get_position_shared(fh, offset, ierror)
       import
       integer, intent(in) :: fh
-      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
-      integer, intent(in) :: count
-      integer, intent(in) :: datatype
-      integer :: request
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_open(comm, filename, amode, info, fh, &
-        ierror)
-      import
-      integer, intent(in) :: comm
-      character(len=*), intent(in) :: filename
-      integer, intent(in) :: amode
-      integer, intent(in) :: info
-      integer :: fh
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_preallocate(fh, size, ierror)
-      import
-      integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: size
+      integer(MPI_OFFSET_KIND) :: offset
       integer :: ierror
     end subroutine
     subroutine MPI_File_read(fh, buf, count, datatype, status, &
@@ -3285,6 +3219,17 @@ module mpi
       type(*) :: status(*)
       integer :: ierror
     end subroutine
+    subroutine MPI_File_iread(fh, buf, count, datatype, request, &
+        ierror)
+      import
+      integer, intent(in) :: fh
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
+      integer :: ierror
+    end subroutine
     subroutine MPI_File_read_all(fh, buf, count, datatype, status, &
         ierror)
       import
@@ -3295,6 +3240,17 @@ module mpi
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
       type(*) :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_iread_all(fh, buf, count, datatype, request, &
+        ierror)
+      import
+      integer, intent(in) :: fh
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_File_read_all_begin(fh, buf, count, datatype, ierror)
@@ -3328,6 +3284,18 @@ module mpi
       type(*) :: status(*)
       integer :: ierror
     end subroutine
+    subroutine MPI_File_iread_at(fh, offset, buf, count, datatype, &
+        request, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: offset
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
+      integer :: ierror
+    end subroutine
     subroutine MPI_File_read_at_all(fh, offset, buf, count, datatype, &
         status, ierror)
       import
@@ -3339,6 +3307,18 @@ module mpi
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
       type(*) :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_iread_at_all(fh, offset, buf, count, datatype, &
+        request, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: offset
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_File_read_at_all_begin(fh, offset, buf, count, datatype, &
@@ -3403,52 +3383,15 @@ module mpi
       type(*) :: status(*)
       integer :: ierror
     end subroutine
-    subroutine MPI_File_seek(fh, offset, whence, ierror)
+    subroutine MPI_File_iread_shared(fh, buf, count, datatype, request, &
+        ierror)
       import
       integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: offset
-      integer, intent(in) :: whence
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_seek_shared(fh, offset, whence, ierror)
-      import
-      integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: offset
-      integer, intent(in) :: whence
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_set_atomicity(fh, flag, ierror)
-      import
-      integer, intent(in) :: fh
-      logical, intent(in) :: flag
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_set_info(fh, info, ierror)
-      import
-      integer, intent(in) :: fh
-      integer, intent(in) :: info
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_set_size(fh, size, ierror)
-      import
-      integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: size
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_set_view(fh, disp, etype, filetype, datarep, &
-        info, ierror)
-      import
-      integer, intent(in) :: fh
-      integer(MPI_OFFSET_KIND), intent(in) :: disp
-      integer, intent(in) :: etype
-      integer, intent(in) :: filetype
-      character(len=*), intent(in) :: datarep
-      integer, intent(in) :: info
-      integer :: ierror
-    end subroutine
-    subroutine MPI_File_sync(fh, ierror)
-      import
-      integer, intent(in) :: fh
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_File_write(fh, buf, count, datatype, status, &
@@ -3463,6 +3406,17 @@ module mpi
       type(*) :: status(*)
       integer :: ierror
     end subroutine
+    subroutine MPI_File_iwrite(fh, buf, count, datatype, request, &
+        ierror)
+      import
+      integer, intent(in) :: fh
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
+      integer :: ierror
+    end subroutine
     subroutine MPI_File_write_all(fh, buf, count, datatype, status, &
         ierror)
       import
@@ -3473,6 +3427,17 @@ module mpi
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
       type(*) :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_iwrite_all(fh, buf, count, datatype, request, &
+        ierror)
+      import
+      integer, intent(in) :: fh
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_File_write_all_begin(fh, buf, count, datatype, ierror)
@@ -3506,6 +3471,18 @@ module mpi
       type(*) :: status(*)
       integer :: ierror
     end subroutine
+    subroutine MPI_File_iwrite_at(fh, offset, buf, count, datatype, &
+        request, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: offset
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
+      integer :: ierror
+    end subroutine
     subroutine MPI_File_write_at_all(fh, offset, buf, count, datatype, &
         status, ierror)
       import
@@ -3517,6 +3494,18 @@ module mpi
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
       type(*) :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_iwrite_at_all(fh, offset, buf, count, datatype, &
+        request, ierror)
+      import
+      integer, intent(in) :: fh
+      integer(MPI_OFFSET_KIND), intent(in) :: offset
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_File_write_at_all_begin(fh, offset, buf, count, datatype, &
@@ -3579,6 +3568,17 @@ module mpi
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
       type(*) :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_File_iwrite_shared(fh, buf, count, datatype, request, &
+        ierror)
+      import
+      integer, intent(in) :: fh
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      type(*) :: buf(*)
+      integer, intent(in) :: count
+      integer, intent(in) :: datatype
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_Register_datarep(datarep, read_conversion_fn, write_conversion_fn, dtype_file_extent_fn, extra_state, &

@@ -32,7 +32,7 @@ mod exports {
     use crate::group::Group;
     use crate::handle::Handle;
     use crate::info::Info;
-    use crate::io::File;
+    use crate::io::{File, Reading, Writing};
     use crate::op::Op;
     use crate::point::probe::Message;
     use crate::request::Request;

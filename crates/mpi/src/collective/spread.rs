@@ -32,6 +32,17 @@ pub async fn barrier(link: Link<'_>) {
     }
 }
 
+/// A barrier that also tells every member the highest of their values.
+pub async fn highest(link: Link<'_>, mut value: u64) -> u64 {
+    for distance in powers_of_two_below(link.size()) {
+        let mut heard = [0; 8];
+        link.send(link.rank() + distance, &value.to_le_bytes());
+        link.receive(link.rank() + link.size() - distance, &mut heard).await;
+        value = value.max(u64::from_le_bytes(heard));
+    }
+    value
+}
+
 /// How a broadcast of `len` bytes is cut up among `size` members.
 #[derive(Clone, Copy)]
 struct Pieces {

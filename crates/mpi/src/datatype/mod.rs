@@ -4,7 +4,7 @@ pub mod array;
 pub mod construct;
 mod data;
 mod element;
-mod external;
+pub mod external;
 pub mod inspect;
 mod layout;
 pub mod pack;
@@ -19,6 +19,7 @@ use std::rc::Rc;
 
 pub use data::Data;
 pub use element::Element;
+pub use layout::Run;
 pub use shape::Shape;
 
 use crate::attribute::{Attributes, HasAttributes};

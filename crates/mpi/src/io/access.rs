@@ -1,0 +1,184 @@
+//! The calls that read and write. Each is a [`Direction`], a place in the file, and a way to report.
+//!
+//! The data has always moved by the time that a call returns. So the nonblocking forms give a request
+//! that is complete, and the end of a split collective only reports.
+
+use super::transfer::{Direction, transfer};
+use super::{File, together};
+use crate::abi::{Buffer, Slot, Statuses};
+use crate::collective;
+use crate::constants::{ERR_ARG, ERR_IO, ERR_UNSUPPORTED_OPERATION};
+use crate::datatype::{Data, Datatype};
+use crate::error::{Error, Result, ensure, natural};
+use crate::handle::Handle;
+use crate::request::{self, Outcome, Request, State};
+use crate::status::Status;
+
+type Type = Handle<Datatype>;
+
+/// How a call tells the program how many bytes it moved.
+pub trait Report {
+    fn report(self, bytes: u64) -> Result<()>;
+}
+
+impl Report for Statuses {
+    fn report(self, bytes: u64) -> Result<()> {
+        self.set(Status { bytes, ..Status::EMPTY });
+        Ok(())
+    }
+}
+
+impl Report for Slot<Request> {
+    fn report(self, bytes: u64) -> Result<()> {
+        request::give(State::Done(Outcome::of(Status { bytes, ..Status::EMPTY })), self)
+    }
+}
+
+/// A split collective, which keeps the number for its end.
+struct Split(Handle<File>);
+
+impl Split {
+    fn begin(file: Handle<File>) -> Result<Self> {
+        let is_free = file.get()?.split.get().is_none();
+        ensure!(is_free, ERR_IO, "Another split collective has begun on this file. End that one first.");
+        Ok(Self(file))
+    }
+}
+
+impl Report for Split {
+    fn report(self, bytes: u64) -> Result<()> {
+        self.0.get()?.split.set(Some(bytes));
+        Ok(())
+    }
+}
+
+fn at_offset<D: Direction>(file: &File, offset: i64, data: Result<Data>) -> Result<u64> {
+    file.check_seekable()?;
+    transfer::<D>(file, natural(offset, ERR_ARG, "The offset")? as u64, &data?)
+}
+
+fn at_own_pointer<D: Direction>(file: &File, data: Result<Data>) -> Result<u64> {
+    let bytes = at_offset::<D>(file, file.own_pointer.get() as i64, data)?;
+    file.own_pointer.update(|offset| offset + bytes / file.view.borrow().unit());
+    Ok(bytes)
+}
+
+/// MPI does not promise that a collective access comes after all that any rank did before it, and
+/// before all that any does next. Programs count on it nonetheless, since MPICH mostly behaves so.
+fn collectively(file: &File, access: impl FnOnce() -> Result<u64>) -> Result<u64> {
+    together(&file.comm, Ok(()))?;
+    together(&file.comm, access())
+}
+
+pub fn at<D: Direction>(
+    file: Handle<File>,
+    offset: i64,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    out: impl Report,
+) -> Result<()> {
+    out.report(at_offset::<D>(&*file.get()?, offset, Data::new(buffer, count, datatype))?)
+}
+
+pub fn at_all<D: Direction>(
+    file: Handle<File>,
+    offset: i64,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    out: impl Report,
+) -> Result<()> {
+    let file = file.get()?;
+    out.report(collectively(&file, || at_offset::<D>(&file, offset, Data::new(buffer, count, datatype)))?)
+}
+
+pub fn next<D: Direction>(
+    file: Handle<File>,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    out: impl Report,
+) -> Result<()> {
+    out.report(at_own_pointer::<D>(&*file.get()?, Data::new(buffer, count, datatype))?)
+}
+
+pub fn next_all<D: Direction>(
+    file: Handle<File>,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    out: impl Report,
+) -> Result<()> {
+    let file = file.get()?;
+    out.report(collectively(&file, || at_own_pointer::<D>(&file, Data::new(buffer, count, datatype)))?)
+}
+
+/// At the shared pointer, in rank order.
+pub fn ordered<D: Direction>(
+    file: Handle<File>,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    out: impl Report,
+) -> Result<()> {
+    let (file, data) = (file.get()?, Data::new(buffer, count, datatype));
+    let items = data.clone().and_then(|data| D::check(&file).and(file.view.borrow().items_in(&data)));
+    let own = together(&file.comm, items)?.to_le_bytes();
+    let all = collective::run(&file.comm, async |link| collective::allgather_bytes(link, &own).await)?;
+    let start = file.shared_pointer.get();
+    let end_of =
+        |ranks| start + all.as_chunks().0.iter().take(ranks).copied().map(u64::from_le_bytes).sum::<u64>();
+    file.shared_pointer.set(end_of(file.comm.group.len()));
+    out.report(together(&file.comm, transfer::<D>(&file, end_of(file.comm.rank), &data?))?)
+}
+
+/// At the shared pointer, in the order of arrival.
+pub fn shared<D: Direction>(
+    file: Handle<File>,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+    out: impl Report,
+) -> Result<()> {
+    ensure!(
+        file.get()?.comm.group.len() == 1,
+        ERR_UNSUPPORTED_OPERATION,
+        "Under Regrow ranks cannot race for a shared file pointer, because a rank that failed in its turn \
+         could not be replayed. Use MPI_File_read_ordered and MPI_File_write_ordered, or explicit offsets."
+    );
+    ordered::<D>(file, buffer, count, datatype, out)
+}
+
+pub fn begin_at<D: Direction>(
+    file: Handle<File>,
+    offset: i64,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+) -> Result<()> {
+    at_all::<D>(file, offset, buffer, count, datatype, Split::begin(file)?)
+}
+
+pub fn begin_next<D: Direction>(
+    file: Handle<File>,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+) -> Result<()> {
+    next_all::<D>(file, buffer, count, datatype, Split::begin(file)?)
+}
+
+pub fn begin_ordered<D: Direction>(
+    file: Handle<File>,
+    buffer: Buffer,
+    count: i64,
+    datatype: Type,
+) -> Result<()> {
+    ordered::<D>(file, buffer, count, datatype, Split::begin(file)?)
+}
+
+pub fn end(file: Handle<File>, _: Buffer, status: Statuses) -> Result<()> {
+    let bytes = file.get()?.split.take();
+    status.report(bytes.ok_or_else(|| Error::new(ERR_IO, "No split collective has begun on this file."))?)
+}

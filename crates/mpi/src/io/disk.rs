@@ -1,0 +1,141 @@
+//! One rank's descriptor for a file, and MPI's names for what can go wrong with it.
+//!
+//! `std::fs` calls the C library, which is what lets these calls be recorded.
+
+use std::cell::Cell;
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use crate::constants::*;
+use crate::error::{Error, Result};
+
+/// MPICH takes these before a colon to name a kind of file system. Here all kinds are treated alike.
+const FILE_SYSTEMS: [&str; 8] = ["ufs", "nfs", "lustre", "gpfs", "panfs", "xfs", "pvfs2", "beegfs"];
+
+pub struct Disk {
+    file: fs::File,
+    path: String,
+    is_unsynced: Cell<bool>,
+}
+
+impl Disk {
+    /// `mode` is MPI's. `MPI_MODE_APPEND` only places the pointers, so it is not `O_APPEND`.
+    pub fn open(name: &str, mode: i32) -> Result<Self> {
+        let (path, has) = (path_in(name), |flag| mode & flag != 0);
+        let creation = match (has(MODE_CREATE), has(MODE_EXCL)) {
+            (true, true) => libc::O_CREAT | libc::O_EXCL,
+            (true, false) => libc::O_CREAT,
+            (false, _) => 0,
+        };
+        let mut options = OpenOptions::new();
+        options.read(!has(MODE_WRONLY)).write(!has(MODE_RDONLY)).custom_flags(creation);
+        let file = options.open(path).map_err(|error| failure(path, "opened", &error))?;
+        Ok(Self { file, path: path.into(), is_unsynced: Cell::new(false) })
+    }
+
+    pub fn delete(name: &str) -> Result<()> {
+        fs::remove_file(path_in(name)).map_err(|error| failure(path_in(name), "deleted", &error))
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    pub fn size(&self) -> Result<u64> {
+        self.explain("measured", self.file.metadata().map(|metadata| metadata.len()))
+    }
+
+    /// Fills less than all of `buffer` only at the end of the file.
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        let mut done = 0;
+        while done < buffer.len() {
+            match self.file.read_at(&mut buffer[done..], offset + done as u64) {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => done += self.explain("read", result)?,
+            }
+        }
+        Ok(done)
+    }
+
+    pub fn write(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.is_unsynced.set(true);
+        self.explain("written", self.file.write_all_at(bytes, offset))
+    }
+
+    pub fn resize(&self, size: u64) -> Result<()> {
+        self.is_unsynced.set(true);
+        self.explain("resized", self.file.set_len(size))
+    }
+
+    pub fn allocate(&self, size: u64) -> Result<()> {
+        if size == 0 {
+            return Ok(());
+        }
+        self.is_unsynced.set(true);
+        // SAFETY: takes no pointer.
+        match unsafe { libc::posix_fallocate(self.file.as_raw_fd(), 0, size as i64) } {
+            0 => Ok(()),
+            code => self.explain("given space", Err(io::Error::from_raw_os_error(code))),
+        }
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        match self.is_unsynced.replace(false).then(|| self.file.sync_data()) {
+            // A device such as /dev/null has nothing to store.
+            Some(Err(error)) if error.kind() != ErrorKind::InvalidInput => self.explain("stored", Err(error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs `access` under a lock on `bytes`. `kind` is `F_RDLCK` or `F_WRLCK`.
+    pub fn locked<T>(&self, kind: i32, bytes: Range<u64>, access: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.lock(kind, &bytes)?;
+        let result = access();
+        self.lock(libc::F_UNLCK, &bytes).and(result)
+    }
+
+    fn lock(&self, kind: i32, bytes: &Range<u64>) -> Result<()> {
+        let lock = libc::flock {
+            l_type: kind as i16,
+            l_whence: libc::SEEK_SET as i16,
+            l_start: bytes.start as i64,
+            l_len: (bytes.end - bytes.start) as i64,
+            l_pid: 0,
+        };
+        // SAFETY: this command reads one `flock`.
+        while unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_SETLKW, &lock) } != 0 {
+            let error = io::Error::last_os_error();
+            if error.kind() != ErrorKind::Interrupted {
+                return self.explain("locked, as atomic mode needs", Err(error));
+            }
+        }
+        Ok(())
+    }
+
+    fn explain<T>(&self, done: &str, result: io::Result<T>) -> Result<T> {
+        result.map_err(|error| failure(&self.path, done, &error))
+    }
+}
+
+fn path_in(name: &str) -> &str {
+    name.split_once(':').filter(|(kind, _)| FILE_SYSTEMS.contains(kind)).map_or(name, |(_, path)| path)
+}
+
+fn failure(path: &str, done: &str, error: &io::Error) -> Error {
+    let class = match error.raw_os_error().unwrap_or(0) {
+        libc::ENOENT => ERR_NO_SUCH_FILE,
+        libc::EEXIST => ERR_FILE_EXISTS,
+        libc::EACCES | libc::EPERM => ERR_ACCESS,
+        libc::EROFS => ERR_READ_ONLY,
+        libc::ENOSPC => ERR_NO_SPACE,
+        libc::EDQUOT => ERR_QUOTA,
+        libc::EBUSY | libc::ETXTBSY => ERR_FILE_IN_USE,
+        libc::ENAMETOOLONG | libc::ENOTDIR | libc::EISDIR | libc::ELOOP => ERR_BAD_FILE,
+        _ => ERR_IO,
+    };
+    Error::new(class, format!("{path} could not be {done}: {error}."))
+}

@@ -1,0 +1,135 @@
+//! The part of a file that a rank sees, and the form that data has there.
+
+use std::rc::Rc;
+
+use super::tiling::Tiling;
+use super::{File, together};
+use crate::abi::{Out, OutText, Slot};
+use crate::constants::*;
+use crate::datatype::{Data, Datatype, Shape, external};
+use crate::error::{Error, Result, ensure, natural};
+use crate::handle::Handle;
+use crate::info::Info;
+
+type Type = Handle<Datatype>;
+
+const REPRESENTATIONS: [&str; 3] = ["native", "internal", "external32"];
+
+pub struct View {
+    pub(super) tiling: Tiling,
+    displacement: i64,
+    elementary: Rc<Datatype>,
+    filetype: Rc<Datatype>,
+    representation: &'static str,
+}
+
+impl View {
+    pub(super) fn of_bytes() -> Self {
+        Self::new(0, Type::new(BYTE), Type::new(BYTE), "native").expect("MPI_BYTE makes a view")
+    }
+
+    fn new(displacement: i64, elementary: Type, filetype: Type, name: &str) -> Result<Self> {
+        natural(displacement, ERR_ARG, "The displacement")?;
+        let (elementary, filetype) = (Datatype::committed(elementary)?, Datatype::committed(filetype)?);
+        let (unit, size) = (elementary.shape.size, filetype.shape.size);
+        ensure!(
+            size.is_multiple_of(unit),
+            ERR_TYPE,
+            "A file type of {size} bytes is not made of elementary types of {unit}."
+        );
+        let representation = REPRESENTATIONS.into_iter().find(|known| known.eq_ignore_ascii_case(name));
+        let representation = representation.ok_or_else(|| {
+            let detail = format!("The representation is `{name}`. Use one of {REPRESENTATIONS:?}.");
+            Error::new(ERR_UNSUPPORTED_DATAREP, detail)
+        })?;
+        let tiling = Tiling::new(displacement, &filetype.shape);
+        let view = Self { tiling, displacement, elementary, filetype, representation };
+        view.check_size_is_kept(&view.filetype.shape)?;
+        Ok(view)
+    }
+
+    pub(super) fn is_external(&self) -> bool {
+        self.representation == "external32"
+    }
+
+    /// The bytes that an offset of one stands for.
+    pub(super) fn unit(&self) -> u64 {
+        self.elementary.shape.size.max(1) as u64
+    }
+
+    /// The position in the tiling of `offset` elementary types.
+    pub(super) fn position(&self, offset: u64) -> Result<u64> {
+        let position = offset.checked_mul(self.unit()).filter(|&position| position <= i64::MAX as u64);
+        position.ok_or_else(|| Error::new(ERR_ARG, format!("The offset {offset} is beyond any file.")))
+    }
+
+    /// How many elementary types `data` is, if it can go through this view.
+    pub(super) fn items_in(&self, data: &Data) -> Result<u64> {
+        let (len, unit) = (data.len() as u64, self.unit());
+        ensure!(
+            len.is_multiple_of(unit),
+            ERR_TYPE,
+            "{len} bytes are not a whole number of the view's elementary types, which have {unit}."
+        );
+        self.check_size_is_kept(&data.datatype().shape)?;
+        Ok(len / unit)
+    }
+
+    /// Offsets are worked out from sizes in memory.
+    fn check_size_is_kept(&self, shape: &Shape) -> Result<()> {
+        ensure!(
+            !self.is_external() || external::size(&shape.signature) == shape.size,
+            ERR_CONVERSION,
+            "Regrow cannot shorten MPI_LONG for a file in `external32`. Use MPI_INT32_T or MPI_INT64_T."
+        );
+        Ok(())
+    }
+
+    pub(super) fn byte_offset(&self, offset: u64) -> Result<u64> {
+        Ok(self.tiling.locate(self.position(offset)?).0)
+    }
+}
+
+pub fn file_set_view(
+    file: Handle<File>,
+    mut displacement: i64,
+    elementary: Type,
+    filetype: Type,
+    representation: String,
+    hints: Handle<Info>,
+) -> Result<()> {
+    let file = file.get()?;
+    if displacement == DISPLACEMENT_CURRENT && file.mode & MODE_SEQUENTIAL != 0 {
+        displacement = file.view.borrow().byte_offset(file.shared_pointer.get())? as i64;
+    }
+    let view = file.hints.update(hints).and(View::new(displacement, elementary, filetype, &representation));
+    file.view.replace(together(&file.comm, view)?);
+    file.own_pointer.set(0);
+    file.shared_pointer.set(0);
+    Ok(())
+}
+
+pub fn file_get_view(
+    file: Handle<File>,
+    displacement: Out,
+    elementary: Slot<Datatype>,
+    filetype: Slot<Datatype>,
+    representation: OutText,
+) -> Result<()> {
+    let file = file.get()?;
+    let view = file.view.borrow();
+    displacement.set(view.displacement)?;
+    representation.set(view.representation, MAX_DATAREP_STRING as usize - 1)?;
+    elementary.set(Handle::share(&view.elementary))?;
+    filetype.set(Handle::share(&view.filetype))
+}
+
+pub fn file_get_type_extent(file: Handle<File>, datatype: Type, extent: Out) -> Result<()> {
+    let shape = &datatype.get()?.shape;
+    file.get()?.view.borrow().check_size_is_kept(shape)?;
+    extent.set(shape.extent())
+}
+
+pub fn file_get_byte_offset(file: Handle<File>, offset: i64, byte: Out) -> Result<()> {
+    byte.set(file.get()?.view.borrow().byte_offset(natural(offset, ERR_ARG, "The offset")? as u64)?)
+}
