@@ -30,7 +30,7 @@ pub use bugs::Bug;
 pub use checkers::{Promise, Violation};
 pub use faults::{Fault, Moment, Trigger};
 pub use network::{Cut, Weather};
-pub use scenario::Scenario;
+pub use scenario::{Focus, Scenario};
 pub use sim::{Outcome, Sim};
 pub use story::{Ending, Story};
 pub use sweep::{Summary, sweep};

@@ -1,7 +1,7 @@
 //! Runs seeds of the simulator, and exits with 1 if any breaks a promise.
 
 use clap::Parser;
-use regrow_sim::{Bug, Scenario, sweep};
+use regrow_sim::{Bug, Focus, Scenario, sweep};
 use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
@@ -23,12 +23,8 @@ struct Arguments {
     /// How many threads to use [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
-    /// Use Raft and gossip in every run, rather than in one of twelve
-    #[arg(long)]
-    real_control: bool,
-    /// Make every run a long succession of losses, rather than one in a hundred
-    #[arg(long)]
-    marathon: bool,
+    #[command(flatten)]
+    focus: Focus,
     /// Add a deliberate bug, to see a checker fire
     #[arg(long)]
     bug: Option<Bug>,
@@ -40,11 +36,11 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, seed, trace, jobs, real_control, marathon, bug } = Arguments::parse();
+    let Arguments { seeds, seed, trace, jobs, focus, bug } = Arguments::parse();
     let jobs = jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let started = Instant::now();
     let summary = sweep(seed.map_or(seeds, |seed| seed..seed + 1), jobs, |seed| {
-        let scenario = Scenario { bug, trace, ..Scenario::draw_with(seed, real_control, marathon) };
+        let scenario = Scenario { bug, trace, ..Scenario::draw_with(seed, focus) };
         if trace {
             println!("{scenario:?}");
         }
@@ -65,6 +61,6 @@ fn main() -> ExitCode {
         summary.violations.len()
     );
     let Some(seed) = summary.violations.keys().next() else { return ExitCode::SUCCESS };
-    println!("See how it came about with: regrow-sim --seed {seed} --trace");
+    println!("See how it came about with: regrow-sim --seed {seed} --trace, and the same options");
     ExitCode::FAILURE
 }

@@ -55,6 +55,20 @@ pub struct Scenario {
     pub trace: bool,
 }
 
+/// What every run must have, where a seed would leave it to chance.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Focus {
+    /// Use Raft and gossip in every run, rather than in one of twelve
+    #[arg(long)]
+    pub real_control: bool,
+    /// Make every run with k > 1 a long succession of losses, rather than one in a hundred
+    #[arg(long)]
+    pub marathon: bool,
+    /// Give each run that is no marathon a program that diverges, rather than three in a hundred
+    #[arg(long)]
+    pub diverging: bool,
+}
+
 impl Scenario {
     /// A roomy cluster on which nothing goes wrong: one machine for each rank, and enough spares.
     pub fn calm(workload: Workload, replicas: usize) -> Scenario {
@@ -91,19 +105,18 @@ impl Scenario {
     }
 
     pub fn draw(seed: u64) -> Scenario {
-        Scenario::draw_with(seed, false, false)
+        Scenario::draw_with(seed, Focus::default())
     }
 
-    /// Insists on the real control plane, or on a long succession of losses, where `draw` leaves it to chance.
-    pub fn draw_with(seed: u64, real_control: bool, marathon: bool) -> Scenario {
+    pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let dice = &mut Dice::new(seed);
         let replicas = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
         let is_large = dice.one_in(100);
         let machines =
             if is_large { dice.between(10, 20) } else { dice.between(replicas + 1, 2 * replicas + 3) };
         let ranks = if is_large { dice.between(8, 24) } else { dice.scale(2, 7) } as u32;
-        let real_control = dice.one_in(12) || real_control;
-        let is_marathon = replicas > 1 && (dice.one_in(100) || marathon);
+        let real_control = dice.one_in(12) || focus.real_control;
+        let is_marathon = replicas > 1 && (dice.one_in(100) || focus.marathon);
         let (phases, pace) = if is_marathon { (60, 1000) } else { (dice.scale(3, 40), dice.scale(5, 400)) };
         let log_size = dice.scale(if is_marathon { 1024 } else { 128 }, 4096);
         let limits = draw_limits(dice, log_size);
@@ -134,19 +147,19 @@ impl Scenario {
         }
         scenario.faults = if is_marathon { faults::succession(dice) } else { faults::assortment(dice) };
         if !is_marathon {
-            scenario.draw_misfortune(dice);
+            scenario.draw_misfortune(dice, focus);
         }
         scenario
     }
 
     /// Now and then, adds something that no job can be expected to survive.
-    fn draw_misfortune(&mut self, dice: &mut Dice) {
+    fn draw_misfortune(&mut self, dice: &mut Dice, focus: Focus) {
         let rank = dice.below(self.workload.ops.len());
         let (rank, at) = (rank as u32, dice.below(self.workload.ops[rank].len() - 1));
         let mut add = |fault, dice: &mut Dice| {
             self.faults.insert(dice.between(0, self.faults.len()), (faults::trigger(dice), fault));
         };
-        match dice.below(100) {
+        match if focus.diverging { 5 } else { dice.below(100) } {
             0..3 => add(Fault::Massacre, dice),
             3 => add(Fault::DamageEveryCopy, dice),
             4 => {

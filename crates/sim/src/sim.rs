@@ -174,6 +174,7 @@ impl Sim {
             let (ranks, founders) = (scenario.workload.ranks(), scenario.founders());
             let config = regrow_control::Config {
                 first_life,
+                contacts: self.daemons.iter().map(|daemon| daemon.description.address).collect(),
                 protected: scenario.protected,
                 wait_for_machines: scenario.wait_for_machines,
                 wait_for_founders: Duration::from_secs(10),

@@ -1,6 +1,6 @@
 //! A few thousand seeds keep every promise, and between them meet every fault and reach every bound.
 
-use regrow_sim::{Scenario, Sim, Summary, sweep};
+use regrow_sim::{Focus, Scenario, Sim, Summary, sweep};
 
 fn run(seeds: std::ops::Range<u64>, draw: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = sweep(seeds, std::thread::available_parallelism().map_or(1, usize::from), draw);
@@ -57,13 +57,18 @@ fn every_promise_holds_under_every_fault() {
 
 #[test]
 fn raft_and_gossip_outlast_long_successions_of_losses() {
-    run(0..20, |seed| Scenario::draw_with(seed, true, true));
+    run(0..20, |seed| {
+        Scenario::draw_with(seed, Focus { real_control: true, marathon: true, ..Focus::default() })
+    });
 }
 
 #[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..60 {
-        let run = || Sim::new(Scenario::draw_with(seed, seed % 3 == 0, false)).run();
+        let run = || {
+            Sim::new(Scenario::draw_with(seed, Focus { real_control: seed % 3 == 0, ..Focus::default() }))
+                .run()
+        };
         assert_eq!(run(), run(), "seed {seed}");
     }
 }

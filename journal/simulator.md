@@ -1,0 +1,105 @@
+# The simulator
+
+A three-week run meets interleavings that no test with real processes will. `crates/sim` runs whole jobs in one thread,
+on simulated time, with the real `Engine`, `Machine` and `Ledger`. A seed decides everything, so a failure repeats exactly.
+
+    cargo test -p regrow-sim                                   # 4,000 seeds, the deliberate bugs, the stories
+    cargo run --release -p regrow-sim -- --seeds 0..1000000
+    cargo run --release -p regrow-sim -- --seed 2975 --trace
+    cargo run --release -p regrow-sim -- --bug skip-seal       # watch a checker fire
+
+100,000 seeds took 40.5 s on 10 threads of a busy machine: 1.25 billion events, and 136 simulated hours.
+
+## Design
+
+**A seed draws the cluster, the program and the faults.** k is 1 to 4, with 2 to 20 machines and 2 to 24 ranks. Logs hold 128 to
+4,096 bytes, and windows, inboxes and batches are as small, so that tiny programs reach every bound. Sizes and times are drawn
+so that each order of magnitude is as likely as the next.
+
+**Programs are lists of operations over the real engine.** They are plain data, so a checkpoint is a clone, in mid-call too.
+Two in three are *sensitive*: each payload, length and printed line depends on every earlier outcome of timing, so one wrong
+replay shows at once. The rest are compared with a failure-free run. A rank whose call is pending sleeps until its daemon does
+something for it, so a lost wake-up is a hang.
+
+**Faults are aimed.** Most wait for a moment in the protocol (a capture, a deposit, a seal, a fetch, a repair), and prefer the
+machine where it happened and that rank's replicas. They take as many machines as the job's own `can_lose` allows, so each run also
+tests that figure. One seed in a hundred is a succession of 10 to 84 losses. About one in ten adds something that must end in a report.
+
+**Consensus has two forms.** One seed in twelve runs Raft and gossip. The rest apply the real rules behind a model that is cheaper
+and less fair: it reorders proposals, leaves machines with stale rosters for seconds, and lets replaced ranks run on.
+
+**Checkers judge from outside:** from what really reached a logger, a disk, an inbox or the console, and from the programs' own
+accounts. Deliberate bugs forge or bend messages and `World` calls, so the protocol has no hooks.
+
+| Promise | Checker | Deliberate bugs |
+|---|---|---|
+| Saved on k before anything dependent leaves | `saved` | release early |
+| What was relied on, every successor inherits | `inherited` | skip the seal; a wiped replica answers "nothing" |
+| One history for each rank | `history` | ignore receipts; forget a missed poll |
+| The failure-free answer; no loss, repeat or reordering | `answer` | hide divergence |
+| Survivors never roll back | `survivors` | restart a neighbour |
+| Freed only after a durable checkpoint | `durable` | trim early; leave the tail out |
+| Halt only beyond the limits, and with a report | `halting` | find a faithful replay to differ |
+| Never hang | `progress` | never rewind |
+| Output exactly once | `output` | print repeats |
+| Bounded memory and disk | `memory` | ignore windows; hoard checkpoints |
+| One lease holder | `lease` | a lease that is too long |
+| Redundancy comes back | `redundancy` | never settle |
+
+Not simulated: shared memory, process images, sockets, frame encoding and clock drift. The daemon's loop and the console are
+small stand-ins, written to the same contracts.
+
+## Bugs that it found
+
+Each has a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/rules.rs`, except the fifth, which
+`--real-control --marathon` looks for.
+
+1. **Replay did not end at a repeated miss.** The rank and its daemon may both record one missed poll. The second receipt stayed at
+   the head of the script until the next call, so a rank that went on to compute was "recovering" for as long as it did.
+2. **A replay that sent too little hung the job.** Digests are compared where the receiver's copy ends, and a shorter replay never
+   got there. Now a restarted rank reports when it first needs a receipt that it did not inherit. By then it must have caught up with every receiver.
+3. **A deserted job could end with code 1, not the rank's code,** if `Deserted` overtook `Exited`. It now waits for the roster.
+4. **A dead daemon's late request to join ousted its live successor** of the same name. Requests now carry the daemon's time of birth.
+5. **`can_lose` counted a new voter too soon.** The leader committed a promotion under the old group and died 13 ms later, and the
+   two voters left never elected another. A voter follows a change only once it hears of the commit. The ledger now records the
+   group with an entry of its own, which carries that news to a majority.
+6. **A job could finish with a wrong answer after a divergence.** A rank had exited, and was restarted with a sender whose replay differed.
+   The job ended on the old exit, before the new incarnation could notice. Now it waits for a restarted rank to exit again.
+
+## Still open
+
+Both need a program that breaks the rules, by depending on something that is not recorded. `--diverging --seeds 0..60000` met them in 9 runs.
+
+- **It can still hang** (4 runs; `--diverging --seed 13851`). A replay writes fewer bytes than its receiver has, and then waits, for an
+  acknowledgement or a recorded delivery, before it needs any new receipt. Nothing tells that from a slow, faithful replay. The cure is
+  to record how much a rank has sent among its receipts.
+- **Its output can be a splice of two histories** (5 runs; `--diverging --seed 24756`). The difference shows only on stdout, and no
+  console answers between the restart and the exit, so nothing compares the two. The console could, when it reads what was left for it.
+
+## Where the simulator was wrong
+
+- A partition has two sides. If the voters go with the machines that were cut off, the others are the ones that get replaced.
+- With real consensus, a failure that the job has not noticed costs one of `can_lose`, even if that machine holds nothing yet. It may be
+  about to become a voter.
+- A partition may cost a rank k replicas at once while the rank lives. If it crashes before it has new ones, the job halts, though the
+  machines would have come back. That is more than k-1 failures, and waiting instead would stall every rank that lost those loggers.
+- A rank that cannot start on the only machine left halts the job.
+
+## How sharp it is
+
+Twenty-one safeguards were taken out of a copy of the protocol, one at a time. Within 4,000 seeds each:
+
+| Taken out | Runs that broke a promise |
+|---|---|
+| the k-th vault; holding a checkpoint for its receipts; saving inherited receipts again | 3,679; 3,635; 1,709 |
+| one answer of the read quorum; reading older sets | 594; 74 |
+| breaking a stalemate; the receipt for an acknowledgement; the successor's wait for leases | 258; 226; 171 |
+| waiting for vaults before settling; waiting for loggers before settling | 24; 38 |
+| the receipt for a miss before a send | 19 |
+| ignoring a short copy of inherited receipts; dropping half a receipt | 2; 2 |
+| the seal | violations, and storms of messages |
+
+Settling without the loggers first showed in only 1 run of 8,000, which led to the check at the moment of settling. Keeping a replica that has
+heard of a later set showed in 1 of 8,000. Six went unnoticed in 25,000 seeds: hearing from a receiver before releasing, owning up to
+a damaged copy, refusing an old sender's payloads, favouring a probed message after replay, draining before a capture, and ignoring
+acknowledgements for an old set. Each is either backed by a second safeguard, or needs a rarer run than these.
