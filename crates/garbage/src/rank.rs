@@ -78,7 +78,7 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
                 engine.poll_send(link, &mut sending, &[])?;
                 requests.extend(sending.request);
             }
-            Step::Wait => drop(requests.pop().map(|request| engine.poll_wait(link, request)).transpose()?),
+            Step::Wait => _ = requests.pop().map(|request| engine.poll_wait(link, request)).transpose()?,
             Step::Query { how_many, probes, blocking } => {
                 let how_many = [HowMany::One, HowMany::Several, HowMany::All][usize::from(how_many % 3)];
                 let probe = probes.then_some(Pattern { source: None, context: 0, tag: None });

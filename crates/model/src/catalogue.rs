@@ -28,29 +28,40 @@ catalogue! {
         Scenario::new(&[&[Choose, Checkpoint, Choose, Checkpoint, Choose]], &[Die(HomeOf(0))]).calm(2);
     DAMAGE = Scenario::new(&[&[Choose, Checkpoint]], &[Damage, Move(0)]).mishaps(1);
     /// That is two failures, so the job may halt.
-    DAMAGE_AND_LOSS = Scenario::new(&[&[Choose, Checkpoint]], &[Damage, Die(HomeOf(0))]).mishaps(1).may_halt();
+    DAMAGE_AND_LOSS =
+        Scenario::new(&[&[Choose, Checkpoint]], &[Damage, Die(HomeOf(0))]).mishaps(1).may_halt();
     /// A partner dies, the rank settles on a new set, and then its own machine dies.
     NEW_SET = Scenario::new(&[&[Choose, Checkpoint]], &[Die(Bystander), Die(HomeOf(0))]).mishaps(1);
     /// A machine leaves the rank's sets and enters them again, and hears of both late.
-    STALE_ROSTERS = Scenario::new(&[&[Choose]], &[Move(0), Die(Bystander), Die(HomeOf(0))]).bystanders_learn();
+    STALE_ROSTERS =
+        Scenario::new(&[&[Choose]], &[Move(0), Die(Bystander), Die(HomeOf(0))]).bystanders_learn();
     RECEIVER_LOST = Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Replace(HomeOf(1))]).calm(1);
     SENDER_LOST = Scenario::new(&[&[Send, Choose, Send], &[Receive]], &[Replace(HomeOf(0))]).calm(1);
     /// The sender's checkpoint has to hold what the receiver has not yet covered.
-    BOTH_LOST = Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive]], &[Crash(1), Crash(0)]).calm(3).replicas(2, 2);
+    BOTH_LOST =
+        Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive]], &[Crash(1), Crash(0)])
+            .calm(3).replicas(2, 2);
     BOTH_LOST_WHILE_TRIMMING =
         Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Crash(1), Crash(0)]).calm(1).replicas(2, 2);
     THREE_REPLICAS = Scenario::new(&[&[Choose, Choose]], &[Die(HomeOf(0)), Die(HomeOf(0))]).replicas(3, 5);
 
+    // These take up to a few minutes each.
     LARGE_RECEIPTS = Scenario::new(&[&[Choose, Choose]], &[Move(0), Move(0), Replace(HomeOf(0))]);
     LARGE_CHECKPOINTS =
-        Scenario::new(&[&[Choose, Checkpoint, Choose, Checkpoint]], &[Move(0), Replace(HomeOf(0))]).calm(2).mishaps(1);
+        Scenario::new(&[&[Choose, Checkpoint, Choose, Checkpoint]], &[Move(0), Replace(HomeOf(0))]).calm(2);
     LARGE_STALE_ROSTERS =
-        Scenario::new(&[&[Choose, Checkpoint]], &[Move(0), Die(Bystander), Die(HomeOf(0))]).bystanders_learn().mishaps(1);
+        Scenario::new(&[&[Choose, Checkpoint]], &[Move(0), Die(Bystander), Die(HomeOf(0))])
+            .bystanders_learn().calm(1);
     LARGE_THREE_REPLICAS =
         Scenario::new(&[&[Choose, Checkpoint]], &[Replace(HomeOf(0)), Die(HomeOf(0))]).replicas(3, 6);
     LARGE_BOTH_LOST =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive]], &[Die(HomeOf(1)), Crash(0)]).calm(3);
     LARGE_TRIMMING = Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Die(HomeOf(1)), Crash(0)]).calm(1);
     LARGE_BOTH_CHECKPOINT =
-        Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive, Checkpoint]], &[Crash(1), Crash(0)]).calm(2).replicas(2, 2);
+        Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive, Checkpoint]], &[Crash(1), Crash(0)])
+            .calm(2).replicas(2, 2);
+    LARGE_BOTH_MACHINES_LOST =
+        Scenario::new(&[&[Choose, Send], &[Receive]], &[Die(HomeOf(1)), Die(HomeOf(0))])
+        .calm(2)
+        .replicas(3, 5);
 }

@@ -130,11 +130,7 @@ impl Mapping {
             // SAFETY: these offsets lie before `LOG_START`, and the caller promises the rest.
             unsafe { Ring::new(&self.header().rings[index], self.start.add(offset), capacity) }
         };
-        [
-            ring(0, HEADER, EMPTY_PAGES),
-            ring(1, HEADER + EMPTY_PAGES, INBOX),
-            ring(2, OUTBOX_START, OUTBOX),
-        ]
+        [ring(0, HEADER, EMPTY_PAGES), ring(1, HEADER + EMPTY_PAGES, INBOX), ring(2, OUTBOX_START, OUTBOX)]
     }
 
     /// The address of `len` bytes of the sender log.

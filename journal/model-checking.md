@@ -1,0 +1,112 @@
+# Model checking
+
+**Problem.** Sealing, trimming and recovery go wrong only when several rare things meet. The simulator samples
+long runs, so it cannot say that no such meeting exists. `crates/model` visits every state of short ones.
+
+    cargo test -p regrow-model                              # the small scenarios, and the deliberate bugs
+    cargo run --release -p regrow-model LARGE_RECEIPTS      # any scenario of src/catalogue.rs
+
+## What is checked
+
+The real `Machine` on every daemon, and the real `Ledger` for every roster. An abstract model (TLA+, or
+stateright) was considered and not built: it would check a second description, which drifts from the code.
+
+Cloning and hashing whole machines for each state would be slow. But a system with 25 million states has only
+19,000 distinct states of one machine. So each is numbered, the real code runs once for each pair of state and
+input, and a step of the search is a table look-up. That gives 80,000 to 330,000 states a second on one core.
+
+| Property | Means |
+|---|---|
+| `SavedIsKept` | what any incarnation counted as saved, even a zombie, every later one replays |
+| `DurableIsKept` | no incarnation starts before a checkpoint that an earlier one counted as durable |
+| `FreedIsNotNeeded` | no sender has freed what the receiver's newest incarnation lacks |
+| `StreamsAgree` | what a receiver has is what its sender's newest incarnation sends |
+| `RecoveryIsPossible` | no rank halts; and from each state where nothing more would happen by itself, with zombies dead and timeouts firing, every program finishes and settles on one set |
+
+## What "every state" covers, and what it does not
+
+- **Faults** come in the scenario's order, each at any moment. A machine is lost only while `can_lose` allows it.
+- **Packets** may be delayed for any time, or for ever, and pass those of any other kind or pair of machines.
+  A budget of *mishaps* covers passing a packet of the same kind, being repeated, a transfer that breaks off,
+  and a late answer. Otherwise an answer arrives with its request, and what a daemon says to itself arrives at once.
+  A packet that its receiver would ignore just now is dropped, unless its rank has yet to start.
+- **Rosters** are heard late and with versions skipped. Machines without a rank never hear of one, which is
+  the worst case for sealing, except in the scenarios about stale rosters.
+- **Clocks** stand still, but for 50 ms at each receipt, so that standby loggers get it too. Timeouts fire only
+  in the final run to recovery, on one schedule. Retries that race with faults are left to the simulator.
+- **Ranks** are programs of up to five steps, not the real `Engine`. They take no checkpoint during replay,
+  never exit or print, and ask for no lease. Windows never fill. A vault writes and syncs in one step.
+- **Consensus** is taken to be right. Each machine is a rack of its own. The start of the job is fault-free.
+- States are remembered by a 64-bit fingerprint. Two of 26 million share one with a chance of 1 in 50,000.
+
+## Results
+
+No property failed. Times are for one core of a loaded machine. Unless it says otherwise, k = 2 on four machines.
+
+| Scenario | What goes wrong | States | Transitions |
+|---|---|---:|---:|
+| `ZOMBIE` | a zombie goes on writing; two mishaps | 81,726 | 328,047 |
+| `TWO_RECOVERIES` | a move, then a loss | 67,781 | 202,942 |
+| `THREE_RECOVERIES` | two moves, then a loss | 280,895 | 1,113,241 |
+| `ZOMBIE_CHECKPOINT` | a zombie stores a checkpoint; one mishap | 60,310 | 278,249 |
+| `STRAY_CHECKPOINT` | a crash and a loss around a checkpoint; one mishap | 304,421 | 1,495,812 |
+| `TRIMMED_RECEIPTS` | a loss around a second checkpoint | 53,770 | 222,037 |
+| `DAMAGE` | a damaged copy, then a move; one mishap | 116,426 | 492,254 |
+| `DAMAGE_AND_LOSS` | a damaged copy and a loss, which may halt; one mishap | 11,641 | 44,577 |
+| `NEW_SET` | a partner is lost, then the home; one mishap | 53,247 | 234,502 |
+| `STALE_ROSTERS` | a move and two losses, with replicas retiring | 198,790 | 1,360,980 |
+| `RECEIVER_LOST` | the receiver becomes a zombie while it checkpoints | 100,310 | 583,013 |
+| `SENDER_LOST` | the sender becomes a zombie | 16,066 | 65,393 |
+| `BOTH_LOST` | both crash after the sender's checkpoint; two machines | 19,011 | 95,546 |
+| `BOTH_LOST_WHILE_TRIMMING` | both crash around the receiver's checkpoint; two machines | 149,158 | 765,834 |
+| `THREE_REPLICAS` | k = 3 on five machines; two losses | 89,462 | 366,226 |
+
+Those 1.6 million states take 7 s in all. These were run once:
+
+| Scenario | What goes wrong | States | Transitions | Seconds |
+|---|---|---:|---:|---:|
+| `LARGE_RECEIPTS` | three recoveries, with zombies, over two receipts | 24,818,053 | 94,905,497 | 76 |
+| `LARGE_THREE_REPLICAS` | k = 3 on six machines; a zombie and a loss around a checkpoint | 26,211,190 | 157,404,816 | 168 |
+| `LARGE_BOTH_LOST` | the receiver's machine dies, and the sender crashes | 2,705,863 | 18,842,628 | 33 |
+| `LARGE_TRIMMING` | the same, around the receiver's checkpoint | 4,771,317 | 33,087,500 | 45 |
+| `LARGE_BOTH_CHECKPOINT` | both checkpoint and both crash; two machines | 414,392 | 2,401,462 | 3 |
+| `LARGE_STALE_ROSTERS` | a move and two losses around a checkpoint, with replicas retiring | 1,359,881 | 10,395,424 | 8 |
+| `LARGE_CHECKPOINTS` | two recoveries, with zombies, around a second checkpoint | 11,632,909 | 59,453,867 | 53 |
+| `LARGE_BOTH_MACHINES_LOST` | k = 3 on five machines; the sender's and the receiver's both die | 694,441 | 4,132,525 | 4 |
+
+With one mishap added, `LARGE_CHECKPOINTS` did not finish in 420 s. Nor did `LARGE_STALE_ROSTERS` with one mishap and
+no calm step. Two ranks cost most, because their recoveries are nearly independent and their states multiply.
+
+## Deliberate bugs
+
+Each is made by forging what a machine hears, says or stores. `tests/model.rs` demands the counterexample.
+
+| Bug | Breaks |
+|---|---|
+| one logger counts for all; a seal that does not seal; one answer counts for all; a partly copied log is trusted; settling early; retiring on a stale roster | `SavedIsKept` |
+| one vault counts for all; a seal that does not seal; what recovery found is not stored again; damage is hidden | `DurableIsKept` |
+| a sender frees what has merely arrived; a checkpoint leaves out the tail | `FreedIsNotNeeded` |
+| a send passes its unsaved receipt | `StreamsAgree` |
+| a vault acknowledges what it never wrote; settling before the checkpoint is copied | `RecoveryIsPossible` |
+
+Two of these went unnoticed at first, and both times the bug had never taken effect. The unsaved send went to a
+stream that did not exist yet. And a receiver says what has arrived only when asked, so there was no notice to forge.
+
+The search also ran off the end of its stack, because one counter (whose turn it is to forward a checkpoint)
+grew at every tick while nobody held a copy. That was harmless, and it is now bounded.
+
+## The shared memory, under loom
+
+`crates/shm/src/interleavings` runs the real `DaemonEnd` and `RankEnd`, with `sync.rs` swapped for loom's atomics, a
+futex and an eventfd without timeouts, and an inbox of 64 bytes. Three tests try every schedule, and five allow
+two or three preemptions. The daemon's sleep is a copy of the main loop's, and a full outbox, which is polled, is not covered.
+
+**It found a lost wake-up.** A rank took a piece and read `inbox_is_full` with no fence between, while the daemon
+set the flag and read the rank's position. Each could miss the other, and the daemon would sleep until its next tick.
+The rank now fences before that read, and only when it has no other reason to ring.
+
+It also gave one false alarm: loom does not order a store against a concurrent swap, so each side could read its own value
+of a bell for ever. The stand-in makes those stores swaps.
+
+Six weakenings were tried by hand, and each failed a test: no fence in `doze`, in `ring` or before `inbox_is_full`; and a
+relaxed store of `written`, `read` or `missed`.
