@@ -70,7 +70,8 @@ pub struct Storing {
     inherited: u64,
     inquired: Option<Time>,
     turn: usize,
-    /// How long the last checkpoint took to become durable.
+    /// How long the deposit took that made the last checkpoint durable. Time lost on silent vaults is
+    /// left out, or each wait for one would lengthen the next.
     took: Option<Duration>,
     disgraced: BTreeMap<MachineId, Time>,
     /// When a deposit first failed, and why the last did, since a checkpoint last became durable.
@@ -175,12 +176,13 @@ impl Storing {
         let latest =
             self.latest.as_mut().filter(|_| writer == self.writer && self.members.contains(&from))?;
         latest.answered.insert(from);
-        if checkpoints.contains(&latest.id) {
+        let attempt = if checkpoints.contains(&latest.id) {
             latest.holders.insert(from);
-            latest.attempts.remove(&from);
+            latest.attempts.remove(&from)
         } else {
             latest.holders.remove(&from);
-        }
+            None
+        };
         let Stage::Depositing { since } = latest.stage else { return None };
         if latest.holders.len() < cx.config.replicas {
             return None;
@@ -189,7 +191,8 @@ impl Storing {
         latest.attempts.clear();
         latest.stage = Stage::Durable;
         let proof = DurableCheckpoint(latest.manifest.clone());
-        (self.durable, self.took, self.trouble) = (Some(latest.id), Some(cx.now - since), None);
+        let took = cx.now - attempt.map_or(since, |attempt| attempt.at);
+        (self.durable, self.took, self.trouble) = (Some(latest.id), Some(took), None);
         cx.world.unpin(writer.life.rank);
         self.inquire(cx);
         Some(proof)
@@ -253,7 +256,7 @@ impl Storing {
                 && !latest.attempts.get(member).is_some_and(is_fresh)
         });
         candidates.sort_by_key(|member| {
-            (latest.attempts.get(member).map(|a| a.at), self.disgraced.contains_key(member))
+            (latest.attempts.get(member).map(|a| a.at), self.disgraced.get(member).copied())
         });
         for to in candidates.into_iter().take(missing.saturating_sub(under_way)) {
             if latest.stage == Stage::Durable {
