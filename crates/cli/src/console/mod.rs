@@ -36,6 +36,8 @@ use std::time::{Duration, Instant};
 use verdict::Verdict;
 
 const TURN: Duration = Duration::from_millis(25);
+/// The most that one turn counts for.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
 /// A rank's exit waits for a sync, so they come promptly. This only keeps a chatty job from making one per line.
 const SYNC_EVERY: Duration = Duration::from_millis(10);
 /// How often to look at the job directory, which may be on a file server.
@@ -125,8 +127,7 @@ impl Console {
     pub fn turn(&mut self, daemons_live: bool) -> Option<Ending> {
         let needs_sync = self.collector.as_ref().is_some_and(Collector::needs_sync);
         self.client.wait(if needs_sync { self.next_sync.saturating_sub(self.now) } else { TURN });
-        self.now +=
-            std::mem::replace(&mut self.last_turn, Instant::now()).elapsed().min(Duration::from_secs(1));
+        self.now += std::mem::replace(&mut self.last_turn, Instant::now()).elapsed().min(LONGEST_TURN);
 
         let collected = self.receive().and_then(|()| self.answer());
         self.check_journal(collected);
@@ -199,9 +200,13 @@ impl Console {
     fn answer(&mut self) -> io::Result<()> {
         let Some(collector) = &mut self.collector else { return Ok(()) };
         if collector.needs_sync() && self.now >= self.next_sync {
+            let started = Instant::now();
             collector.sync()?;
             self.journal_has_failed = false;
-            self.next_sync = self.now + SYNC_EVERY;
+            // Nothing is received during a sync. Without as long again between two, a slow disk would
+            // take one window from each rank per sync, however much the ranks have ready.
+            let took = started.elapsed().min(LONGEST_TURN);
+            self.next_sync = self.now + took + took.max(SYNC_EVERY);
             self.quiet_since = self.quiet_since.and(Some(self.now));
             self.printer.wake();
         }
