@@ -22,6 +22,8 @@ const WAKER: Token = Token(0);
 const DATAGRAMS: Token = Token(1);
 /// A token for each knock that can be under way. They are used in turn, so the oldest gives way.
 const KNOCKS: Range<usize> = 2..2 + 64;
+/// A refusal comes at once. The kernel would go on calling a silent machine for minutes.
+const KNOCK_LASTS: Duration = Duration::from_secs(2);
 const MESH: Range<usize> = KNOCKS.end..KNOCKS.end + (1 << 16);
 
 /// So that a flood of datagrams cannot keep the thread from its ticks.
@@ -125,7 +127,7 @@ struct Driver {
     credentials: Credentials,
     mesh: Mesh,
     last_used: HashMap<MachineId, Instant>,
-    knocks: Vec<Option<(MachineId, TcpStream)>>,
+    knocks: Vec<Option<(MachineId, TcpStream, Instant)>>,
     next_knock: usize,
     inbox: Receiver<Request>,
     view: Arc<Mutex<View>>,
@@ -233,6 +235,11 @@ impl Driver {
         for (peer, _) in self.last_used.extract_if(|_, used| now.duration_since(*used) > IDLE) {
             self.mesh.forget(peer);
         }
+        for slot in 0..KNOCKS.len() {
+            if self.knocks[slot].as_ref().is_some_and(|&(.., begun)| now > begun + KNOCK_LASTS) {
+                self.check_knock(slot);
+            }
+        }
         self.mesh.tick(now);
         self.mesh.flush();
         for failure in self.mesh.drain_failures() {
@@ -250,7 +257,7 @@ impl Driver {
             Ok(stream)
         });
         match begun {
-            Ok(stream) => self.knocks[slot] = Some((machine, stream)),
+            Ok(stream) => self.knocks[slot] = Some((machine, stream, Instant::now())),
             Err(error) => self.knock_failed(machine, &error),
         }
     }
@@ -264,7 +271,7 @@ impl Driver {
     }
 
     fn end_knock(&mut self, slot: usize) -> Option<(MachineId, TcpStream)> {
-        let (machine, mut stream) = self.knocks[slot].take()?;
+        let (machine, mut stream, _) = self.knocks[slot].take()?;
         // Closing is not enough while a child, between fork and exec, shares the socket.
         let _ = self.poll.registry().deregister(&mut stream);
         Some((machine, stream))
