@@ -3,6 +3,7 @@
 mod coast;
 mod commands;
 mod endings;
+mod faults;
 mod install;
 mod mpi;
 mod output;

@@ -1,5 +1,6 @@
 //! Up to k-1 machines fail, and neither the answer nor any survivor shows it. 32 ranks on 8 machines, k = 3.
 
+pub use regrow_tests::assert_no_orphans;
 use regrow_tests::{Job, Outcome, Program, cores};
 
 const RANKS: usize = 32;
@@ -46,21 +47,6 @@ fn wildcard(fault: fn(&mut Job)) {
 
 fn orphans(fault: fn(&mut Job)) {
     assert_no_orphans(&run(&Program::new("orphans.c", "1500"), fault));
-}
-
-/// The program checks its messages. Its reader is a witness too: each line must go on from the last.
-pub fn assert_no_orphans(outcome: &Outcome) {
-    outcome.assert_passed();
-    for rank in 0..outcome.status.ranks.len() {
-        let mut seen = "0";
-        for line in outcome.lines_of(rank) {
-            let step = line.strip_prefix("went from ").and_then(|rest| rest.split_once(" to "));
-            let (from, to) = step.unwrap_or_else(|| panic!("rank {rank} printed `{line}`"));
-            assert_eq!(from, seen, "rank {rank} does not recall what it printed");
-            seen = to;
-        }
-        assert_ne!(seen, "0", "rank {rank} printed nothing");
-    }
 }
 
 macro_rules! under_each_fault {

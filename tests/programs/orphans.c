@@ -9,6 +9,8 @@
  * the sender's. If a restarted rank takes a different turn from one that another rank has already seen,
  * that rank is an orphan, and the digests differ. They also do if a message is lost, repeated or
  * reordered. Printed lines are chained in the same way, for whoever reads the output to check.
+ *
+ * With 0 for ROUNDS, it goes on until there is a file named `enough`.
  */
 #include "testing.h"
 
@@ -170,6 +172,15 @@ static void compare_channels(void) {
         REQUIRE(claimed[from] == heard[from], "ORPHAN: rank %d does not recall sending what was received", from);
 }
 
+/* Replay would find the file sooner, so it must not be made while rank 0 may still have to repeat this. */
+static int is_told_to_end(long round) {
+    if (round % 10) return 0;
+    int is_told = rank == 0 && access("enough", F_OK) == 0;
+    MPI_Bcast(&is_told, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    if (rank == 0) printf("round %ld\n", round), fflush(stdout);
+    return is_told;
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "ROUNDS");
     long rounds = atol(argv[1]);
@@ -177,7 +188,7 @@ int main(int argc, char **argv) {
     heard = calloc(size, sizeof *heard);
     remember(rank);
 
-    for (long round = 1; round <= rounds; round++) {
+    for (long round = 1; rounds ? round <= rounds : !is_told_to_end(round); round++) {
         remember(bits_of(MPI_Wtime()));
         swap_bursts(1 + round % ROUND_TAGS);
         usleep(PAUSE_US + choose(PAUSE_US));
@@ -188,7 +199,7 @@ int main(int argc, char **argv) {
             remember(all);
         }
         if (choose(20) == 0) print_history();
-        report_progress(round, rounds);
+        if (rounds) report_progress(round, rounds);
     }
     compare_channels();
     print_history();

@@ -4,7 +4,7 @@ use crate::cores::Reservation;
 use crate::process::Process;
 use crate::workspace::Workspace;
 use crate::{Outcome, Program, Status, staged_build, succeed};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -19,6 +19,8 @@ pub struct Job {
     pub(crate) console: Option<Child>,
     /// The incarnation of each rank that the latest fault to hit it ended. All others are survivors.
     pub(crate) victims: BTreeMap<usize, u64>,
+    /// Ranks that a fault may or may not have ended.
+    pub(crate) endangered: BTreeSet<usize>,
     pub(crate) paused: Vec<Process>,
     nodes: Vec<Child>,
     first_pids: BTreeMap<usize, u32>,
@@ -47,14 +49,15 @@ impl Job {
         job
     }
 
-    fn new(prefix: &Path, options: &str) -> Job {
+    pub(crate) fn new(prefix: &Path, options: &str) -> Job {
         let ranks = options.split_whitespace().skip_while(|word| *word != "-n").nth(1);
-        let ranks = ranks.and_then(|ranks| ranks.parse().ok()).expect("the options include -n RANKS");
+        let ranks = ranks.map_or(0, |ranks| ranks.parse().expect("-n takes a number"));
         Job {
             _cores: Reservation::wait_for(ranks),
             workspace: Workspace::new(prefix),
             console: None,
             victims: BTreeMap::new(),
+            endangered: BTreeSet::new(),
             paused: Vec::new(),
             nodes: Vec::new(),
             first_pids: BTreeMap::new(),
@@ -62,7 +65,7 @@ impl Job {
         }
     }
 
-    fn describe(&self, verb: &str, options: &str, program: &Program) -> Command {
+    pub(crate) fn describe(&self, verb: &str, options: &str, program: &Program) -> Command {
         let mut command = self.workspace.regrow(&format!("{verb} --store store {options} --"));
         command.arg(&program.path).args(program.args.split_whitespace());
         eprintln!("{command:?}");
@@ -110,6 +113,30 @@ impl Job {
         self
     }
 
+    /// Waits until the job has printed what it had never computed before this call.
+    pub fn wait_for_progress(&mut self) -> &mut Job {
+        let count = |job: &Job| {
+            job.stdout()
+                .lines()
+                .filter(|line| line.starts_with("round ") || line.starts_with("step "))
+                .count()
+        };
+        let before = count(self);
+        self.wait("the job to make progress", |job| (count(job) >= before + 3).then_some(()));
+        self
+    }
+
+    /// Makes the file that the program is waiting for.
+    pub fn tell(&mut self, word: &str) -> &mut Job {
+        std::fs::write(self.workspace.directory.join(word), "").unwrap();
+        self
+    }
+
+    /// Waits for any status in which `condition` holds, whether or not every rank runs.
+    pub fn wait_to_see(&mut self, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+        self.wait(what, |job| job.look().filter(&condition))
+    }
+
     /// Waits until every rank that a fault has ended runs again.
     pub fn wait_for_recovery(&mut self) -> Status {
         let victims = self.victims.clone();
@@ -120,7 +147,7 @@ impl Job {
 
     /// Waits for the job to succeed, and checks that the faults, and nothing else, restarted ranks.
     pub fn finish(self) -> Outcome {
-        let victims = self.victims.clone();
+        let (victims, endangered) = (self.victims.clone(), self.endangered.clone());
         let outcome = self.finish_with(0);
         assert_eq!(outcome.status.state, "finished");
         for rank in &outcome.status.ranks {
@@ -129,6 +156,7 @@ impl Job {
                 Some(&ended) => {
                     assert!(incarnation > ended, "the fault came too late to restart rank {number}")
                 }
+                None if endangered.contains(&number) => {}
                 None => assert_eq!(incarnation, 0, "rank {number} was restarted, though it had survived"),
             }
         }
@@ -175,6 +203,7 @@ impl Job {
             assert!(!ended, "the job ended while the test was waiting for {what}");
             if Instant::now() > deadline {
                 let status = self.workspace.regrow("status job").output().unwrap();
+                self.workspace.processes().iter().for_each(|process| eprintln!("{}", process.describe()));
                 panic!("gave up waiting for {what}\n{}", String::from_utf8_lossy(&status.stdout));
             }
             std::thread::sleep(POLL);

@@ -12,9 +12,12 @@
 //! Nothing here links to Regrow: it knows only the documented commands, JSON fields and exit codes.
 #![forbid(unsafe_code)]
 
+pub mod chaos;
+mod cluster;
 mod cores;
 mod faults;
 mod job;
+mod namespaces;
 mod outcome;
 mod process;
 mod program;
@@ -22,10 +25,11 @@ mod status;
 mod usage;
 mod workspace;
 
+pub use cluster::{Cluster, DiskCall, Way};
 pub use cores::cores;
 pub use job::Job;
-pub use outcome::Outcome;
-pub use program::{Program, succeed};
+pub use outcome::{Outcome, assert_no_orphans};
+pub use program::{Program, shared_library, succeed};
 pub use status::{Machine, Rank, Status};
 pub use usage::Usage;
 

@@ -48,3 +48,18 @@ impl Outcome {
         self.stdout.lines().filter_map(|line| line.strip_prefix(&start)).collect()
     }
 }
+
+/// `orphans.c` checks its messages. Its reader is a witness too: each line must go on from the last.
+pub fn assert_no_orphans(outcome: &Outcome) {
+    outcome.assert_passed();
+    for rank in 0..outcome.status.ranks.len() {
+        let mut seen = "0";
+        for line in outcome.lines_of(rank) {
+            let step = line.strip_prefix("went from ").and_then(|rest| rest.split_once(" to "));
+            let (from, to) = step.unwrap_or_else(|| panic!("rank {rank} printed `{line}`"));
+            assert_eq!(from, seen, "rank {rank} does not recall what it printed");
+            seen = to;
+        }
+        assert_ne!(seen, "0", "rank {rank} printed nothing");
+    }
+}

@@ -2,6 +2,7 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 /// Pids are reused, so the start time is part of a process's identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +40,31 @@ impl Process {
     /// One of its files under `/proc`, or nothing once it has gone.
     pub fn read(self, file: &str) -> String {
         String::from_utf8_lossy(&fs::read(format!("/proc/{}/{file}", self.pid)).unwrap_or_default()).into()
+    }
+
+    /// Its command, and what each of its threads is waiting in.
+    pub fn describe(self) -> String {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        let waits = threads.map(|thread| {
+            let read = |file| self.read(&format!("task/{}/{file}", thread.file_name().display()));
+            format!("\n    {} in {}", read("comm").trim(), read("wchan"))
+        });
+        format!("{} {}{}", self.pid, self.read("cmdline").replace('\0', " "), waits.collect::<String>())
+    }
+
+    /// The entries in one of its directories under `/proc`.
+    pub fn count(self, directory: &str) -> u64 {
+        fs::read_dir(format!("/proc/{}/{directory}", self.pid)).map_or(0, |entries| entries.count() as u64)
+    }
+
+    /// The bytes in its open memfds whose names contain `name`.
+    pub fn memfd_bytes(self, name: &str) -> u64 {
+        let files = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
+        let bytes = |file: fs::DirEntry| {
+            fs::read_link(file.path()).ok()?.to_str()?.strip_prefix("/memfd:")?.find(name)?;
+            Some(fs::metadata(file.path()).ok()?.blocks() * 512)
+        };
+        files.filter_map(bytes).sum()
     }
 
     /// Resident bytes, with each shared page divided among those that share it.

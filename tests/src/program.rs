@@ -59,6 +59,16 @@ impl Program {
     }
 }
 
+/// `source` is a C file under `tests/programs/`.
+pub fn shared_library(source: &str) -> PathBuf {
+    let source = format!("tests/programs/{source}");
+    built_once(&source, |scratch| {
+        let flags = ["-O2", "-shared", "-fPIC", "-o", "library", "-ldl"];
+        succeed(Command::new("gcc").arg(repository().join(&source)).args(flags).current_dir(scratch));
+        scratch.join("library")
+    })
+}
+
 /// Runs a command that has to work, and returns its stdout.
 pub fn succeed(command: &mut Command) -> String {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?} did not start: {error}"));

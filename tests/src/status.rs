@@ -6,6 +6,7 @@ use serde::Deserialize;
 pub struct Status {
     pub state: String,
     pub can_lose: u32,
+    pub k: u32,
     pub machines: Vec<Machine>,
     pub ranks: Vec<Rank>,
 }
@@ -16,6 +17,7 @@ pub struct Machine {
     pub rack: Option<String>,
     pub pid: Option<u32>,
     pub state: String,
+    pub address: std::net::SocketAddr,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -28,6 +30,8 @@ pub struct Rank {
     pub log_bytes: u64,
     pub deliveries: u64,
     pub receipts_saved: u64,
+    pub spilled_bytes: u64,
+    pub exit: Option<i32>,
 }
 
 impl Status {
@@ -41,6 +45,16 @@ impl Status {
 
     pub fn is_up(&self, name: &str) -> bool {
         self.machine(name).is_some_and(|machine| machine.state == "up")
+    }
+
+    /// Whether `names` are the machines that are up, no other is still waited for, and any k-1 may fail.
+    pub fn is_repaired(&self, names: &[String]) -> bool {
+        let is_settled =
+            |machine: &Machine| machine.state == if names.contains(&machine.name) { "up" } else { "lost" };
+        self.state == "running"
+            && self.can_lose == self.k - 1
+            && self.machines.iter().all(is_settled)
+            && names.iter().all(|name| self.is_up(name))
     }
 
     pub fn ranks_on(&self, name: &str) -> Vec<usize> {

@@ -25,7 +25,7 @@ impl Job {
 }
 
 /// Counts blocks, since a log's file may have holes. Files come and go while they are counted.
-fn bytes_under(directory: &Path) -> u64 {
+pub(crate) fn bytes_under(directory: &Path) -> u64 {
     let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
     let bytes = entries.map(|entry| match entry.metadata() {
         Ok(found) if found.is_dir() => bytes_under(&entry.path()),

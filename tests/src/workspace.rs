@@ -1,8 +1,10 @@
 //! One test's directory and processes. However the test ends, none of its processes outlives it.
 
+use crate::namespaces::Namespaces;
 use crate::process::Process;
 use rustix::process::Signal;
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -15,6 +17,8 @@ pub struct Workspace {
     pub directory: PathBuf,
     /// The Regrow that this test runs.
     pub build: PathBuf,
+    /// Where its commands run, if not beside the test.
+    pub namespaces: Option<Namespaces>,
     /// Restoring a rank replaces its memory, and may take the mark with it.
     adopted: BTreeSet<Process>,
 }
@@ -22,12 +26,26 @@ pub struct Workspace {
 impl Workspace {
     pub fn new(build: &Path) -> Workspace {
         let directory = tempfile::Builder::new().prefix("regrow-test-").tempdir().unwrap().keep();
-        Workspace { directory, build: build.canonicalize().unwrap(), adopted: BTreeSet::new() }
+        Workspace {
+            directory,
+            build: build.canonicalize().unwrap(),
+            namespaces: None,
+            adopted: BTreeSet::new(),
+        }
     }
 
     pub fn regrow(&self, args: &str) -> Command {
-        let mut command = Command::new(self.build.join("bin/regrow"));
-        command.args(args.split_whitespace()).current_dir(&self.directory).stdin(Stdio::null());
+        let mut command = self.command(self.build.join("bin/regrow"));
+        command.args(args.split_whitespace());
+        command
+    }
+
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = match &self.namespaces {
+            Some(namespaces) => namespaces.command(&self.directory, program),
+            None => Command::new(program),
+        };
+        command.current_dir(&self.directory).stdin(Stdio::null());
         command.env(MARK, &self.directory);
         // Idle OpenMP threads spin by default, on cores that other ranks need.
         command.env("OMP_WAIT_POLICY", "passive");

@@ -1,0 +1,70 @@
+//! Stores that are damaged, full, slow or hung.
+
+use super::{SEVEN, at, go_on_to_the_end};
+use regrow_tests::{Cluster, DiskCall, Program};
+
+/// Stops rank 2 from taking checkpoints, and returns the machines with a copy of its last, its own first.
+pub fn freeze_copies(cluster: &mut Cluster) -> Vec<String> {
+    for name in cluster.names() {
+        cluster.hang_disk(&name, &[DiskCall::Write]);
+    }
+    cluster.wait_for_hang(&["m2"], DiskCall::Write).wait_for_progress();
+    let mut holders = cluster.names();
+    holders.retain(|name| !cluster.checkpoints(name, 2).is_empty());
+    holders.sort_by_key(|name| name != "m2");
+    holders
+}
+
+#[test]
+fn a_rank_is_restored_from_the_one_copy_that_is_not_damaged() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    for name in &freeze_copies(&mut cluster)[..2] {
+        assert!(cluster.damage_checkpoints(name, 2) > 0);
+    }
+    cluster.kill_rank(2).wait_to_see("a restart", |status| status.ranks[2].incarnation > 0);
+    for name in cluster.names() {
+        cluster.mend_disk(&name);
+    }
+    cluster.end_orphans();
+}
+
+#[test]
+fn full_disks_are_passed_over_and_their_machines_can_still_restore_ranks() {
+    let program = Program::new("orphans.c", "0");
+    let mut cluster = Cluster::init("-n 6 --machines 6 --spares 1 --checkpoint-every 500ms", &program);
+    for name in ["m1", "m6"] {
+        cluster
+            .boot_after(name, &format!("mkdir store/{name} && mount -t tmpfs -o size=4k full store/{name}"));
+    }
+    cluster.boot_all().wait_for_checkpoints(3);
+    assert_eq!(cluster.lose(&["m2"]).wait_for_recovery().ranks_on("m6"), [2]);
+    cluster.wait_for_repair();
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_sender_whose_disk_is_full_waits_instead_of_spilling() {
+    let mut cluster =
+        Cluster::init("-n 5 --machines 5 --log-memory 2MiB", &Program::new("flood.c", "slow 24"));
+    cluster.boot_after("m0", "mkdir store/m0 && mount -t tmpfs -o size=4k full store/m0").boot_all();
+    cluster.finish().assert_passed();
+}
+
+#[test]
+fn a_slow_disk_and_a_hung_one_stop_no_checkpoint_and_no_recovery() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    cluster.slow_disk("m1").hang_disk("m2", &DiskCall::ALL).wait_for_checkpoints(before + 3);
+    cluster.kill_rank(3).wait_for_recovery();
+    // The disks stay so, and their daemons must leave all the same.
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_machine_that_hangs_reading_its_spilled_log_is_replaced() {
+    let mut cluster =
+        at("transfer", &format!("{SEVEN} --log-memory 4MiB --log-spill 64MiB --checkpoint-every 1h"));
+    cluster.wait_to_see("rank 0 to spill", |status| status.ranks[0].spilled_bytes > 16 << 20);
+    cluster.expect_to_lose(&["m0"]).hang_disk("m0", &[DiskCall::Read]);
+    go_on_to_the_end(cluster);
+}

@@ -1,0 +1,121 @@
+//! Faults that no job can outlast end it by themselves, with code 70 and a report of what was lost.
+
+use super::{SEVEN, at};
+use regrow_tests::{Cluster, Program, Way, shared_library};
+
+const BRIEFLY: &str = "--wait-for-machines 5s";
+
+#[track_caller]
+fn assert_halts_saying(cluster: Cluster, phrases: &[&str]) {
+    let outcome = cluster.finish_with(70);
+    assert_eq!(outcome.status.state, "halted");
+    assert!(!outcome.stdout.contains("PASS") && !outcome.stderr.contains("FAIL"), "{}", outcome.stderr);
+    let (_, report) = outcome.stderr.rsplit_once("halted").expect("stderr says that the job halted");
+    assert!(phrases.iter().all(|phrase| report.contains(phrase)), "{report}\nshould say {phrases:?}");
+}
+
+#[test]
+fn every_copy_is_lost() {
+    // m0 to m2 vote. Two of them are left, which is a quorum to say so.
+    let mut cluster = Cluster::run_orphans(&format!("-n 6 -k 2 --machines 6 {BRIEFLY}"));
+    cluster.lose(&["m2", "m3", "m4", "m5"]);
+    assert_halts_saying(cluster, &["cannot be recovered", "m3", "m4"]);
+}
+
+#[test]
+fn every_copy_is_damaged() {
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {BRIEFLY}"));
+    let holders = super::disks::freeze_copies(&mut cluster);
+    for name in &holders {
+        cluster.damage_checkpoints(name, 2);
+    }
+    cluster.kill_rank(2).wait_to_see("a restart", |status| status.ranks[2].incarnation > 0);
+    for name in cluster.names() {
+        cluster.mend_disk(&name);
+    }
+    assert_halts_saying(cluster, &["rank 2", "no copy of its checkpoint", &holders[0], &holders[1]]);
+}
+
+#[test]
+fn every_disk_is_full() {
+    let options = format!("-n 5 --machines 5 --log-memory 2MiB {BRIEFLY}");
+    let mut cluster = Cluster::init(&options, &Program::new("flood.c", "ring 1000"));
+    cluster.shell("mount -t tmpfs -o size=4k full store");
+    cluster.boot_all();
+    assert_halts_saying(cluster, &["checkpoint", "No space left"]);
+}
+
+#[test]
+fn fewer_than_k_machines_are_left() {
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 {BRIEFLY}"));
+    cluster.lose(&["m3", "m4"]).wait_for_recovery();
+    cluster.wait_for_progress();
+    cluster.lose(&["m2"]);
+    assert_halts_saying(cluster, &["m2", "m3", "m4"]);
+}
+
+#[test]
+fn no_side_of_a_cut_has_a_quorum() {
+    let mut cluster = Cluster::run_orphans(&format!("-n 5 --machines 5 {BRIEFLY}"));
+    cluster.cut_between(&["m0", "m1"], &["m2", "m3", "m4"]).cut_between(&["m2", "m3"], &["m4"]);
+    assert_halts_saying(cluster, &["has not reached a majority", "cut off"]);
+}
+
+#[test]
+fn the_console_is_all_that_is_left() {
+    let mut cluster = Cluster::run_orphans(&format!("-n 3 -k 2 --machines 3 {BRIEFLY}"));
+    cluster.isolate(&["m0", "m1", "m2"], Way::Both);
+    assert_halts_saying(cluster, &[]);
+}
+
+#[test]
+fn a_link_that_the_job_cannot_do_without_stays_bad() {
+    let mut cluster = Cluster::run_orphans(&format!("-n 2 -k 1 --machines 2 {BRIEFLY}"));
+    cluster.drop_between(&["m0"], &["m1"], "meta l4proto tcp");
+    assert_halts_saying(cluster, &["m0", "m1", "TCP"]);
+}
+
+#[test]
+fn replay_diverges() {
+    let mut cluster = at("diverging", &format!("{SEVEN} --checkpoint-every 1h"));
+    cluster.lose(&["m3"]).tell("go");
+    assert_halts_saying(cluster, &["rank 3", "diverged"]);
+}
+
+/// The ranks load a library of which the two spares have another version.
+fn with_other_library_on_spares(machines: &str) -> Cluster {
+    let options = format!("{machines} --spares 2 --env LD_PRELOAD=./libtide.so {BRIEFLY}");
+    let mut cluster = Cluster::init(&options, &Program::new("orphans.c", "0"));
+    let [old, new] = ["libraries/tide_1.c", "libraries/tide_2.c"].map(shared_library);
+    cluster.shell(&format!("cp {} libtide.so", old.display()));
+    let founders = cluster.wait_to_see("the founders", |_| true).machines;
+    for spare in &founders[founders.len() - 2..] {
+        cluster.boot_after(&spare.name, &format!("mount --bind {} libtide.so", new.display()));
+    }
+    cluster.boot_all();
+    cluster
+}
+
+#[test]
+fn no_machine_has_the_same_libraries() {
+    let mut cluster = with_other_library_on_spares("-n 2 -k 2 --machines 1 --checkpoint-every 500ms");
+    cluster.wait_for_checkpoints(1);
+    cluster.lose(&["m0"]);
+    assert_halts_saying(cluster, &["rank", "librar"]);
+}
+
+#[test]
+fn no_machine_has_the_same_libraries_before_the_first_checkpoint() {
+    let mut cluster = with_other_library_on_spares("-n 2 -k 2 --machines 1 --checkpoint-every 1h");
+    cluster.wait_for_progress();
+    cluster.lose(&["m0"]);
+    assert_halts_saying(cluster, &["rank", "librar"]);
+}
+
+#[test]
+fn but_one_that_has_them_is_found() {
+    let mut cluster = with_other_library_on_spares("-n 4 -k 2 --machines 2 --checkpoint-every 500ms");
+    cluster.wait_for_checkpoints(1);
+    assert_eq!(cluster.lose(&["m0"]).wait_for_recovery().ranks_on("m1"), [0, 1, 2, 3]);
+    cluster.end_orphans();
+}

@@ -1,0 +1,116 @@
+//! Machines vanish with their disks, and with their connections left open.
+
+use super::SEVEN;
+use regrow_tests::{Cluster, DiskCall, Job, Program};
+
+/// Twice, k-1 machines go at once: the leader of the consensus group, rank 0's, and others. So does the console.
+fn any_may_go(k: usize) {
+    let machines = 2 * k - 1;
+    let mut cluster = Cluster::run_orphans(&format!("-n {machines} -k {k} --machines {machines}"));
+    for round in 0..2 {
+        let home = cluster.wait_for_repair().ranks[0].machine.clone().unwrap();
+        let mut victims = vec![cluster.leader()];
+        for name in [home].into_iter().chain(cluster.names()) {
+            if victims.len() < k - 1 && !victims.contains(&name) {
+                victims.push(name);
+            }
+        }
+        cluster.lose_console().lose(&victims.iter().map(String::as_str).collect::<Vec<_>>());
+        cluster.wait_for_recovery();
+        for number in 1..k {
+            cluster.boot(&format!("new{round}{number}"));
+        }
+        cluster.attach();
+    }
+    cluster.end_orphans();
+}
+
+#[test]
+fn any_one_may_go_if_k_is_2() {
+    any_may_go(2);
+}
+
+#[test]
+fn any_two_may_go_if_k_is_3() {
+    any_may_go(3);
+}
+
+#[test]
+fn any_three_may_go_if_k_is_4() {
+    any_may_go(4);
+}
+
+#[test]
+fn the_launcher_may_go_with_its_machine() {
+    let program = Program::new("orphans.c", "0");
+    let mut job = Job::run(&format!("{SEVEN} --checkpoint-every 500ms"), &program);
+    job.wait_for_checkpoints(1).pause_machine("m0").kill_launcher();
+    job.wait_for_recovery();
+    job.resume_machines().attach().wait_for_progress().tell("enough");
+    regrow_tests::assert_no_orphans(&job.finish());
+}
+
+#[test]
+fn a_whole_rack_may_go_with_senders_their_receivers_and_replicas() {
+    let mut cluster = Cluster::run_orphans("-n 9 --machines 9 --racks 3");
+    cluster.lose(&["m0", "m1", "m2"]);
+    cluster.end_orphans();
+}
+
+#[test]
+fn the_machine_that_is_recovering_a_rank_may_go() {
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --spares 1"));
+    let names = cluster.names();
+    for name in &names {
+        cluster.hang_disk(name, &[DiskCall::Read]);
+    }
+    cluster.lose(&["m2"]).wait_to_see("the spare to take over", |status| status.ranks_on("m7") == [2]);
+    cluster
+        .wait_for_hang(&names.iter().map(String::as_str).collect::<Vec<_>>(), DiskCall::Read)
+        .lose(&["m7"]);
+    for name in &names {
+        cluster.mend_disk(name);
+    }
+    cluster.end_orphans();
+}
+
+#[test]
+fn the_machine_that_a_checkpoint_is_being_fetched_from_may_go() {
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} --spares 1"));
+    let names = cluster.names();
+    for name in &names {
+        cluster.hang_disk(name, &[DiskCall::Read]);
+    }
+    cluster.expect_to_lose(&["m2"]).crash(&["m2"]).wait_until_lost("m2");
+    let holder = names.iter().find(|name| *name != "m2" && !cluster.checkpoints(name, 2).is_empty()).unwrap();
+    cluster
+        .wait_for_hang(&names.iter().map(String::as_str).collect::<Vec<_>>(), DiskCall::Read)
+        .lose(&[holder]);
+    for name in &names {
+        cluster.mend_disk(name);
+    }
+    cluster.end_orphans();
+}
+
+#[test]
+fn machines_that_restart_before_they_are_missed_count_for_nothing_with_an_old_disk_or_an_empty_one() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --failure-timeout 30s");
+    cluster.expect_to_lose(&["m0", "m1"]).cut_power(&["m0", "m1"]).wipe("m1");
+    let old = cluster.checkpoints("m0", 0);
+    cluster.boot("m0").boot("m1").wait_for_recovery();
+    cluster.wait_for_repair();
+    assert!(!old.is_empty() && !old.iter().any(|copy| copy.exists()), "{old:?} must be deleted");
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_machine_can_join_after_every_founder_has_gone() {
+    let mut cluster = Cluster::run_orphans("-n 2 -k 2 --machines 3");
+    for number in 0..3 {
+        cluster.boot(&format!("new{number}")).wait_for_repair();
+        let founder = format!("m{number}");
+        cluster.expect_to_lose(&[&founder]).crash(&[&founder]).wait_for_repair();
+    }
+    cluster.boot("last").wait_for_repair();
+    cluster.end_orphans();
+}

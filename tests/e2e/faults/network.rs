@@ -1,0 +1,110 @@
+//! Machines that run on, but cannot be reached.
+
+use super::SEVEN;
+use regrow_tests::{Cluster, Program, Way};
+
+/// They come back into a job that has replaced them, and must serve it as spares.
+fn replaced_and_back(silence: fn(&mut Cluster, &[&str])) {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    silence(cluster.expect_to_lose(&["m0", "m3"]), &["m0", "m3"]);
+    cluster.wait_for_recovery();
+    for name in ["m0", "m3"] {
+        cluster.heal(name).resume(name);
+    }
+    let after = cluster.wait_for_repair();
+    assert!(after.ranks_on("m0").is_empty() && after.ranks_on("m3").is_empty(), "{after:?}");
+    cluster.end_orphans();
+}
+
+#[test]
+fn paused_machines_are_replaced_and_come_back() {
+    replaced_and_back(|cluster, names| _ = cluster.pause(names));
+}
+
+#[test]
+fn machines_that_are_cut_off_are_replaced_and_come_back() {
+    replaced_and_back(|cluster, names| _ = cluster.isolate(names, Way::Both));
+}
+
+#[test]
+fn so_are_machines_that_can_hear_but_not_send() {
+    replaced_and_back(|cluster, names| _ = cluster.isolate(names, Way::Out));
+}
+
+#[test]
+fn so_are_machines_that_can_send_but_not_hear() {
+    replaced_and_back(|cluster, names| _ = cluster.isolate(names, Way::In));
+}
+
+#[test]
+fn so_are_machines_that_still_reach_each_other_and_the_console() {
+    replaced_and_back(|cluster, names| _ = cluster.cut_between(names, &["m1", "m2", "m4", "m5", "m6"]));
+}
+
+#[test]
+fn the_job_waits_for_more_than_it_can_lose_and_then_restarts_nothing() {
+    // The first five machines vote. So the first cut leaves a quorum, and the second leaves none.
+    for side in [&["m3", "m4", "m5", "m6"][..], &["m0", "m1", "m2"]] {
+        let mut cluster = Cluster::run_orphans(SEVEN);
+        cluster.isolate(side, Way::Both);
+        cluster.wait_to_see("the job to miss them", |status| status.can_lose == 0);
+        // Several failure timeouts, and longer than any connection lasts.
+        std::thread::sleep(std::time::Duration::from_secs(10));
+        cluster.heal_all().wait_for_repair();
+        cluster.end_orphans();
+    }
+}
+
+#[test]
+fn connections_may_be_reset_in_mid_frame() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    cluster.reset_connections(1000).wait_for_resets(100).wait_for_progress();
+    cluster.heal("resets").wait_for_checkpoints(before + 1);
+    cluster.end_orphans();
+}
+
+#[test]
+fn large_messages_arrive_whole_through_resets() {
+    let mut cluster = Cluster::init("-n 6 --machines 6", &Program::new("sizes.c", "1 2"));
+    cluster.reset_connections(2000).boot_all().wait_for_resets(5);
+    cluster.finish().assert_passed();
+}
+
+#[test]
+fn silent_loggers_and_vaults_stall_nobody() {
+    // Each replica set is all five machines, and two have ranks. No silence lasts long enough to be judged.
+    let mut cluster = Cluster::run_orphans("-n 4 --machines 2 --spares 3 --failure-timeout 10m");
+    for pair in [["m2", "m3"], ["m3", "m4"], ["m4", "m2"]] {
+        let before = cluster.pause(&pair).status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+        let status = cluster.wait_for_progress().wait_for_checkpoints(before + 2).status();
+        assert!(status.machines.iter().all(|machine| machine.state != "lost"), "{status:?}");
+        cluster.resume(pair[0]).resume(pair[1]);
+    }
+    cluster.end_orphans();
+}
+
+/// `filter` picks the packets that are lost between m5 and each of `others`. Returns the ranks that moved.
+fn bad_links(others: &[&str], filter: &str) -> Vec<usize> {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    cluster.endanger(&["m5"]).endanger(others).drop_between(&["m5"], others, filter);
+    cluster.wait_until("a rank to move", |status| status.ranks.iter().any(|rank| rank.incarnation > 0));
+    let outcome = cluster.end_orphans();
+    assert!(outcome.stderr.contains("cannot connect"), "{}", outcome.stderr);
+    outcome.status.ranks.iter().filter(|rank| rank.incarnation > 0).map(|rank| rank.rank).collect()
+}
+
+#[test]
+fn one_end_of_a_link_that_stays_bad_is_replaced() {
+    assert_eq!(bad_links(&["m6"], "").len(), 1);
+}
+
+#[test]
+fn so_is_one_end_of_a_link_that_loses_only_large_packets() {
+    assert_eq!(bad_links(&["m6"], "meta length > 1400").len(), 1);
+}
+
+#[test]
+fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
+    assert_eq!(bad_links(&["m0", "m1", "m2", "m3", "m4", "m6"], "meta l4proto tcp"), [5]);
+}

@@ -1,0 +1,2 @@
+/* Version 2 of a library, for tests in which machines differ. */
+int tide_version = 2;

@@ -1,0 +1,80 @@
+//! Cuts and resets, made by the firewall of the cluster's own network. A cut drops packets without a word.
+
+use super::Cluster;
+use crate::succeed;
+
+/// Which of a machine's packets are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    In,
+    Out,
+    Both,
+}
+
+impl Cluster {
+    /// Cuts each machine off from all others, and from the console, until it is healed.
+    pub fn isolate(&mut self, names: &[&str], way: Way) -> &mut Cluster {
+        for &name in names {
+            for (field, spared) in [("saddr", Way::In), ("daddr", Way::Out)] {
+                if way != spared {
+                    self.rules.push((name.into(), format!("ip {field} {} drop", self.machines[name].ip)));
+                }
+            }
+        }
+        self.apply_rules()
+    }
+
+    /// Cuts every link between the two sides, until the first machine of `left` is healed.
+    pub fn cut_between(&mut self, left: &[&str], right: &[&str]) -> &mut Cluster {
+        self.drop_between(left, right, "")
+    }
+
+    /// The same, for packets that also match `filter`, in the language of nftables.
+    pub fn drop_between(&mut self, left: &[&str], right: &[&str], filter: &str) -> &mut Cluster {
+        let [ones, others] = [left, right].map(|side| {
+            side.iter().map(|&name| self.machines[name].ip.to_string()).collect::<Vec<_>>().join(", ")
+        });
+        for (from, to) in [(&ones, &others), (&others, &ones)] {
+            self.rules
+                .push((left[0].into(), format!("ip saddr {{ {from} }} ip daddr {{ {to} }} {filter} drop")));
+        }
+        self.apply_rules()
+    }
+
+    /// Answers one in `one_in` of all TCP packets with data by a reset, until `"resets"` is healed.
+    pub fn reset_connections(&mut self, one_in: u32) -> &mut Cluster {
+        // Small packets put most of the resets inside a frame.
+        self.shell("ip link set lo mtu 1500 gso_max_segs 1");
+        let rule = format!("meta length > 100 numgen random mod {one_in} == 0 counter reject with tcp reset");
+        self.rules.push(("resets".into(), format!("meta l4proto tcp {rule}")));
+        self.apply_rules()
+    }
+
+    /// Waits until this many resets have been made since the firewall last changed.
+    pub fn wait_for_resets(&mut self, count: u64) -> &mut Cluster {
+        self.job.wait("connections to be reset", |job| {
+            let rules = succeed(job.workspace.command("nft").args(["list", "ruleset"]));
+            let made = rules.split_whitespace().skip_while(|word| *word != "packets").nth(1);
+            (made.expect("resets are counted").parse::<u64>().unwrap() >= count).then_some(())
+        });
+        self
+    }
+
+    pub fn heal(&mut self, name: &str) -> &mut Cluster {
+        let healed = self.rules.extract_if(.., |(owner, _)| owner == name).count();
+        if healed > 0 { self.apply_rules() } else { self }
+    }
+
+    pub fn heal_all(&mut self) -> &mut Cluster {
+        self.rules.clear();
+        self.apply_rules()
+    }
+
+    /// One transaction, so that all the rules take effect together.
+    fn apply_rules(&mut self) -> &mut Cluster {
+        let rules: String = self.rules.iter().map(|(_, rule)| format!("{rule}; ")).collect();
+        let chain = format!("chain input {{ type filter hook input priority 0; {rules} }}");
+        succeed(self.workspace.command("nft").arg(format!("flush ruleset; table ip faults {{ {chain}; }}")));
+        self
+    }
+}

@@ -1,0 +1,86 @@
+//! Machines that stop, for a while or for good.
+
+use super::{Cluster, Way};
+use crate::process::Process;
+use rustix::process::Signal;
+use std::ops::Range;
+use std::time::Duration;
+
+impl Cluster {
+    /// The machines vanish with their disks. No connection is closed, and their addresses answer nothing.
+    /// Their ranks must be restarted.
+    pub fn lose(&mut self, names: &[&str]) -> &mut Cluster {
+        self.expect_to_lose(names).cut_power(names);
+        for name in names {
+            self.wipe(name);
+        }
+        self
+    }
+
+    /// The machines fall silent, and keep their disks.
+    pub fn cut_power(&mut self, names: &[&str]) -> &mut Cluster {
+        self.pause(names).isolate(names, Way::Both).crash(names)
+    }
+
+    /// Their processes are killed, and the kernel closes their connections.
+    pub fn crash(&mut self, names: &[&str]) -> &mut Cluster {
+        self.pause(names);
+        for name in names {
+            let machine = self.machines.get_mut(*name).unwrap();
+            for process in std::mem::take(&mut machine.paused) {
+                process.signal(Signal::KILL);
+            }
+            machine.daemon.take().unwrap_or_else(|| panic!("{name} is off already")).wait().unwrap();
+        }
+        self
+    }
+
+    pub fn pause(&mut self, names: &[&str]) -> &mut Cluster {
+        let daemons: Vec<_> = names.iter().map(|name| self.daemon(name)).collect();
+        for daemon in daemons.iter().flatten() {
+            daemon.signal(Signal::STOP);
+        }
+        let parents: Vec<_> = Process::all().map(|process| (process, process.parent())).collect();
+        for (name, daemon) in names.iter().zip(daemons) {
+            let Some(daemon) = daemon else { continue };
+            let children = parents.iter().filter(|(_, parent)| *parent == Some(daemon.pid));
+            let stopped = children.map(|&(child, _)| child).filter(|child| child.signal(Signal::STOP));
+            self.machines.get_mut(*name).unwrap().paused = stopped.chain([daemon]).collect();
+        }
+        self
+    }
+
+    pub fn resume(&mut self, name: &str) -> &mut Cluster {
+        for process in std::mem::take(&mut self.machines.get_mut(name).unwrap().paused) {
+            process.signal(Signal::CONT);
+        }
+        self
+    }
+
+    /// Kills the console outright.
+    pub fn lose_console(&mut self) -> &mut Cluster {
+        let mut console = self.job.console.take().expect("a console is attached");
+        console.kill().unwrap();
+        console.wait().unwrap();
+        self
+    }
+
+    /// Tells the program to go, and stops the rank when it has copied so many `bytes` of itself.
+    pub fn stop_in_capture(&mut self, rank: usize, bytes: Range<u64>) -> &mut Cluster {
+        let process = self.status().ranks[rank].pid.and_then(Process::find).expect("the rank runs");
+        self.tell("go");
+        // The rank moves only between looks.
+        while process.signal(Signal::STOP) {
+            if bytes.contains(&process.memfd_bytes("regrow-staging")) {
+                return self;
+            }
+            process.signal(Signal::CONT);
+            std::thread::sleep(Duration::from_micros(500));
+        }
+        panic!("rank {rank} was never seen in its capture");
+    }
+
+    pub(crate) fn daemon(&self, name: &str) -> Option<Process> {
+        Process::find(self.machines[name].daemon.as_ref()?.id())
+    }
+}
