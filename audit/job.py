@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from contextlib import suppress
@@ -171,9 +172,23 @@ class Job:
         self.silence(*names, status=status)
         for name in names:
             shutil.rmtree(self.store / name, ignore_errors=True)
-        for name in names:
-            send(self.paused.pop(name), signal.SIGKILL)
+        doomed = {pid for name in names for pid in self.paused.pop(name)}
+        send(doomed, signal.SIGKILL)
         self.note(f"killed and wiped {names}")
+
+    def replace(self, machine, name):
+        """Starts a daemon at a destroyed machine's address, once the kernel has let go of it."""
+        host, port = machine["address"].split(":")
+
+        def free():
+            with suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as gossip:
+                gossip.bind((host, int(port)))
+                socket.create_server((host, int(port))).close()
+                return True
+
+        self.until(f"{machine['address']} is free", free)
+        self.launch("node", self.directory, "--name", name, "--address", machine["address"], "--rack", machine["rack"],
+                    stdout="nodes", mode="a")
 
     def kill_rank(self, rank):
         pid = self.status()["ranks"][rank]["pid"]

@@ -1,5 +1,6 @@
 """What is done to each job. A scenario that returns has kept its promises, if its record is clean too."""
 
+import json
 import os
 import random
 import shutil
@@ -199,9 +200,7 @@ def attrition(job, losses, seed):
         job.destroy(*[victim["name"] for victim in victims])
         job.advance()
         for number, victim in enumerate(victims):
-            name = f"new{loss}" if number else victim["name"]
-            job.launch("node", job.directory, "--name", name, "--address", victim["address"], "--rack", victim["rack"],
-                       stdout="nodes", mode="a")
+            job.replace(victim, f"new{loss}" if number else victim["name"])
         job.until("the replacements have joined", lambda: len(up(job.status())) == 7)
         redundant(job)
     job.finish()
@@ -217,9 +216,10 @@ def old_disk(job):
     job.resume("m1")
     goal = max(job.checkpoints()) + 2
     job.until("there are newer checkpoints", lambda: min(job.checkpoints()) >= goal)
+    machine = job.machine("m1")
     job.destroy("m1")
     shutil.copytree(job.folder / "old-store", job.store / "m1", dirs_exist_ok=True)
-    job.launch("node", job.directory, "--name", "m1", stdout="nodes")
+    job.replace(machine, "m1")
     job.advance()
     job.until("m1 is back as a spare", lambda: len(up(job.status())) == 7)
     redundant(job)
@@ -296,9 +296,9 @@ def damaged_copies(job):
             file.seek(path.stat().st_size // 2)
             file.write(b"damaged!" * 512)
     job.kill_rank(4)
-    replaced = job.checkpoints()[4] != before
     job.finish()
-    if replaced:
+    events = json.loads(subprocess.run([job.regrow, "events", job.directory, "--json"], capture_output=True).stdout)
+    if [event.get("checkpoint") for event in events if event["kind"] == "rank_restored"] != [before]:
         raise Unchecked("a new checkpoint came before the damaged one was needed")
 
 
