@@ -102,12 +102,26 @@ static void generalized(void) {
     CHECK(calls == 11 && count_of(&status, MPI_INT) == 3);
 }
 
+static void a_synchronous_send_to_self_is_complete_once_received(void) {
+    for (int sent = 0; sent < 50; sent++) {
+        int received, done;
+        MPI_Request request;
+        MPI_Issend(&sent, 1, MPI_INT, 0, 0, MPI_COMM_SELF, &request);
+        MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+        CHECK(!done);
+        MPI_Recv(&received, 1, MPI_INT, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+        MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+        CHECK(done && received == sent);
+    }
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     for (enum Way way = 0; way < WAYS; way++) each_request_is_reported_once(way);
     testing_all_completes_none_until_it_can_complete_all();
     persistent();
     a_freed_send_still_arrives();
+    a_synchronous_send_to_self_is_complete_once_received();
     generalized();
     return pass("requests");
 }

@@ -102,7 +102,7 @@ impl Ledger {
                 }
             }
             Proposal::Abort { life, code } => {
-                self.end(code, format!("rank {} called MPI_Abort with code {code}.", life.rank));
+                self.end(code, format!("rank {} aborted the job with code {code}.", life.rank));
             }
             Proposal::Deserted { life } => self.end(
                 self.first_failure().map_or(1, |(_, code)| code),

@@ -26,6 +26,8 @@ impl Context {
     pub const SELF: Self = Self(1 << TRAFFIC_BITS);
     /// For agreeing on the context of a communicator that has no parent.
     pub const ORPHANS: Self = Self(2 << TRAFFIC_BITS);
+    /// For the messages by which a rank finds that it has heard all that it sent itself.
+    pub const ECHO: Self = Self(3 << TRAFFIC_BITS);
 
     pub fn fresh() -> Self {
         let serial = MADE.with(|made| std::mem::replace(made, *made + 1)) << TRAFFIC_BITS;

@@ -4,6 +4,7 @@ mod incoming;
 pub mod probe;
 pub mod receive;
 pub mod send;
+pub mod to_self;
 
 use regrow_rank::{Address, Pattern};
 

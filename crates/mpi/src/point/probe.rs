@@ -58,6 +58,7 @@ fn find(
         let mut payload = vec![0; found.len as usize];
         // SAFETY: `payload` outlives the wait.
         progress::wait(unsafe { regrow_rank::receive(exact, payload.as_mut_ptr(), payload.len()) });
+        super::to_self::note_received(found.source);
         claim.create(Message { payload, status, comm })?;
     }
     Ok(true)

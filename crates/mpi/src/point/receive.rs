@@ -64,6 +64,7 @@ impl Receiving {
     pub fn wait(self) -> Outcome {
         let (matched, capacity) = (progress::wait(self.request()), self.incoming.capacity);
         self.incoming.finish(matched);
+        super::to_self::note_received(matched.source);
         Outcome::of_receive(super::status(&self.comm, matched), capacity, &self.comm)
     }
 

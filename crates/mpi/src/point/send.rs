@@ -49,7 +49,9 @@ impl Send {
     }
 
     fn start_synchronous(&self) -> State {
-        self.synchronous().map_or(State::DONE, State::Sending)
+        let Some((request, address)) = self.synchronous().zip(self.address) else { return State::DONE };
+        super::to_self::note_started(request, address.to);
+        State::Sending(request)
     }
 }
 

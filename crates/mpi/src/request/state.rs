@@ -6,6 +6,7 @@ use super::generalized::Generalized;
 use crate::abi::{Section, Statuses};
 use crate::error::{Error, Result};
 use crate::point::receive::Receiving;
+use crate::point::to_self;
 use crate::progress::{self, Task};
 use crate::status::Status;
 
@@ -83,6 +84,7 @@ impl State {
             Self::Generalized(generalized) => generalized.finish(),
             Self::Sending(request) => {
                 progress::wait(request);
+                to_self::note_ended(request);
                 Outcome::of(Status::EMPTY)
             }
             Self::Inactive | Self::Working(_) => Outcome::of(Status::EMPTY),
@@ -93,7 +95,10 @@ impl State {
     pub(super) fn abandon(self, sections: Vec<Section>) -> Result<()> {
         match self {
             Self::Receiving(receiving) => receiving.abandon(sections),
-            Self::Sending(request) => regrow_rank::forget(request),
+            Self::Sending(request) => {
+                to_self::note_ended(request);
+                regrow_rank::forget(request);
+            }
             Self::Generalized(generalized) => generalized.free()?,
             // MPI forbids freeing a collective in progress. It may still write to the copies, so they stay.
             Self::Working(_) => std::mem::forget(sections),
