@@ -14,3 +14,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
+| [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
