@@ -42,6 +42,15 @@ it would under any MPI that sends eagerly.
 A first draft had the receiver checkpoint whenever a full sender asked. A slow receiver would have done nothing else, each
 checkpoint freeing a sliver. It now does so only if that frees an eighth of what the sender keeps for it.
 
+## Spilling can feed on itself
+
+The first version spilled whenever memory was short. In a ring flood with a budget of 64 MiB on a loaded machine, the stores
+held 8 times the ranks' budgets early in the run and 24 times later. Checkpoints were the bottleneck. Spilling let each log
+grow to five budgets while it waited for one, all of that was the tail of the next, and the next took longer still.
+
+A log now stops spilling once a whole budget of it has been received and only awaits checkpoints. The spill file is for
+receivers that are slow, computing or being recovered, and for pages that a slow deposit still refers to.
+
 ## Counters
 
 Every position and sequence number starts 100 short of 2^32, as Linux starts its jiffies just short of wrapping. A real job

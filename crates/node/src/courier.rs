@@ -236,7 +236,7 @@ impl Courier {
         let mut next = 0;
         while let Some((&rank, tenant)) = self.site.tenants.range_mut(next..).next() {
             next = rank + 1;
-            tenant.tend_log(&self.spiller, now, &mut self.news);
+            tenant.tend_log(&self.spiller, now, || self.machine.received_backlog(rank), &mut self.news);
             self.pass_on_news(rank, now);
         }
     }

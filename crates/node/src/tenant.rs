@@ -163,8 +163,14 @@ impl Tenant {
     }
 
     /// Supplies pages, and reports a change in the log's pressure.
-    pub fn tend_log(&mut self, spiller: &Spiller, now: Time, news: &mut News) {
-        let pressure = self.log.tend(&mut self.link, spiller, now);
+    pub fn tend_log(
+        &mut self,
+        spiller: &Spiller,
+        now: Time,
+        received: impl FnOnce() -> u64,
+        news: &mut News,
+    ) {
+        let pressure = self.log.tend(&mut self.link, spiller, now, received);
         if std::mem::replace(&mut self.pressure, pressure) != pressure {
             news.events.push(RankEvent::Pressure(pressure));
         }

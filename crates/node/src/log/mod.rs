@@ -132,7 +132,14 @@ impl Log {
     }
 
     /// Keeps the rank supplied with pages, spilling if need be, and says how full the log is.
-    pub fn tend(&mut self, link: &mut DaemonEnd, spiller: &Spiller, now: Time) -> Pressure {
+    /// `received` gives the bytes in it that only await their receivers' checkpoints.
+    pub fn tend(
+        &mut self,
+        link: &mut DaemonEnd,
+        spiller: &Spiller,
+        now: Time,
+        received: impl FnOnce() -> u64,
+    ) -> Pressure {
         let wanted = READY.min(self.pages / 16).max(1);
         let budget = self.pages as u64 * u64::from(self.page_size);
         if self.ready.len() == wanted && self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2) {
@@ -147,7 +154,11 @@ impl Log {
             }
             free.len()
         };
-        self.spill_as_needed(free, spiller, now);
+        // A whole budget that only awaits checkpoints means that those are the bottleneck. Spilling
+        // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
+        let reserve = (self.pages / 16).clamp(1, 4 * READY);
+        let shortage = if free < reserve && received() < budget { reserve - free } else { 0 };
+        self.spill_as_needed(shortage, spiller, now);
         if self.ready.is_empty() && self.spill.under_way.load(Relaxed) == 0 {
             Pressure::Full
         } else if self.backlog > budget / 2 || free < self.pages / 8 {
@@ -157,7 +168,7 @@ impl Log {
         }
     }
 
-    fn spill_as_needed(&mut self, free: usize, spiller: &Spiller, now: Time) {
+    fn spill_as_needed(&mut self, shortage: usize, spiller: &Spiller, now: Time) {
         if self.spillable.len() > 2 * self.pages {
             self.spillable.retain(|page| page.strong_count() > 0);
         }
@@ -169,14 +180,13 @@ impl Log {
         }
         while now >= self.spill_from {
             let under_way = self.spill.under_way.load(Relaxed) as usize;
-            let queue =
-                if free + under_way < (self.pages / 16).clamp(1, 4 * READY) && !self.spillable.is_empty() {
-                    &mut self.spillable
-                } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < READY {
-                    &mut self.output_spillable
-                } else {
-                    return;
-                };
+            let queue = if under_way < shortage && !self.spillable.is_empty() {
+                &mut self.spillable
+            } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < READY {
+                &mut self.output_spillable
+            } else {
+                return;
+            };
             let Some(slot) = self.spill.reserve() else { return };
             spiller.spill(queue.pop_front().expect("it was just seen to have pages"), slot);
         }

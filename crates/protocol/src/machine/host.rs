@@ -149,6 +149,10 @@ impl Host {
         self.saving.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64 > unsaved
     }
 
+    pub fn received_backlog(&self) -> u64 {
+        self.log.received_backlog()
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.held.is_empty() || self.effect.is_some()
     }

@@ -145,6 +145,14 @@ impl Machine {
         matches!(self.tenants.get(&rank), Some((_, Tenant::Hosted(host))) if host.is_congested(self.config.limits.unsaved))
     }
 
+    /// The bytes of a rank's sender log that have been received, and only await receivers' checkpoints.
+    pub fn received_backlog(&self, rank: Rank) -> u64 {
+        match self.tenants.get(&rank) {
+            Some((_, Tenant::Hosted(host))) => host.received_backlog(),
+            _ => 0,
+        }
+    }
+
     /// Whether anything waits for a logger. `flush` should then be called every few milliseconds.
     pub fn is_waiting(&self) -> bool {
         self.hosts().any(Host::is_waiting)

@@ -81,6 +81,11 @@ impl Outgoing {
         self.written - self.base.position
     }
 
+    /// The bytes in the log that the receiver has, and that only await its checkpoint.
+    pub fn received_backlog(&self) -> u64 {
+        self.confirmed.min(self.written).saturating_sub(self.base.position)
+    }
+
     pub fn released_range(&self) -> Range<u64> {
         self.base.position..self.released
     }

@@ -30,6 +30,10 @@ impl SenderLog {
         self.streams.values().map(Outgoing::tail).collect()
     }
 
+    pub fn received_backlog(&self) -> u64 {
+        self.streams.range(..Destination::Stdout).map(|(_, stream)| stream.received_backlog()).sum()
+    }
+
     /// Notes bytes that the rank has written, and returns the end of their stream.
     pub fn append(
         &mut self,
