@@ -13,6 +13,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+/// Answering a call needs no disk, so a machine that takes longer is gone, and not worth a thread.
+const ANSWER: Duration = Duration::from_secs(10);
+
 /// What the threads share. No lock is held while waiting for a disk, a peer or `on_event`.
 pub struct Store {
     pub shelf: Shelf,
@@ -104,7 +107,8 @@ impl Store {
 
     fn call(&self, machine: MachineId, address: SocketAddr, patience: Duration) -> Result<Channel, Failure> {
         self.while_open()?;
-        Ok(Channel::new(dial(address, &self.credentials, Lane::Bulk, Some(machine), patience)?, patience))
+        let connection = dial(address, &self.credentials, Lane::Bulk, Some(machine), patience.min(ANSWER))?;
+        Ok(Channel::new(connection, patience))
     }
 
     fn while_open(&self) -> Result<(), Failure> {
