@@ -111,6 +111,11 @@ fn a_machine_can_join_after_every_founder_has_gone() {
         let founder = format!("m{number}");
         cluster.expect_to_lose(&[&founder]).crash(&[&founder]).wait_for_repair();
     }
-    cluster.boot("last").wait_for_repair();
+    let member = cluster.boot("later").wait_for_repair().machine("later").unwrap().address;
+
+    // This is all that a copy of the job's directory knows.
+    cluster.shell("rm -r job/addresses");
+    cluster.start_node("last", &format!("--address 127.254.0.1 --via {member}"));
+    cluster.wait_until("the last machine to join", |status| status.is_up("last"));
     cluster.end_orphans();
 }
