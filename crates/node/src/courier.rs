@@ -186,6 +186,9 @@ impl Courier {
                 for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
                     self.peers.forget(id);
                 }
+                // One that the roster does not list yet has joined since.
+                let machines = &self.view.roster.machines;
+                self.site.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
                 self.links.handle_view(&self.view);
                 self.clients.show(&self.view);
             }

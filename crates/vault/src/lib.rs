@@ -4,6 +4,7 @@
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 
 mod block;
+mod calls;
 mod crew;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;

@@ -9,9 +9,12 @@
 
 use crate::Failure;
 use crate::block::{Block, Blocks};
+use crate::calls::Calls;
 use regrow_protocol::CheckpointId;
 use regrow_wire::Connection;
 use serde::{Deserialize, Serialize};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -41,12 +44,13 @@ pub enum Message<'a> {
 /// A connection on which every step must finish within `patience`.
 pub struct Channel {
     connection: Connection,
+    _listing: Option<Arc<OwnedFd>>,
     pub patience: Duration,
 }
 
 impl Channel {
-    pub fn new(connection: Connection, patience: Duration) -> Channel {
-        Channel { connection, patience }
+    pub fn new(connection: Connection, patience: Duration, calls: &Calls) -> Channel {
+        Channel { _listing: calls.list(&connection), connection, patience }
     }
 
     pub fn send(&mut self, message: &Message<'_>) -> Result<(), Failure> {

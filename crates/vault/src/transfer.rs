@@ -1,6 +1,7 @@
 //! Each transfer from start to end. Everything here blocks, and runs on a crew's thread.
 
 use crate::block::{Block, Blocks};
+use crate::calls::Calls;
 use crate::message::{Arriving, Channel, Message};
 use crate::scratch::Scratch;
 use crate::shelf::{Reading, Shelf, Synced};
@@ -20,6 +21,7 @@ const ANSWER: Duration = Duration::from_secs(10);
 pub struct Store {
     pub shelf: Shelf,
     pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
+    pub calls: Calls,
     pub credentials: Credentials,
     pub patience: Duration,
     pub on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -108,7 +110,7 @@ impl Store {
     fn call(&self, machine: MachineId, address: SocketAddr, patience: Duration) -> Result<Channel, Failure> {
         self.while_open()?;
         let connection = dial(address, &self.credentials, Lane::Bulk, Some(machine), patience.min(ANSWER))?;
-        Ok(Channel::new(connection, patience))
+        Ok(Channel::new(connection, patience, &self.calls))
     }
 
     fn while_open(&self) -> Result<(), Failure> {

@@ -1,5 +1,6 @@
 //! The vault as its daemon sees it: each request goes to a crew, and each outcome becomes an event.
 
+use crate::calls::Calls;
 use crate::crew::{Crew, Priority};
 use crate::message::{Channel, Message};
 use crate::shelf::Shelf;
@@ -74,6 +75,7 @@ impl Vault {
             store: Store {
                 shelf,
                 held: Mutex::default(),
+                calls: Calls::default(),
                 credentials,
                 patience,
                 on_event: Box::new(on_event),
@@ -91,7 +93,7 @@ impl Vault {
     /// Serves a connection that was accepted on [`Lane::Bulk`](regrow_wire::Lane::Bulk).
     pub fn adopt(&self, connection: Connection) {
         let peer = Some(connection.peer());
-        let mut channel = Channel::new(connection, self.0.store.patience);
+        let mut channel = Channel::new(connection, self.0.store.patience, &self.0.store.calls);
         let inner = Arc::clone(&self.0);
         // Without a thread the connection is dropped, and its caller reports that.
         self.0.answerers.submit(peer, move |thread| match thread.map(|()| channel.receive()) {
@@ -125,6 +127,11 @@ impl Vault {
     /// read to its end may still arrive. Forwards go on: they need nothing of the rank.
     pub fn cancel(&self, rank: Rank) {
         self.abandon(|id, outgoing| id.rank == rank && !outgoing.is_forward);
+    }
+
+    /// Fails every transfer that is connected to one of these machines, in either direction.
+    pub fn hang_up(&self, on: impl Fn(MachineId) -> bool) {
+        self.0.store.calls.hang_up(on);
     }
 
     /// Ends in one [`Event::Fetched`] or one [`Event::FetchFailed`].

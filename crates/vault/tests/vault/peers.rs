@@ -90,6 +90,20 @@ fn a_hung_peer_holds_up_no_other_and_keeps_no_cancelled_source() {
 }
 
 #[test]
+fn hanging_up_on_a_lost_machine_ends_its_transfers_at_once() {
+    let patient = || Machine::on(env!("CARGO_TARGET_TMPDIR"), ENDLESS);
+    let (a, b) = (patient(), patient());
+    let route = faulty_route(&b, Fault::Hang);
+    a.vault.deposit(ID, blob(6 * MIB), route);
+    eventually(|| !b.files().is_empty());
+
+    b.vault.hang_up(|_| true);
+    eventually(|| b.files().is_empty());
+    a.vault.hang_up(|_| true);
+    a.deposit_failure(route);
+}
+
+#[test]
 fn a_deposit_under_way_is_not_started_twice() {
     let (a, b) = (Machine::new(), Machine::new());
     let (route, first, second) = (faulty_route(&b, Fault::Hang), blob(4 * MIB), blob(4 * MIB));
