@@ -23,6 +23,7 @@ mod process;
 mod program;
 mod status;
 mod usage;
+mod user;
 mod workspace;
 
 pub use cluster::{Cluster, DiskCall, Way};
@@ -32,6 +33,7 @@ pub use outcome::{Outcome, assert_no_orphans};
 pub use program::{Program, shared_library, succeed};
 pub use status::{Machine, Rank, Status};
 pub use usage::Usage;
+pub use user::{User, system_libraries};
 
 use std::path::{Path, PathBuf};
 

@@ -27,6 +27,11 @@ impl Outcome {
         succeed(&mut self.workspace.regrow(args))
     }
 
+    /// A file in the directory where the job ran.
+    pub fn file(&self, name: &str) -> std::path::PathBuf {
+        self.workspace.directory.join(name)
+    }
+
     /// Every line is as in `answer`, but for the yardstick's timings.
     #[track_caller]
     pub fn assert_same_as(&self, answer: &str) {
