@@ -15,3 +15,6 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
+| [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
+| [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
+| [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
