@@ -8,6 +8,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
+| [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
+| [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
 | [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |

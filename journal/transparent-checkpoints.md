@@ -63,7 +63,7 @@ machine's host must first back each fresh huge page. Only memory that had huge p
 - **Each thread keeps its state on its own stack**, so there is no limit on threads. The main thread
   resumes first, whichever thread captured, so that its tid is the pid again.
 - **No `setjmp`.** A function that returns twice is undefined in Rust. `context::mark` returns once in each process.
-- **Only files opened with `O_APPEND` are truncated** (`truncate_appended`). Other ranks may own the rest of any other file.
+- **A restore changes no file.** A rank's files come back as placeholders, and [replay](files.md) puts the real ones in.
 - **The platform is instruction sets, vendor, xsave layout and the vdso's entry points.** Not the vdso's
   bytes, which the kernel patches for each CPU. TSX counts, because glibc picks string functions by it.
 
@@ -94,14 +94,12 @@ Foreseen:
 
 ## Limits
 
-- Refused by name: sockets, pipes to other processes, children, shared memory, devices and GPUs, epoll,
-  timerfd, signalfd, inotify, and a thread that blocks signal 33 by a raw system call.
+- Refused by name: sockets, pipes to other processes, children, shared memory, writable mappings of files,
+  devices and GPUs, epoll,  timerfd, signalfd, inotify, and a thread that blocks signal 33 by a raw system call.
 - Parking is a signal, so `nanosleep` and `poll` in *other* threads can return `EINTR`.
-- Pid, tids and inode numbers change, and `CLOCK_MONOTONIC` jumps between machines. `/proc/self/exe` names
-  the restorer; changing that needs a privilege.
+- Pid, tids and inode numbers change, and `CLOCK_MONOTONIC` jumps between machines; [another layer](clocks.md) hides most
+  of that. `/proc/self/exe` names the restorer; changing that needs a privilege.
 - Not carried: CPU affinity, `mlock`, `madvise` settings other than huge pages, the `siginfo` and count of
   pending signals, permission to use AMX, and the owner of a robust or priority-inheriting mutex. A
   recursive mutex held across a restore must be unlocked or relocked before it is used with a condition variable.
-- The contents of named files are not rolled back, whether written through a descriptor or a shared mapping.
-  A file that several ranks append to loses the others' later lines when one rank is restored.
 - The kernel needs `CONFIG_CHECKPOINT_RESTORE`.

@@ -3,7 +3,7 @@
 use crate::args::JobOptions;
 use crate::installation::Installation;
 use crate::report::{Result, count, refusal, say};
-use crate::{address, machines, program};
+use crate::{address, input, machines, program};
 use bytesize::ByteSize;
 use regrow_control::Founder;
 use regrow_job::{Description, FORMAT, JobDir};
@@ -20,8 +20,14 @@ pub fn init(path: &Path, options: &JobOptions) -> Result<i32> {
     if options.store.is_some() && description.hosts.iter().all(|host| address::is_local(host.address.ip())) {
         check_store(&description.store)?;
     }
-    warn_of_one_machine(JobDir::create(path, description)?.description());
+    warn_of_one_machine(create(path, description, input::read()?)?.description());
     Ok(0)
+}
+
+pub fn create(path: &Path, description: Description, input: Option<Vec<u8>>) -> Result<JobDir> {
+    let job = JobDir::create(path, description)?;
+    input.map_or(Ok(()), |input| job.keep_input(&input))?;
+    Ok(job)
 }
 
 pub fn new_id() -> Result<u64> {

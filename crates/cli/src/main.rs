@@ -10,6 +10,7 @@ mod daemons;
 mod events;
 mod hosts;
 mod init;
+mod input;
 mod installation;
 mod machines;
 mod mpiexec;

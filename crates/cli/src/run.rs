@@ -5,8 +5,8 @@ use crate::console::{Console, Ending};
 use crate::daemons::Daemons;
 use crate::report::{Result, refusal, say};
 use crate::signals::Signals;
-use crate::{address, attach, init};
-use regrow_job::{Description, JobDir};
+use crate::{address, attach, init, input};
+use regrow_job::Description;
 use regrow_protocol::Time;
 use regrow_protocol::roster::{End, Proposal};
 use std::fs;
@@ -42,8 +42,9 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
         check_store(&description)?;
     }
 
+    let input = input::read()?;
     let signals = Signals::catch()?;
-    let job = JobDir::create(&path, description)?;
+    let job = init::create(&path, description, input)?;
     let _directory = Litter(is_throwaway.then(|| path.clone()));
     // A default store is this job's alone, and of no use once its daemons are gone.
     let _store = Litter(options.store.is_none().then(|| job.description().store.clone()));

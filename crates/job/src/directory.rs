@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 const DESCRIPTION: &str = "job.json";
 const KEY: &str = "key";
+const INPUT: &str = "stdin";
 const STARTED: &str = "started";
 const ADDRESSES: &str = "addresses";
 
@@ -86,6 +87,16 @@ impl JobDir {
 
     pub fn description(&self) -> &Description {
         &self.description
+    }
+
+    /// The file that rank 0 has as its stdin. Without it, that is empty.
+    pub fn input(&self) -> PathBuf {
+        self.path.join(INPUT)
+    }
+
+    /// Call before any daemon starts.
+    pub fn keep_input(&self, bytes: &[u8]) -> Result<(), Error> {
+        files::publish(&self.path, INPUT, bytes).map_err(Error::io("write in", &self.path))
     }
 
     /// The secret that authenticates the job's machines and consoles to each other.

@@ -27,6 +27,8 @@ fn main() {
     println!("cargo::rerun-if-changed=build");
     println!("cargo::rerun-if-changed=table");
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libmpi.so.12");
+    // Other libraries' constructors read clocks and start threads, so ours has to run before them.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 
     let sections = table::parse(include_str!("../table/calls.txt"));
     let calls: Vec<_> = sections.iter().flat_map(|section| &section.calls).collect();

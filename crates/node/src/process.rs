@@ -28,6 +28,7 @@ pub struct Inherited<'a> {
     pub staging: &'a File,
     pub receipts: &'a File,
     pub checkpoint: Option<&'a Fetched>,
+    pub input: Option<&'a File>,
 }
 
 pub struct Process {
@@ -94,6 +95,9 @@ impl Launcher {
             if rustix::process::getppid() != Some(daemon) {
                 return Err(io::ErrorKind::BrokenPipe.into());
             }
+            // Replay must find the program's memory at the same addresses, since some programs hash them.
+            // SAFETY: this only sets a flag. Where a sandbox refuses, addresses stay random.
+            unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as u64) };
             // What the daemon's own parent leaked would count as the rank's, and could not be restored.
             // SAFETY: this only marks descriptors. A kernel too old for it does nothing.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
@@ -109,7 +113,7 @@ impl Launcher {
         unsafe { command.pre_exec(prepare) };
         let mut child = command
             .process_group(0)
-            .stdin(Stdio::null())
+            .stdin(files.input.map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from))
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()?;
@@ -136,7 +140,9 @@ impl Launcher {
     /// Runs `program` in a rank's directory and environment.
     pub fn command(&self, job: &Description, program: &Path) -> Command {
         let mut command = Command::new(program);
-        command.current_dir(&job.cwd).env_clear().envs(&job.environment);
+        command.current_dir(&job.cwd).env_clear();
+        // A machine that has only fallen silent keeps its locks, and HDF5 gives up on a file that is locked.
+        command.env("HDF5_USE_FILE_LOCKING", "FALSE").envs(&job.environment);
         for (variable, ours) in
             [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.lib.join("libmpi.so.12"))]
         {

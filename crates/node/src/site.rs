@@ -178,7 +178,9 @@ impl World for Surroundings<'_> {
         let site = &mut *self.site;
         let fetched = site.fetched.remove(&life.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
+        let input = site.job.input();
         let premises = Premises {
+            input: &input,
             job: site.job.description(),
             machine: &site.name,
             store: &site.store,

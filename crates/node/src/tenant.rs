@@ -46,6 +46,8 @@ pub struct Premises<'a> {
     pub job: &'a Description,
     pub machine: &'a str,
     pub store: &'a Path,
+    /// What rank 0 reads as its stdin, if that file exists.
+    pub input: &'a Path,
     pub launcher: &'a Launcher,
     pub registry: &'a Registry,
 }
@@ -84,6 +86,7 @@ impl Tenant {
             ranks: job.ranks,
             protected: job.protection,
             machine: premises.machine.to_owned(),
+            spans_hosts: job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
             page_size,
             pages,
@@ -96,8 +99,14 @@ impl Tenant {
         let staging = LargeFile::new(private_memory("regrow-staging")?);
         let mut receipts_file = private_memory("regrow-receipts")?;
         receipts_file.write_all(receipts)?;
-        let inherited =
-            Inherited { link: &link_file, staging: staging.file(), receipts: &receipts_file, checkpoint };
+        let input = (life.rank == 0).then(|| File::open(premises.input).ok()).flatten();
+        let inherited = Inherited {
+            link: &link_file,
+            staging: staging.file(),
+            receipts: &receipts_file,
+            checkpoint,
+            input: input.as_ref(),
+        };
         let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
         let spawn = || premises.launcher.spawn(job, &inherited, premises.registry, token(life));
         let process = (!has_exited).then(spawn).transpose()?;

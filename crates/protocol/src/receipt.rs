@@ -3,8 +3,18 @@
 use crate::Rank;
 use serde::{Deserialize, Serialize};
 
-/// Counts the calls in which a rank waited, polled or read a clock.
+/// Counts the calls in which a rank waited, polled or looked outside.
+///
+/// The low bits count *glances* at a clock since the last other call. How often a thread glances may
+/// depend on timing, as when it waits for another thread's lock, so replay may make more or fewer. If
+/// that changes what the rank sends or writes, the digests show it.
 pub type Call = u64;
+
+pub const GLANCE_BITS: Call = 0xffff;
+
+pub fn is_glance(call: Call) -> bool {
+    call & GLANCE_BITS != 0
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Receipt {
@@ -42,7 +52,7 @@ pub enum Outcome {
     Cancelled,
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
-    Bytes(Vec<u8>),
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 impl Receipt {

@@ -1,5 +1,6 @@
 //! Captures the rank when its daemon asks, and picks up again in a process restored from that.
 
+use regrow_outside::Outside;
 use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
 use regrow_snapshot::{CaptureError, Captured, Options, Staging};
@@ -38,10 +39,19 @@ impl Checkpointer {
         daemon.is_capture_wanted() && clock() >= self.not_before
     }
 
-    pub fn take(&mut self, daemon: &mut RankEnd, capture: Capture) -> Result<Returned, CaptureError> {
+    pub fn take(
+        &mut self,
+        daemon: &mut RankEnd,
+        capture: Capture,
+        outside: &Outside,
+    ) -> Result<Returned, CaptureError> {
         // Without checkpoints the senders' logs would fill, so in the end one is taken regardless.
-        let options =
-            Options { ignore_fds: &fd::ALL, force: self.failures >= ATTEMPTS || !self.reported.is_empty() };
+        let options = Options {
+            ignore_fds: &fd::ALL,
+            placeholder_fds: &outside.placeholders(),
+            forgets_directory: outside.has_changed_directory(),
+            force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
+        };
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
                 daemon.tell(&Record::Captured { capture, image_len: len });

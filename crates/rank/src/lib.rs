@@ -2,12 +2,16 @@
 //!
 //! Every answer that timing decides is recorded, and given again on replay. The caller must be
 //! deterministic given those answers. Any call may take a checkpoint, and may therefore return in
-//! a new process on another machine. One thread at a time may call in.
+//! a new process on another machine. Threads take turns, and so do the calls that
+//! `regrow_outside` diverts here from the C library.
 
 mod checkpoint;
-mod clock;
+mod heap;
 mod link;
+mod recorder;
 mod runtime;
+mod start;
+mod turn;
 
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 
@@ -27,7 +31,7 @@ pub fn init() -> (u32, u32) {
 pub fn finalize() {
     with(|runtime| {
         runtime.call(|engine, link| engine.poll_finish(link));
-        runtime.tell(Record::Finalized);
+        runtime.reach(Record::Finalized);
     });
 }
 
@@ -35,7 +39,7 @@ pub fn finalize() {
 pub fn abort(code: i32) -> ! {
     // SAFETY: flushing every stream takes no pointer of ours.
     unsafe { libc::fflush(std::ptr::null_mut()) };
-    with(|runtime| runtime.tell(Record::Abort(code)));
+    with(|runtime| runtime.reach(Record::Abort(code)));
     // SAFETY: ending the process is always sound.
     unsafe { libc::_exit(code) }
 }
@@ -55,7 +59,7 @@ pub fn machine_name() -> String {
 
 /// Seconds on a recorded clock that never runs backwards.
 pub fn seconds() -> f64 {
-    with(Runtime::read_clock).as_secs_f64()
+    with(|runtime| runtime.look_outside(|session| session.job_time())).as_secs_f64()
 }
 
 /// Copies `payload` into the sender log. The send is then complete.

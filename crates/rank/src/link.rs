@@ -2,7 +2,8 @@
 
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::{Mark, Rank};
-use regrow_shm::RankEnd;
+use regrow_shm::{RankEnd, Record};
+use std::time::Duration;
 
 pub enum Link {
     Daemon(Box<RankEnd>),
@@ -34,6 +35,24 @@ impl Link {
         }
     }
 
+    /// Waits for something that could let a pending call go on, or for a capture from `capture_from` on.
+    pub fn wait(&mut self, capture_from: Duration) {
+        match self {
+            Link::Daemon(daemon) => daemon.wait(capture_from),
+            Link::Alone { .. } => die("the only rank is waiting for a message that nobody can send"),
+        }
+    }
+
+    /// Stops here for good. The daemon ends the process, with the job.
+    pub fn halt(&mut self, reason: String) -> ! {
+        let Some(daemon) = self.daemon() else { die(&reason) };
+        daemon.tell(&Record::Halt(reason));
+        daemon.wake_daemon();
+        loop {
+            rustix::event::pause();
+        }
+    }
+
     pub fn machine_name(&self) -> String {
         match self {
             Link::Daemon(daemon) => daemon.setup().machine.clone(),
@@ -43,7 +62,7 @@ impl Link {
 }
 
 /// Ends the process, when there is no daemon to report to.
-pub fn die(reason: &str) -> ! {
+fn die(reason: &str) -> ! {
     eprintln!("regrow: {reason}");
     // SAFETY: ending the process is always sound.
     unsafe { libc::_exit(70) }

@@ -1,16 +1,17 @@
 //! Drives the protocol's engine inside a real process: waits when it is pending, and checkpoints when asked.
 
 use crate::checkpoint::{Checkpointer, Returned};
-use crate::clock::Clock;
-use crate::link::{Link, die};
+use crate::link::Link;
+use crate::recorder::Recorder;
+use crate::turn::{Taken, Turn};
+use regrow_outside::{Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall};
-use regrow_protocol::receipt::Outcome;
 use regrow_shm::{Record, fd};
 use rustix::io::FdFlags;
 use rustix::process::Signal;
 use std::cell::UnsafeCell;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
 /// Beyond this many bytes of unmatched messages, sources that the program is not waiting for are slowed.
@@ -18,6 +19,9 @@ const UNMATCHED_LIMIT: usize = 8 << 20;
 
 /// A rank that has missed this many polls in a row offers its core at each further one.
 const EAGER_POLLS: u32 = 16;
+
+/// How long a diverted call that may go unrecorded waits for another thread to leave MPI.
+const BRIEF: Duration = Duration::from_millis(1);
 
 /// Memory of the program's that a receive may write to.
 pub struct ProgramBuffer {
@@ -47,7 +51,11 @@ pub struct Runtime {
     engine: Engine<ProgramBuffer>,
     link: Link,
     checkpointer: Checkpointer,
-    clock: Clock,
+    outside: Outside,
+    /// What the daemon has been told of how far the program has come. A restored rank says it again.
+    milestones: Vec<Record>,
+    /// Whether the program has called `MPI_Init`. Before that, another process may yet become the rank.
+    has_joined: bool,
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
@@ -57,14 +65,21 @@ pub struct Runtime {
 
 struct Global(UnsafeCell<Option<Runtime>>);
 
-// SAFETY: MPI's thread levels up to `MPI_THREAD_SERIALIZED` let one thread at a time call in.
+// SAFETY: only the thread that has `TURN` uses it.
 unsafe impl Sync for Global {}
 
 static RUNTIME: Global = Global(UnsafeCell::new(None));
+static TURN: Turn = Turn::new();
 
 /// Runs `action` on the process's runtime, starting that if need be.
+#[inline]
 pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
-    // SAFETY: one thread at a time calls in, and nothing that `action` does calls in again.
+    in_turn(TURN.take(), action)
+}
+
+#[inline]
+fn in_turn<T>(_turn: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
+    // SAFETY: this thread has the turn, which it cannot take twice.
     let runtime = unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start);
     let result = action(runtime);
     if let Some(daemon) = runtime.link.daemon() {
@@ -73,52 +88,103 @@ pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
     result
 }
 
+/// Like `with`, for a caller that may have interrupted Regrow itself.
+fn try_with(patience: Patience, action: impl FnOnce(&mut Runtime)) {
+    if TURN.is_mine() || crate::heap::is_entered() {
+        return;
+    }
+    let patience = if patience == Patience::Brief { BRIEF } else { Duration::MAX };
+    if let Some(turn) = TURN.try_take().or_else(|| TURN.take_within(patience)) {
+        in_turn(turn, action);
+    }
+}
+
+/// The way in for the program's diverted calls.
+fn entrance(patience: Patience, action: &mut dyn FnMut(&mut Session)) {
+    try_with(patience, |runtime| {
+        if runtime.has_joined || runtime.link.daemon().is_some_and(|it| it.is_vacant_or_held_by(runtime.pid))
+        {
+            runtime.look_outside(action);
+        } else {
+            runtime.session(|session| session.stop_intercepting());
+        }
+    });
+}
+
 impl Runtime {
     #[cold]
     fn start() -> Runtime {
         let mut link = Link::open();
+        let setup = link.daemon().map(|daemon| daemon.setup().clone());
         let mut runtime = Runtime {
             engine: Engine::new(link.place().1, UNMATCHED_LIMIT),
             checkpointer: Checkpointer::new(),
-            clock: Clock::new(link.daemon().map(|daemon| daemon.setup().created)),
+            outside: Outside::new(
+                setup.as_ref().map(|it| it.created),
+                setup.as_ref().is_some_and(|it| it.spans_hosts),
+            ),
+            milestones: Vec::new(),
+            has_joined: false,
             link,
             progress: 0,
             misses_in_a_row: 0,
             pid: 0,
         };
         runtime.begin_incarnation();
+        if setup.is_some_and(|setup| setup.protected) {
+            runtime.session(|session| session.intercept(entrance));
+        }
         runtime
     }
 
     pub fn init(&mut self) -> (u32, u32) {
         extern "C" fn note_exit() {
-            with(|runtime| {
+            try_with(Patience::Brief, |runtime| {
                 if runtime.pid == own_pid() {
-                    runtime.tell(Record::Exiting);
+                    runtime.reach(Record::Exiting);
                 }
             });
         }
         // SAFETY: the handler lives as long as the process, since this library is never unloaded.
         unsafe { libc::atexit(note_exit) };
-        self.tell(Record::Initialized { pid: self.pid });
+        regrow_outside::note_recorded_thread();
+        self.join();
         self.link.place()
     }
 
-    pub fn tell(&mut self, record: Record) {
+    /// Tells the daemon that this process is the rank for good.
+    fn join(&mut self) {
+        self.has_joined = true;
+        let Some(daemon) = self.link.daemon() else { return };
+        // If a script stands between this process and its daemon, it must not outlive the script.
+        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+        for fd in fd::ALL {
+            let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
+        }
+        daemon.tell(&Record::Initialized { pid: self.pid });
+        self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
+    }
+
+    pub fn reach(&mut self, milestone: Record) {
+        self.tell(milestone.clone());
+        self.milestones.push(milestone);
+    }
+
+    fn tell(&mut self, record: Record) {
         if let Some(daemon) = self.link.daemon() {
             daemon.tell(&record);
         }
     }
 
     pub fn send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> Option<Request> {
-        self.note_progress();
+        self.prepare_to_communicate();
         let mut sending = self.engine.start_send(address, payload.len(), synchronous);
         self.drive(|engine, link| engine.poll_send(link, &mut sending, payload));
         sending.request
     }
 
     pub fn receive(&mut self, pattern: Pattern, buffer: ProgramBuffer) -> Request {
-        self.note_progress();
+        self.prepare_to_communicate();
         self.engine.receive(&mut self.link, pattern, buffer)
     }
 
@@ -137,18 +203,16 @@ impl Runtime {
         answer
     }
 
-    pub fn read_clock(&mut self) -> Duration {
-        self.engine.begin();
-        let read = self.drive_all(|runtime| {
-            let read = || runtime.clock.read().map(|time| Outcome::Number(time.as_nanos() as u64));
-            runtime.engine.poll_read(&mut runtime.link, read)
-        });
-        match read {
-            Some(Outcome::Number(nanoseconds)) => self.clock.show(Duration::from_nanos(nanoseconds)),
-            Some(_) => self.diverge("it read the clock at another point"),
-            None => {}
-        }
-        self.clock.shown()
+    /// A checkpoint can be taken before a session, and never inside one.
+    pub fn look_outside<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+        self.checkpoint_if_due();
+        self.session(action)
+    }
+
+    fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+        let mut recorder =
+            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined: self.has_joined };
+        action(&mut Session { outside: &mut self.outside, recorder: &mut recorder })
     }
 
     /// Makes one of the engine's numbered calls.
@@ -161,47 +225,46 @@ impl Runtime {
     }
 
     pub fn diverge(&mut self, how: &str) -> ! {
-        self.halt(diverged(how))
+        self.link.halt(diverged(how))
     }
 
     fn drive<T>(
         &mut self,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
-        self.drive_all(|runtime| poll(&mut runtime.engine, &mut runtime.link))
+        loop {
+            self.checkpoint_if_due();
+            match poll(&mut self.engine, &mut self.link) {
+                Ok(result) => return result,
+                Err(Stall::Diverged(how)) => self.diverge(how),
+                Err(Stall::Pending) => self.link.wait(self.checkpointer.not_before),
+            }
+        }
     }
 
-    fn drive_all<T>(&mut self, mut poll: impl FnMut(&mut Runtime) -> Result<T, Stall>) -> T {
-        loop {
-            if self.link.daemon().is_some_and(|daemon| self.checkpointer.is_due(daemon)) {
-                self.checkpoint();
-            }
-            match (poll(self), self.link.daemon()) {
-                (Ok(result), _) => return result,
-                (Err(Stall::Diverged(how)), _) => self.diverge(how),
-                (Err(Stall::Pending), Some(daemon)) => daemon.wait(self.checkpointer.not_before),
-                (Err(Stall::Pending), None) => {
-                    die("the only rank is waiting for a message that nobody can send")
-                }
-            }
+    #[inline]
+    fn checkpoint_if_due(&mut self) {
+        if self.link.daemon().is_some_and(|daemon| self.checkpointer.is_due(daemon)) && self.has_joined {
+            self.checkpoint();
         }
     }
 
     #[cold]
     fn checkpoint(&mut self) {
+        self.session(|session| session.before_capture());
         let capture = self.engine.capture(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         let daemon = self.link.daemon().expect("a daemon asked for it");
-        match self.checkpointer.take(daemon, capture) {
-            Ok(Returned::Original) => {}
-            Ok(Returned::Restored) => {
-                if let Link::Daemon(stale) = std::mem::replace(&mut self.link, Link::open()) {
-                    stale.discard_after_restore();
-                }
-                self.clock.moved();
-                self.begin_incarnation();
-                self.tell(Record::Initialized { pid: self.pid });
+        let returned = self.checkpointer.take(daemon, capture, &self.outside);
+        let returned =
+            returned.unwrap_or_else(|error| self.link.halt(format!("it cannot be checkpointed: {error}")));
+        let is_restored = matches!(returned, Returned::Restored);
+        self.session(|session| session.after_capture(is_restored));
+        if is_restored {
+            if let Link::Daemon(stale) = std::mem::replace(&mut self.link, Link::open()) {
+                stale.discard_after_restore();
             }
-            Err(error) => self.halt(format!("it cannot be checkpointed: {error}")),
+            self.begin_incarnation();
+            self.join();
         }
     }
 
@@ -209,22 +272,22 @@ impl Runtime {
         self.pid = own_pid();
         let Some(daemon) = self.link.daemon() else { return };
         daemon.note_progress(self.progress);
-        // If a script stands between this process and its daemon, it must not outlive the script.
-        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
-        // SAFETY: these descriptors were inherited with the link, and are never closed.
-        let inherited = |fd| unsafe { BorrowedFd::borrow_raw(fd) };
-        for fd in fd::ALL {
-            let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
+        let legacy = daemon.hold(self.pid);
+        if let Some(legacy) = legacy {
+            self.engine.skip_to(legacy.call);
         }
         if daemon.setup().incarnation > 0 {
-            let receipts = read_all(inherited(fd::RECEIPTS));
-            let receipts =
-                receipts.unwrap_or_else(|error| self.halt(format!("its receipts cannot be read: {error}")));
+            let receipts = read_last(inherited(fd::RECEIPTS), legacy.map(|legacy| legacy.unreplayed))
+                .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));
             self.engine.resume(&mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
         }
     }
 
-    fn note_progress(&mut self) {
+    #[inline]
+    fn prepare_to_communicate(&mut self) {
+        if self.outside.needs_attention() {
+            self.session(|session| session.prepare_to_communicate());
+        }
         self.progress += 1;
         if let Some(daemon) = self.link.daemon() {
             daemon.note_progress(self.progress);
@@ -235,27 +298,25 @@ impl Runtime {
         let Stall::Diverged(how) = stall else { unreachable!("this call waits for nothing") };
         self.diverge(how)
     }
-
-    /// Stops here for good. The daemon ends the process, with the job.
-    fn halt(&mut self, reason: String) -> ! {
-        let Some(daemon) = self.link.daemon() else { die(&reason) };
-        daemon.tell(&Record::Halt(reason));
-        daemon.wake_daemon();
-        loop {
-            std::thread::park();
-        }
-    }
 }
 
-fn own_pid() -> u32 {
+pub fn own_pid() -> u32 {
     rustix::process::getpid().as_raw_nonzero().get() as u32
 }
 
-fn read_all(file: BorrowedFd) -> rustix::io::Result<Vec<u8>> {
-    let mut bytes = vec![0; rustix::fs::fstat(file)?.st_size as usize];
+fn inherited(fd: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: these descriptors were inherited with the link, and are never closed.
+    unsafe { BorrowedFd::borrow_raw(fd) }
+}
+
+/// The last `len` bytes of `file`, or else all of it.
+fn read_last(file: BorrowedFd, len: Option<u64>) -> rustix::io::Result<Vec<u8>> {
+    let size = rustix::fs::fstat(file)?.st_size as u64;
+    let start = size - len.unwrap_or(size);
+    let mut bytes = vec![0; (size - start) as usize];
     let mut filled = 0;
     while filled < bytes.len() {
-        match rustix::io::pread(file, &mut bytes[filled..], filled as u64)? {
+        match rustix::io::pread(file, &mut bytes[filled..], start + filled as u64)? {
             0 => return Err(rustix::io::Errno::IO),
             read => filled += read,
         }

@@ -13,6 +13,7 @@ pub fn setup() -> Setup {
         incarnation: 0,
         ranks: 4,
         protected: true,
+        spans_hosts: false,
         machine: String::new(),
         created: Duration::ZERO,
         page_size: 64,

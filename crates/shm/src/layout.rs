@@ -25,6 +25,9 @@ const OUTBOX: usize = 1 << 20;
 pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
 const LOG_START: usize = OUTBOX_START + OUTBOX;
 
+/// Away from the program's own mappings, which must land in the same places in every incarnation.
+const ASIDE: usize = 0x2400 << 32;
+
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
 pub const VERSION: u64 = u64::from_le_bytes(*b"regrow01");
 
@@ -36,6 +39,8 @@ pub struct Setup {
     pub ranks: u32,
     pub protected: bool,
     pub machine: String,
+    /// Whether the job's machines are different computers, with different disks.
+    pub spans_hosts: bool,
     /// When the job was created, since 1970.
     pub created: std::time::Duration,
     /// The size of a page of the sender log, and how many there are.
@@ -65,6 +70,11 @@ pub struct FromRank {
     pub missed: AtomicU64,
     /// Counts the program's sends and receives. It tells one crash from another.
     pub progress: AtomicU64,
+    /// The process that is the rank, or zero. Until `MPI_Init`, one may follow another.
+    pub holder: AtomicU32,
+    /// The [`Legacy`](crate::Legacy) of the last such process. No call is numbered zero.
+    pub call: AtomicU64,
+    pub unreplayed: AtomicU64,
 }
 
 #[repr(C)]
@@ -110,8 +120,8 @@ impl Mapping {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel chooses the address, so nothing is overwritten.
-        let start = unsafe { mmap(std::ptr::null_mut(), len, access, MapFlags::SHARED, file, 0) }?;
+        // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
+        let start = unsafe { mmap(ASIDE as *mut _, len, access, MapFlags::SHARED, file, 0) }?;
         Ok(Mapping { start: start.cast(), len })
     }
 

@@ -18,7 +18,7 @@ mod sync;
 
 pub use daemon_end::{DaemonEnd, Pages};
 pub use layout::Setup;
-pub use rank_end::RankEnd;
+pub use rank_end::{Legacy, RankEnd};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 

@@ -15,6 +15,13 @@ use std::time::Duration;
 
 const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
 
+/// How far a process had got with the rank's receipts, when it made way for another.
+#[derive(Clone, Copy, Debug)]
+pub struct Legacy {
+    pub call: u64,
+    pub unreplayed: u64,
+}
+
 pub struct RankEnd {
     setup: Setup,
     empty_pages: Reader,
@@ -78,6 +85,27 @@ impl RankEnd {
 
     pub fn setup(&self) -> &Setup {
         &self.setup
+    }
+
+    pub fn is_vacant_or_held_by(&self, pid: u32) -> bool {
+        [0, pid].contains(&self.header().from_rank.holder.load(Acquire))
+    }
+
+    /// Makes `pid` the rank.
+    pub fn hold(&self, pid: u32) -> Option<Legacy> {
+        let words = &self.header().from_rank;
+        words.holder.store(pid, Release);
+        let legacy = Legacy { call: words.call.load(Acquire), unreplayed: words.unreplayed.load(Acquire) };
+        (legacy.call != 0).then_some(legacy)
+    }
+
+    pub fn bequeath(&self, legacy: Legacy, is_leaving: bool) {
+        let words = &self.header().from_rank;
+        words.unreplayed.store(legacy.unreplayed, Release);
+        words.call.store(legacy.call, Release);
+        if is_leaving {
+            words.holder.store(0, Release);
+        }
     }
 
     /// Puts a record in the outbox, waiting for room. A short one allocates nothing.

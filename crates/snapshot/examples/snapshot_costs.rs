@@ -30,7 +30,7 @@ fn main() {
 
     let open = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().file_name());
     let inherited: Vec<RawFd> = open.map(|name| name.to_str().unwrap().parse().unwrap()).collect();
-    let options = Options { ignore_fds: &inherited, force: false };
+    let options = Options { ignore_fds: &inherited, ..Options::default() };
     let memfd = memfd_create("regrow-staging", MemfdFlags::empty()).unwrap();
     let mut staging = Staging::new(memfd.as_raw_fd());
     for which in ["first", "second", "third", "fourth"] {

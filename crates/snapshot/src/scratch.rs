@@ -3,8 +3,8 @@
 use std::marker::PhantomData;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::slice;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{ptr, slice};
 
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::{Errno, Result};
@@ -13,6 +13,12 @@ use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap, mremap, munmap};
 /// Mappings and descriptors whose name contains this are left out of images.
 pub const LEFT_OUT: &[u8] = b"memfd:regrow-";
 
+/// Windows lie away from the program's mappings, so that when a capture is taken has no bearing on
+/// where those land. Each has room to grow in place.
+const ASIDE: u64 = 0x3000 << 32;
+const SPACING: u64 = 1 << 40;
+
+static WINDOWS: AtomicU64 = AtomicU64::new(0);
 static RESTORES: AtomicU64 = AtomicU64::new(0);
 
 /// Tells every [`Window`] that its mapping did not come back.
@@ -31,8 +37,9 @@ impl Window {
     pub fn new(fd: BorrowedFd) -> Result<Self> {
         let len = 1 << 16;
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: a new mapping, at an address that the kernel picks.
-        let address = unsafe { mmap(ptr::null_mut(), len, access, MapFlags::SHARED, fd, 0)? } as usize;
+        let aside = ASIDE + WINDOWS.fetch_add(1, Relaxed) % 16 * SPACING;
+        // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
+        let address = unsafe { mmap(aside as *mut _, len, access, MapFlags::SHARED, fd, 0)? } as usize;
         Ok(Self { address, len, restores_when_mapped: RESTORES.load(Relaxed) })
     }
 

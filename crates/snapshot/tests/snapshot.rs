@@ -146,8 +146,6 @@ fn a_restore_that_is_refused_names_the_file_and_changes_none() {
     flock(&rival, FlockOperation::Unlock).unwrap();
     assert_eq!(fs::read(subject.path("work/log")).unwrap(), log);
 
-    fs::write(subject.path("work/log"), "").unwrap();
-    assert_refused(&subject, "only 0 are left");
     fs::remove_file(subject.path("work/input")).unwrap();
     assert_refused(&subject, "work/input");
 }

@@ -4,9 +4,9 @@ use super::envelope::{self, Envelope, Header};
 use super::mailbox::{Mailbox, Missing};
 use super::script::Script;
 use super::{
-    Address, Answer, Buffer, Capture, HowMany, Pattern, Port, Query, Report, Request, Stall, Status,
+    Address, Answer, Buffer, Capture, HowMany, Pattern, Port, Query, Recalled, Report, Request, Stall, Status,
 };
-use crate::receipt::{Call, Outcome, Receipt};
+use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, is_glance};
 use crate::{ORIGIN, Rank};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -115,6 +115,11 @@ impl<B: Buffer> Engine<B> {
 
     /// Starts a call to one of the `poll_` methods below, which is then repeated until it finishes.
     pub fn begin(&mut self) {
+        self.call = (self.call | GLANCE_BITS) + 1;
+    }
+
+    /// Starts a call to `poll_recall` that replay may leave out, or add. One that it adds misses.
+    pub fn begin_glance(&mut self) {
         self.call += 1;
     }
 
@@ -201,22 +206,51 @@ impl<B: Buffer> Engine<B> {
         port: &mut impl Port,
         read: impl FnOnce() -> Option<Outcome>,
     ) -> Result<Option<Outcome>, Stall> {
+        Ok(match self.poll_recall(port)? {
+            Recalled::Missed => None,
+            Recalled::Found(outcome) => Some(outcome),
+            Recalled::Live => {
+                let found = read();
+                self.note(port, found.clone());
+                found
+            }
+        })
+    }
+
+    /// The first half of `poll_read`. If the call is live, `note` or `pass` must come next.
+    pub fn poll_recall(&mut self, port: &mut impl Port) -> Result<Recalled, Stall> {
         match self.recorded(port)? {
-            Recorded::Missed => Ok(None),
+            Recorded::Missed => Ok(Recalled::Missed),
             Recorded::Decided(outcome @ (Outcome::Number(_) | Outcome::Bytes(_))) => {
                 self.pop_and_replay(port)?;
-                Ok(Some(outcome))
+                Ok(Recalled::Found(outcome))
             }
             Recorded::Decided(_) => Err(OTHER_CALLS),
-            Recorded::Nothing => {
-                let found = read();
-                match found.clone() {
-                    Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
-                    None => self.miss(port),
-                }
-                Ok(found)
-            }
+            Recorded::Nothing => Ok(Recalled::Live),
         }
+    }
+
+    pub fn note(&mut self, port: &mut impl Port, found: Option<Outcome>) {
+        match found {
+            Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
+            None => self.miss(port),
+        }
+    }
+
+    /// A miss that timing did not decide, so that nothing need wait for it to be saved.
+    pub fn pass(&mut self) {
+        self.missed = Some(self.call);
+    }
+
+    /// For an engine in another process to go on from, before any message has been sent or received:
+    /// the latest call, and how many bytes of receipts are still to be replayed.
+    pub fn bookmark(&mut self, port: &mut impl Port) -> (Call, u64) {
+        self.record_misses(port);
+        (self.call, self.script.remaining() as u64)
+    }
+
+    pub fn skip_to(&mut self, call: Call) {
+        self.call = call;
     }
 
     /// The rank's last word to others: sends the acknowledgements that it still owes.
@@ -241,7 +275,13 @@ impl<B: Buffer> Engine<B> {
                 (Some(Receipt::Decided { call, outcome }), None) if call == self.call => {
                     return Ok(Recorded::Decided(outcome));
                 }
+                (Some(Receipt::Decided { call, .. } | Receipt::Acknowledged { call }), _)
+                    if call > self.call && is_glance(self.call) =>
+                {
+                    return Ok(Recorded::Missed);
+                }
                 (_, Some(Missing::Message)) => self.take_or_stall(port, None)?,
+                (None, _) if is_glance(self.call) => return Ok(Recorded::Missed),
                 _ => return Err(OTHER_CALLS),
             }
         }
@@ -297,7 +337,7 @@ impl<B: Buffer> Engine<B> {
     /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
     fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
         let missing = self.replay(port)?;
-        if self.mailbox.live && !self.mailbox.owed.is_empty() {
+        if self.mailbox.live && !self.mailbox.owed.is_empty() && !is_glance(self.call) {
             // An acknowledgement takes a place among the program's sends, so its moment needs a receipt.
             self.record(port, Receipt::Acknowledged { call: self.call });
             self.queue_acknowledgements();
@@ -328,6 +368,7 @@ impl<B: Buffer> Engine<B> {
                     }
                 }
                 Some(Receipt::Missed { through }) if through < self.call || through == self.told_of_miss => {}
+                Some(Receipt::Decided { call, .. }) if call < self.call && is_glance(call) => {}
                 Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),
                 Some(_) => break,
                 None => {

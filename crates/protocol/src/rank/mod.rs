@@ -12,7 +12,7 @@ mod script;
 
 pub use engine::{Engine, Sending};
 
-use crate::receipt::{Call, Receipt};
+use crate::receipt::{Call, Outcome, Receipt};
 use crate::{Mark, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,16 @@ pub enum Answer {
     All,
     Probed(Status),
     Missed,
+}
+
+/// What the receipts say that a look at the world outside found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Recalled {
+    Found(Outcome),
+    /// Nothing new.
+    Missed,
+    /// They say nothing: replay is over, and the rank must look.
+    Live,
 }
 
 /// Why a call did not finish.

@@ -1,6 +1,6 @@
 //! The receipts that a restarted rank has yet to replay.
 
-use crate::receipt::{Call, Receipt};
+use crate::receipt::{Call, Receipt, is_glance};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Script {
@@ -31,7 +31,7 @@ impl Script {
         }
     }
 
-    /// The first receipt that is tied to a call, leaving out misses from before `call`.
+    /// The first receipt that is tied to a call, leaving out misses and glances from before `call`.
     ///
     /// Deliveries may be replayed in an earlier or later call than the one that made them, since the
     /// program cannot tell. Any other receipt binds its call to replay all that comes before it.
@@ -41,6 +41,9 @@ impl Script {
             match self.at(self.scout)? {
                 (Receipt::Delivery { .. }, next) => self.scout = next,
                 (Receipt::Missed { through }, next) if through < call => self.scout = next,
+                (Receipt::Decided { call: made, .. }, next) if made < call && is_glance(made) => {
+                    self.scout = next
+                }
                 (receipt, _) => return Some(receipt),
             }
         }

@@ -19,6 +19,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             incarnation: 0,
             ranks: 1,
             protected: true,
+            spans_hosts: false,
             machine: String::new(),
             created: Duration::ZERO,
             page_size: 8,

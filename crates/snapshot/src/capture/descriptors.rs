@@ -7,6 +7,7 @@ use rustix::fs::{self, CWD, FileType, OFlags, SeekFrom, Stat};
 use rustix::io::{self, Errno, FdFlags, Result};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
+use super::Options;
 use super::writer::Writer;
 use crate::image::{Descriptor, Lock, LockKind, Record, Source};
 use crate::procfs::{self, Lossy, ProcPath};
@@ -22,10 +23,15 @@ pub struct OpenFile {
 
 pub fn save(
     writer: &mut Writer,
-    ignored: &[RawFd],
+    options: &Options,
     files: &mut Table<OpenFile>,
     text: &mut Table<u8>,
 ) -> Result<()> {
+    let Options { ignore_fds: ignored, placeholder_fds: placeholders, .. } = *options;
+    for &fd in placeholders {
+        let (close_on_exec, source) = (closes_on_exec(fd), Source::Path(b"/dev/null"));
+        writer.record(&Record::Descriptor(Descriptor { fd, close_on_exec, flags: 0, offset: 0, source }))?;
+    }
     for (index, &fd) in ignored.iter().enumerate() {
         if fd >= 0 && !ignored[..index].contains(&fd) {
             let close_on_exec = closes_on_exec(fd);
@@ -33,15 +39,15 @@ pub fn save(
             writer.record(&Record::Descriptor(inherited))?;
         }
     }
-    list(ignored, files)?;
+    list(|fd| ignored.contains(&fd) || placeholders.contains(&fd), files)?;
     (0..files.len()).try_for_each(|index| save_one(writer, files, index, text))
 }
 
-fn list(ignored: &[RawFd], files: &mut Table<OpenFile>) -> Result<()> {
+fn list(is_left_out: impl Fn(RawFd) -> bool, files: &mut Table<OpenFile>) -> Result<()> {
     files.clear();
     let directory = procfs::open(c"/proc/thread-self/fd")?;
     procfs::for_each_number(&directory, |fd| {
-        if fd == directory.as_raw_fd() || ignored.contains(&fd) {
+        if fd == directory.as_raw_fd() || is_left_out(fd) {
             return Ok(());
         }
         files.push(OpenFile {
@@ -73,7 +79,7 @@ fn save_one(writer: &mut Writer, files: &[OpenFile], index: usize, text: &mut Ta
     writer.record(&Record::Descriptor(descriptor))?;
     match source {
         _ if writer.has_refused() => Ok(()),
-        Source::Path { .. } => save_locks(writer, file, text),
+        Source::Path(_) => save_locks(writer, file, text),
         Source::Unlinked { .. } => save_unlinked_contents(writer, file),
         Source::Pipe { capacity } => save_pipe_contents(writer, file, files, capacity),
         _ => Ok(()),
@@ -119,9 +125,8 @@ fn source<'n>(
         FileType::RegularFile if unlinked => {
             Ok(first_or_sibling(Source::Unlinked { directory: &name[..last_slash], size }))
         }
-        FileType::RegularFile => Ok(Source::Path { path: name, size: Some(size) }),
         FileType::Directory if unlinked => Err("a deleted directory"),
-        _ if launcher::can_be_reopened(&file.status) => Ok(Source::Path { path: name, size: None }),
+        _ if launcher::can_be_reopened(&file.status) => Ok(Source::Path(name)),
         _ => Err("a device or GPU"),
     })
 }

@@ -87,7 +87,7 @@ fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities
         return Treatment::Refuse("the memory of a device or GPU");
     }
     if shared && i32::from(area.protection) & libc::PROT_WRITE != 0 {
-        return Treatment::Remap(Backing::WrittenFile { path, offset });
+        return Treatment::Refuse("a shared, writable mapping of a file");
     }
     match identities.of(c_path, &status, open) {
         Ok(identity) => Treatment::Remap(Backing::File { path, offset, shared, identity }),

@@ -34,6 +34,10 @@ pub struct Options<'a> {
     /// Descriptors that a restored process inherits, at the same numbers, from the restoring one.
     /// The launcher's stdin, stdout and stderr are inherited too, wherever the program has moved them.
     pub ignore_fds: &'a [RawFd],
+    /// Descriptors that come back as `/dev/null`, for the caller to put the right files in their places.
+    pub placeholder_fds: &'a [RawFd],
+    /// Come back in `/`, for the caller to enter the right working directory.
+    pub forgets_directory: bool,
     /// Succeed even if something cannot come back. The image then holds only the names of those things.
     pub force: bool,
 }
@@ -164,9 +168,9 @@ fn write_image(
         let name = format_args!("a timer on one thread's CPU clock, or more than 64 timers");
         writer.refuse(name).doing("list the timers")?;
     }
-    descriptors::save(&mut writer, options.ignore_fds, files, text).doing("save the open files")?;
+    descriptors::save(&mut writer, options, files, text).doing("save the open files")?;
     memory::save(&mut writer, files, identities, text).doing("copy memory into staging")?;
-    save_process(&mut writer, host, parked, text).doing("describe the process")?;
+    save_process(&mut writer, host, options, parked, text).doing("describe the process")?;
     if writer.has_refused() && !options.force {
         return Ok(Outcome::Refused);
     }
@@ -202,12 +206,14 @@ fn refuse_children(writer: &mut Writer, parked: &Parked, text: &mut Table<u8>) -
 fn save_process(
     writer: &mut Writer,
     host: &Host,
+    options: &Options,
     parked: &Parked,
     text: &mut Table<u8>,
 ) -> Result<(), Errno> {
     let mut directory = [0u8; libc::PATH_MAX as usize];
     // SAFETY: the kernel fills at most the buffer, and returns a length that counts the NUL.
     let directory = match unsafe { syscall!(SYS_getcwd, directory.as_mut_ptr(), directory.len()) } {
+        _ if options.forgets_directory => b"/",
         Ok(len) => &directory[..len - 1],
         Err(_) => return writer.refuse(format_args!("a working directory that has been deleted")),
     };

@@ -106,11 +106,6 @@ pub enum Backing<'a> {
         shared: bool,
         identity: FileIdentity,
     },
-    /// The program writes to the file through the mapping. As with a descriptor, the contents are the file's affair.
-    WrittenFile {
-        path: &'a [u8],
-        offset: u64,
-    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -164,11 +159,8 @@ pub enum Source<'a> {
     Duplicate(RawFd),
     /// The same unlinked file or pipe as an earlier descriptor, opened separately.
     Sibling(RawFd),
-    /// A file, directory or device. Only regular files have a size.
-    Path {
-        path: &'a [u8],
-        size: Option<u64>,
-    },
+    /// A file, directory or device. A restore never changes its contents.
+    Path(&'a [u8]),
     Unlinked {
         directory: &'a [u8],
         size: u64,

@@ -14,7 +14,7 @@ pub fn manifest() -> Vec<u8> {
     let open =
         |fd, source| Record::Descriptor(Descriptor { fd, close_on_exec: false, flags: 2, offset: 0, source });
     let records = [
-        open(3, Source::Path { path: b"/tide", size: Some(9) }),
+        open(3, Source::Path(b"/tide")),
         Record::Lock(Lock { fd: 3, kind: LockKind::Posix, exclusive: true, start: 0, len: 0 }),
         open(4, Source::Duplicate(3)),
         open(5, Source::Unlinked { directory: b"/tmp", size: PAGE }),

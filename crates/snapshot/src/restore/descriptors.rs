@@ -77,7 +77,7 @@ impl<'a> Descriptors<'a> {
 
     fn path_of(&self, fd: RawFd) -> &'a [u8] {
         match self.image.descriptors.iter().find(|descriptor| descriptor.fd == fd) {
-            Some(Descriptor { source: Source::Path { path, .. }, .. }) => path,
+            Some(Descriptor { source: Source::Path(path), .. }) => path,
             _ => b"",
         }
     }
@@ -100,15 +100,7 @@ impl<'a> Descriptors<'a> {
             Source::Sibling(of) => {
                 reopen(&self.opened[&of], descriptor).doing("open an unlinked file or a pipe")?
             }
-            Source::Path { path, size } => {
-                let fd = open_as(path, descriptor).map_err(file_error("reopen", path))?;
-                let found = fs::fstat(&fd).map_err(file_error("examine", path))?.st_size as u64;
-                if let Some(size) = size.filter(|&size| is_appended(descriptor) && found < size) {
-                    let how = format!("{size} bytes had been written to it, and only {found} are left");
-                    return Err(RestoreError::FileChanged { path: as_path(path).into(), how });
-                }
-                fd
-            }
+            Source::Path(path) => open_as(path, descriptor).map_err(file_error("reopen", path))?,
             Source::Unlinked { directory, size } => {
                 let unlinked = File::from(create_unlinked(directory, size).doing("create an unlinked file")?);
                 fill(&unlinked, true)?;
@@ -168,24 +160,6 @@ impl<'a> Descriptors<'a> {
             script.call(libc::SYS_fcntl, &[lock.fd as u64, libc::F_SETLK as u64, range]);
         }
     }
-}
-
-/// Cuts files that are open for appending back to their captured size, or replay would append twice.
-///
-/// This is all that a restore does to the contents of named files. Others are left alone, because
-/// replay writes the same bytes at the same offsets, and other processes may own the rest.
-pub fn truncate_appended(image: &Image, descriptors: &Descriptors) -> Result<(), RestoreError> {
-    for descriptor in image.descriptors.iter().filter(|descriptor| is_appended(descriptor)) {
-        if let Source::Path { path, size: Some(size) } = descriptor.source {
-            fs::ftruncate(&descriptors.opened[&descriptor.fd], size).map_err(file_error("truncate", path))?;
-        }
-    }
-    Ok(())
-}
-
-fn is_appended(descriptor: &Descriptor) -> bool {
-    let flags = OFlags::from_bits_retain(descriptor.flags);
-    flags.contains(OFlags::APPEND) && flags.intersects(OFlags::WRONLY | OFlags::RDWR)
 }
 
 fn leftovers(image: &Image) -> Result<Vec<RawFd>, Errno> {

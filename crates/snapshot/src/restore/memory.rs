@@ -22,20 +22,16 @@ const PIECE: u64 = 2 << 20;
 pub struct AddressSpace<'a> {
     image: &'a Image<'a>,
     vdso_parts: &'a [Range<u64>],
-    /// By path, and by whether the mapping writes to the file.
-    files: HashMap<(&'a [u8], bool), OwnedFd>,
+    /// By path.
+    files: HashMap<&'a [u8], OwnedFd>,
 }
 
 impl<'a> AddressSpace<'a> {
     pub fn prepare(image: &'a Image, host: &'a Host, numbers: &Numbers) -> Result<Self, RestoreError> {
         let mut files = HashMap::new();
         for region in &image.regions {
-            let (path, identity) = match region.mapping.backing {
-                Backing::File { path, identity, .. } => (path, Some(identity)),
-                Backing::WrittenFile { path, .. } => (path, None),
-                Backing::Anonymous | Backing::Stack => continue,
-            };
-            if let Entry::Vacant(entry) = files.entry((path, identity.is_none())) {
+            let Backing::File { path, identity, .. } = region.mapping.backing else { continue };
+            if let Entry::Vacant(entry) = files.entry(path) {
                 entry.insert(numbers.move_aside(open_mapped(path, identity)?)?);
             }
         }
@@ -80,14 +76,12 @@ impl<'a> AddressSpace<'a> {
 
     fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64) {
         let Mapping { start, end, protection, backing } = region.mapping;
-        let fd = |path, written| self.files[&(path, written)].as_raw_fd();
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
             Backing::Stack => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0, &b"the stack"[..]),
             Backing::File { path, offset, shared, .. } => {
-                (if shared { MAP_SHARED } else { MAP_PRIVATE }, fd(path, false), offset, path)
+                (if shared { MAP_SHARED } else { MAP_PRIVATE }, self.files[path].as_raw_fd(), offset, path)
             }
-            Backing::WrittenFile { path, offset } => (MAP_SHARED, fd(path, true), offset, path),
         };
         let (len, protection) = (end - start, u64::from(protection));
         let while_filling =
@@ -134,11 +128,9 @@ impl<'a> AddressSpace<'a> {
 }
 
 /// With an identity the file is only read, and must match it.
-fn open_mapped(path: &[u8], identity: Option<FileIdentity>) -> Result<OwnedFd, RestoreError> {
-    let access = if identity.is_some() { OFlags::RDONLY } else { OFlags::RDWR };
-    let file =
-        rustix::fs::open(path, access, Mode::empty()).map_err(file_error("open the mapped file", path))?;
-    let Some(expected) = identity else { return Ok(file) };
+fn open_mapped(path: &[u8], expected: FileIdentity) -> Result<OwnedFd, RestoreError> {
+    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty())
+        .map_err(file_error("open the mapped file", path))?;
     let found = FileIdentity::of(&file).map_err(file_error("read the mapped file", path))?;
     let how = if found.size != expected.size {
         format!("it has {} bytes, not {}", found.size, expected.size)

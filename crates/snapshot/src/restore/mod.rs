@@ -76,7 +76,6 @@ fn try_restore(file: File, offset: u64) -> Result<Infallible, RestoreError> {
     };
     let loaded = script::load(|range| space.is_free(range), space.vdso_len(), write_script)?;
 
-    descriptors::truncate_appended(&image, &descriptors)?;
     let _blocked = SignalsBlocked::new();
     // Otherwise the kernel would go on writing to our old thread block, by then the program's memory.
     Rseq::get().map_or(Ok(()), Rseq::unregister).doing("unregister rseq")?;

@@ -72,7 +72,9 @@ int main(void) {
     CHECK(read(input, &byte, 1) == 1 && byte == 'a' + 2 * round && read(twin, &byte, 1) == 1 && byte == 'b' + 2 * round);
     CHECK(read(apart, &byte, 1) == 1 && byte == 'a' + round);
     CHECK(fcntl(twin, F_GETFD) == FD_CLOEXEC && fcntl(input, F_GETFD) == 0 && !(fcntl(input, F_GETFL) & O_NONBLOCK));
-    CHECK(size_of(log) == round + 2 && fcntl(log, F_GETFL) & O_APPEND && lseek(common, 0, SEEK_CUR) == round + 1);
+    // A restore leaves contents alone, so what a doomed process appended is still there.
+    CHECK(size_of(log) == 1 + (round + 1) * (strcmp(getenv("PROBE_MODE"), "crash") ? 1 : 2));
+    CHECK(fcntl(log, F_GETFL) & O_APPEND && lseek(common, 0, SEEK_CUR) == round + 1);
     CHECK(size_of(common) == (strcmp(getenv("PROBE_MODE"), "crash") ? 1 : 101) + round);
     CHECK(read(scratch_reader, &byte, 1) == 1 && byte == '0' + round && read(scratch, &byte, 1) == -1);
     CHECK(pread(scratch_reader, text, 9, 1L << 32) == 3 && !memcmp(text, "far", 3));

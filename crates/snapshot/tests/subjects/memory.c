@@ -40,7 +40,7 @@ static void sparse(void) {
 }
 
 static void every_kind(void) {
-  char *table = map_file("table", RW, MAP_PRIVATE), *written = map_file("written", RW, MAP_SHARED);
+  char *table = map_file("table", RW, MAP_PRIVATE);
   char *deleted = map_file("deleted", PROT_READ, MAP_PRIVATE), *ours = 0;
   unlink("deleted");
   table[0] = 'p';
@@ -56,7 +56,6 @@ static void every_kind(void) {
     char *grown = sbrk(1 << 20);
     CHECK(grown != (void *)-1);
     memset(grown, round, 1 << 20);
-    written[0] = round;
     int fd = memfd_create("regrow-log", 0), pid = getpid();
     ours = mmap(0, PAGE, PROT_NONE, MAP_SHARED, fd, 0);
     close(fd);
@@ -65,15 +64,13 @@ static void every_kind(void) {
 
     if (getpid() != pid) CHECK(msync(ours, PAGE, MS_ASYNC) == -1 && errno == ENOMEM);
     for (long i = 0; i < count; i++) CHECK(field[i] == i * round * (round + 1) / 2);
-    CHECK(grown[12345] == round && written[0] == round);
+    CHECK(grown[12345] == round);
     CHECK(table[0] == 'p' && table[PAGE] == 'f' && deleted[PAGE] == 'f' && !is_readable(hidden));
     struct timespec now;
     CHECK(clock_gettime(CLOCK_MONOTONIC, &now) == 0 && memcmp((void *)vdso, "\177ELF", 4) == 0);
   }
   mprotect(hidden, PAGE, PROT_READ);
   CHECK(hidden[9] == 'h');
-  char last;
-  CHECK(read(open("written", O_RDONLY), &last, 1) == 1 && last == 6);
 }
 
 int main(int argc, char **argv) {

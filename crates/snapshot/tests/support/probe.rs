@@ -33,7 +33,8 @@ pub extern "C" fn probe_capture() -> i64 {
         (fd, Staging::new(fd))
     });
     let ignored: Vec<RawFd> = env::var("PROBE_IGNORE_FD").iter().map(|fd| fd.parse().unwrap()).collect();
-    let options = Options { ignore_fds: &ignored, force: env::var("PROBE_FORCE").is_ok() };
+    let options =
+        Options { ignore_fds: &ignored, force: env::var("PROBE_FORCE").is_ok(), ..Options::default() };
     let mut pauses = 0;
     match regrow_snapshot::capture(staging, &options, &mut || pauses += 1) {
         Ok(Captured::Original { len, unrestorable }) => {

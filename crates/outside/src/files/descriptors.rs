@@ -1,0 +1,215 @@
+//! Calls that take a descriptor: which are recorded, and which module deals with each.
+
+use super::reading::{Asked, Filled};
+use super::table::{State, is_listed};
+use super::{MOST_RECORDED, in_pieces, show};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
+use crate::threads::{self, Patience};
+use libc::*;
+use regrow_shm::fd;
+use rustix::io::FdFlags;
+use std::os::fd::RawFd;
+
+/// The most that is written under one look at the lease.
+const MOST_WRITTEN: usize = 8 << 20;
+
+pub fn concerns_us(call: Syscall) -> bool {
+    let listed = |index| is_listed(call.int(index));
+    match call.number {
+        SYS_close_range | SYS_getcwd | SYS_fchdir => true,
+        SYS_close => listed(0) || fd::ALL.contains(&call.int(0)),
+        SYS_mmap => call.int(3) & MAP_ANONYMOUS == 0 && listed(4),
+        SYS_dup2 | SYS_dup3 | SYS_sendfile => listed(0) || listed(1),
+        SYS_copy_file_range | SYS_splice => listed(0) || listed(2),
+        _ => listed(0),
+    }
+}
+
+pub fn on_descriptor(call: Syscall) -> Option<Returned> {
+    let fd = call.int(0);
+    let has_offset = matches!(call.number, SYS_pread64 | SYS_preadv | SYS_pwrite64 | SYS_pwritev)
+        || matches!(call.number, SYS_preadv2 | SYS_pwritev2) && call.args[3] as i64 != -1;
+    let at = has_offset.then_some(call.args[3] as u64);
+    match call.number {
+        _ if at.is_some_and(|at| at > i64::MAX as u64) => Some(failure(EINVAL)),
+        SYS_preadv2 | SYS_pwritev2 if call.int(5) != 0 => Some(failure(EOPNOTSUPP)),
+        // SAFETY: the kernel would fill this buffer.
+        SYS_read | SYS_pread64 => read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
+        // SAFETY: the kernel would read this buffer, and nothing else is done to it.
+        SYS_write | SYS_pwrite64 => write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
+        SYS_readv | SYS_preadv | SYS_preadv2 => {
+            let mut whole = vec![0; parts(call).map(|part| part.len()).sum()];
+            let result = read(fd, &mut whole, at)?;
+            let mut rest = &whole[..result.max(0) as usize];
+            for part in parts(call) {
+                let (now, later) = rest.split_at(part.len().min(rest.len()));
+                part[..now.len()].copy_from_slice(now);
+                rest = later;
+            }
+            Some(result)
+        }
+        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &parts(call).collect::<Vec<_>>().concat(), at),
+        // Whoever uses these falls back on reading and writing.
+        SYS_sendfile | SYS_copy_file_range | SYS_splice => Some(failure(EINVAL)),
+        SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX | FIONBIO) => None,
+        SYS_ioctl => Some(failure(ENOTTY)),
+        SYS_fcntl if matches!(call.int(1), F_GETFD | F_SETFD) => None,
+        SYS_fadvise64 | SYS_readahead | SYS_sync_file_range => {
+            call.execute();
+            Some(0)
+        }
+        SYS_close if !is_listed(fd) => Some(failure(EBADF)),
+        SYS_getcwd if !threads::is_recorded_thread() => None,
+        SYS_getcwd => threads::enter(Patience::Endless, |session| session.observe_counted(call, 0)),
+        SYS_close_range => threads::enter(Patience::Endless, |session| session.close_range(call)),
+        SYS_dup | SYS_dup2 | SYS_dup3 => threads::enter(Patience::Endless, |session| session.duplicate(call)),
+        SYS_fchdir => threads::enter(Patience::Endless, |session| {
+            let question = Question::about(call.number, fd as usize);
+            session.change_directory(call, Asked { question, fd: is_listed(fd).then_some(fd) })
+        }),
+        SYS_mmap => with_file(call.int(4), |session| session.map(call)),
+        _ => with_file(fd, |session| session.use_descriptor(call)),
+    }
+}
+
+fn parts<'call>(call: Syscall) -> impl Iterator<Item = &'call mut [u8]> {
+    (0..call.args[2].min(UIO_MAXIOV as usize)).filter_map(move |index| {
+        let [address, len] = call.with(1, call.args[1] + index * size_of::<iovec>()).input(1)?;
+        // SAFETY: the kernel would use these buffers.
+        Some(unsafe { buffer(address, len) })
+    })
+}
+
+fn read(fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Option<Returned> {
+    in_pieces(buffer.len(), MOST_RECORDED, |done, len| {
+        with_file(fd, |session| session.read(fd, &mut buffer[done..][..len], at.map(|at| at + done as u64)))
+    })
+}
+
+fn write(fd: RawFd, bytes: &[u8], at: Option<u64>) -> Option<Returned> {
+    in_pieces(bytes.len(), MOST_WRITTEN, |done, len| {
+        with_file(fd, |session| session.write(fd, &bytes[done..][..len], at.map(|at| at + done as u64)))
+    })
+}
+
+fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
+    threads::enter(Patience::Endless, |session| {
+        // Another thread may have closed it while this one waited.
+        if !is_listed(fd) {
+            return failure(EBADF);
+        }
+        if !threads::is_recorded_thread() {
+            let path = session.outside.files.table[fd].found.path.clone();
+            session.warn_of_thread(&path);
+        }
+        action(session)
+    })
+}
+
+/// Makes `fd` a duplicate of `with`, and leaves it as likely to survive `exec` as it was.
+pub fn replace_descriptor(with: RawFd, fd: RawFd) {
+    let closes = rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC));
+    let flags = if closes { O_CLOEXEC as usize } else { 0 };
+    Syscall { number: SYS_dup3, args: [with as usize, fd as usize, flags, 0, 0, 0] }.execute();
+}
+
+impl Session<'_> {
+    fn use_descriptor(&mut self, call: Syscall) -> Returned {
+        let fd = call.int(0);
+        let asked = Asked { question: Question::about(call.number, fd as usize), fd: Some(fd) };
+        match (call.number, call.int(1)) {
+            (SYS_close, _) => {
+                self.close(fd);
+                call.execute().max(0)
+            }
+            (SYS_fcntl, F_DUPFD | F_DUPFD_CLOEXEC) => self.duplicate(call),
+            (SYS_fstat, _) => self.ask(call, asked, Filled::Whole(1, size_of::<stat>())),
+            _ if self.outside.files.table[fd].state == State::Scratch => call.execute(),
+            (SYS_fstatfs, _) => self.ask(call, asked, Filled::Whole(1, size_of::<statfs>())),
+            (SYS_flistxattr, _) => self.ask(call, asked, Filled::Counted(1)),
+            (SYS_fgetxattr, _) => self.ask(call, asked, Filled::Counted(2)),
+            (SYS_getdents64, _) => self.list_directory(call, asked),
+            (SYS_lseek, _) => self.seek(call, asked),
+            (SYS_fsync | SYS_fdatasync, _) => {
+                self.settle();
+                self.ask(call, asked, Filled::Whole(0, 0))
+            }
+            (SYS_fcntl, F_GETLK | F_OFD_GETLK) => self.ask(call, asked, Filled::Whole(2, size_of::<flock>())),
+            (SYS_flock, _) | (SYS_fcntl, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => {
+                self.lock(call, asked)
+            }
+            (SYS_fcntl, command) => {
+                let result = self.ask(call, asked, Filled::Whole(0, 0));
+                if command == F_SETFL && result == 0 {
+                    let flags = &mut self.outside.files.table[fd].found.flags;
+                    *flags = *flags & !O_APPEND | call.int(2) & O_APPEND;
+                }
+                result
+            }
+            _ => {
+                let result = self.change(asked, |_| call.execute());
+                if call.number == SYS_ftruncate && result == 0 {
+                    self.resized(fd, call.args[1] as u64);
+                }
+                result
+            }
+        }
+    }
+
+    /// Placeholders are duplicated like anything else, so this needs no receipt.
+    fn duplicate(&mut self, call: Syscall) -> Returned {
+        let original = call.int(0);
+        let is_valid = original >= 0 && rustix::io::fcntl_getfd(borrow(original)).is_ok();
+        if matches!(call.number, SYS_dup2 | SYS_dup3) && is_valid && call.int(1) != original {
+            self.close(call.int(1));
+        }
+        let copy = call.execute();
+        if copy >= 0 && copy != original.into() && is_listed(original) {
+            self.outside.files.table.duplicate(original, copy as RawFd);
+        }
+        copy
+    }
+
+    /// Forgets `fd`, which the caller is about to close.
+    fn close(&mut self, fd: RawFd) {
+        if !is_listed(fd) {
+            return;
+        }
+        if self.outside.files.table[fd].is_unsettled {
+            self.settle();
+        }
+        if self.outside.files.table.duplicates(fd) == [fd] {
+            self.finish_with_script(fd);
+        }
+        self.release_locks(fd);
+        self.outside.files.table.remove(fd);
+    }
+
+    /// Spares the descriptors that link the rank to its daemon.
+    fn close_range(&mut self, call: Syscall) -> Returned {
+        let (first, last) = (call.args[0] as u32, call.args[1] as u32);
+        if call.args[2] as u32 & CLOSE_RANGE_CLOEXEC == 0 {
+            let listed: Vec<RawFd> = self.outside.files.table.descriptors().collect();
+            listed
+                .into_iter()
+                .filter(|&fd| (first..=last).contains(&(fd as u32)))
+                .for_each(|fd| self.close(fd));
+        }
+        let (below, above) = (fd::ALL[0] as u32 - 1, fd::ALL[fd::ALL.len() - 1] as u32 + 1);
+        let ranges = [(first, last.min(below)), (first.max(above), last)].into_iter();
+        let close = |(first, last): (u32, u32)| call.with(0, first as usize).with(1, last as usize).execute();
+        ranges.filter(|(first, last)| first <= last).map(close).min().unwrap_or(0)
+    }
+
+    pub(super) fn warn_of_thread(&mut self, path: &[u8]) {
+        self.warn_once("thread", || {
+            format!(
+                "uses the file {} from a second thread. That can be replayed only if its threads take turns \
+                 in a fixed order. Otherwise the job will halt if this rank fails",
+                show(path)
+            )
+        });
+    }
+}

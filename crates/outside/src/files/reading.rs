@@ -1,0 +1,182 @@
+//! Calls that change nothing outside. What they find is a receipt, because the file may be another by
+//! the time of the replay: this rank or any other may have rewritten it.
+
+use super::table::{Kind, State};
+use super::{MOST_RECORDED, show};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, buffer, returned};
+use libc::*;
+use rustix::fs::{Mode, OFlags};
+use std::os::fd::RawFd;
+
+/// A question, and the open file that has to be there for it to be asked live.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub question: Question,
+    pub fd: Option<RawFd>,
+}
+
+/// What a call writes in the program's memory.
+#[derive(Clone, Copy)]
+pub enum Filled {
+    /// At this argument, this many bytes, if it succeeds.
+    Whole(usize, usize),
+    /// At this argument, as many bytes as it returns. The next argument says how many fit.
+    Counted(usize),
+}
+
+impl Session<'_> {
+    /// Records a call that fills `len` bytes at `argument`.
+    pub(crate) fn observe(&mut self, call: Syscall, argument: usize, len: usize) -> Returned {
+        let asked = Asked { question: Question::about(call.number, 0), fd: None };
+        self.ask(call, asked, Filled::Whole(argument, len))
+    }
+
+    /// Records a call that fills as many bytes at `argument` as it returns.
+    pub(crate) fn observe_counted(&mut self, call: Syscall, argument: usize) -> Returned {
+        let asked = Asked { question: Question::about(call.number, 0), fd: None };
+        self.ask(call, asked, Filled::Counted(argument))
+    }
+
+    pub(super) fn ask(&mut self, call: Syscall, asked: Asked, filled: Filled) -> Returned {
+        let (call, argument, room) = match filled {
+            Filled::Whole(argument, len) => (call, argument, len),
+            Filled::Counted(argument) => {
+                let room = (call.args[argument + 1] as u32 as usize).min(MOST_RECORDED);
+                (call.with(argument + 1, room), argument, room)
+            }
+        };
+        // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
+        let mut answer = vec![0; room];
+        let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
+            session.require(asked.fd);
+            let result = if call.number == SYS_fcntl || answer.is_empty() || call.args[argument] == 0 {
+                let result = call.execute();
+                // SAFETY: the kernel has just used this buffer.
+                let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
+                answer[..given.len()].copy_from_slice(given);
+                result
+            } else {
+                call.with(argument, answer.as_mut_ptr() as usize).execute()
+            };
+            let len = match filled {
+                _ if result < 0 => 0,
+                Filled::Whole(..) => room,
+                Filled::Counted(_) => room.min(result as usize),
+            };
+            session.disguise_inode(call.number, &mut answer[..len]);
+            ((result, len), len)
+        });
+        // SAFETY: the kernel would have filled this much of the buffer.
+        let given = unsafe { buffer(call.args[argument], len) };
+        given.copy_from_slice(&answer[..given.len()]);
+        result
+    }
+
+    fn disguise_inode(&mut self, number: i64, answer: &mut [u8]) {
+        let table = &self.outside.files.table;
+        // SAFETY: a successful call of each kind has filled `answer` with the structure that is read.
+        unsafe {
+            match number {
+                _ if answer.is_empty() => {}
+                SYS_stat | SYS_lstat | SYS_fstat | SYS_newfstatat => {
+                    let mut status = answer.as_ptr().cast::<stat>().read_unaligned();
+                    (status.st_dev, status.st_ino) = table.shown((status.st_dev, status.st_ino));
+                    answer.as_mut_ptr().cast::<stat>().write_unaligned(status);
+                }
+                SYS_statx => {
+                    let mut status = answer.as_ptr().cast::<statx>().read_unaligned();
+                    let (device, inode) =
+                        table.shown((makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino));
+                    (status.stx_dev_major, status.stx_dev_minor) = (major(device), minor(device));
+                    status.stx_ino = inode;
+                    answer.as_mut_ptr().cast::<statx>().write_unaligned(status);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn read(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
+        let read = |buffer: &mut [u8]| {
+            returned(match at {
+                Some(at) => rustix::io::pread(borrow(fd), buffer, at),
+                None => rustix::io::read(borrow(fd), buffer),
+            })
+        };
+        let file = &self.outside.files.table[fd];
+        if file.state == State::Scratch {
+            return read(buffer);
+        }
+        let (is_input, start) = (file.found.kind == Kind::Input, at.unwrap_or(file.found.offset));
+        let asked = [fd as u64, start, buffer.len() as u64].map(u64::to_le_bytes);
+        let question = Question::new(SYS_read, asked.as_flattened());
+        let mut is_live = false;
+        let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
+            session.require(Some(fd));
+            is_live = true;
+            let result = read(buffer);
+            let len = result.max(0) as usize;
+            if is_input { ((result, crc32fast::hash(&buffer[..len])), 0) } else { ((result, 0), len) }
+        });
+        let len = result.max(0) as usize;
+        if is_input && !is_live {
+            self.read_again(fd, &mut buffer[..len], start, digest);
+        }
+        if at.is_none() {
+            self.outside.files.table[fd].found.offset += len as u64;
+        }
+        result
+    }
+
+    fn read_again(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, digest: u32) {
+        let path = &self.outside.files.table[fd].found.path;
+        let read = rustix::fs::open(&path[..], OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+            .and_then(|file| rustix::io::pread(file, &mut *buffer, start));
+        if read != Ok(buffer.len()) || crc32fast::hash(buffer) != digest {
+            self.recorder.halt(format!(
+                "{} is not what it was when the rank read it. It was protected against writing, so its \
+                 contents were not recorded",
+                show(path)
+            ));
+        }
+    }
+
+    pub(super) fn list_directory(&mut self, call: Syscall, asked: Asked) -> Returned {
+        let result = self.ask(call, asked, Filled::Counted(1));
+        // SAFETY: this much of the buffer has just been filled.
+        let mut entries: &[u8] = unsafe { buffer(call.args[1], result.max(0) as usize) };
+        // Each entry has an inode number, the offset of the next entry, and its own length.
+        while let Some(head) = entries.first_chunk::<18>() {
+            let offset = u64::from_ne_bytes(head[8..16].try_into().expect("eight bytes"));
+            self.outside.files.table[call.int(0)].found.offset = offset;
+            entries = &entries[u16::from_ne_bytes([head[16], head[17]]).into()..];
+        }
+        result
+    }
+
+    /// Only a seek that depends on the file's contents needs a receipt. HDF5 seeks before every write.
+    pub(super) fn seek(&mut self, call: Syscall, asked: Asked) -> Returned {
+        let fd = call.int(0);
+        let file = &self.outside.files.table[fd];
+        let known = match call.int(2) {
+            _ if !matches!(file.found.kind, Kind::Regular | Kind::Input) => None,
+            SEEK_SET => Some(call.args[1] as i64),
+            SEEK_CUR => (file.found.offset as i64).checked_add(call.args[1] as i64),
+            _ => None,
+        };
+        // Beyond this, some file systems refuse.
+        let result = match known.filter(|offset| (0..1 << 40).contains(offset)) {
+            Some(offset) => {
+                call.with(1, offset as usize).with(2, SEEK_SET as usize).execute();
+                offset
+            }
+            None => self.ask(call, asked, Filled::Whole(0, 0)),
+        };
+        if result >= 0 {
+            self.outside.files.table[fd].found.offset = result as u64;
+        }
+        result
+    }
+}

@@ -1,0 +1,193 @@
+//! The files that the rank has open, as the program knows them. Replay keeps this up to date, while
+//! the kernel knows only placeholders.
+
+use super::locking::Lock;
+use rustix::fs::{AtFlags, Statx, StatxFlags};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::os::fd::{BorrowedFd, RawFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// One bit for each descriptor that the kernel can give by default: set if it is in the table.
+static LISTED: [AtomicU64; 1 << 14] = [const { AtomicU64::new(0) }; 1 << 14];
+
+/// Any thread may ask, without a lock.
+pub fn is_listed(fd: RawFd) -> bool {
+    LISTED.get(fd as usize / 64).is_some_and(|word| word.load(Relaxed) >> (fd as usize % 64) & 1 == 1)
+}
+
+/// A device and an inode number.
+pub type Inode = (u64, u64);
+
+/// What tells a file from another that has since been given its name, and perhaps its inode number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    pub inode: u64,
+    /// Zero if the file system does not say.
+    pub time: (i64, u32),
+}
+
+impl Birth {
+    pub fn of(status: &Statx) -> Birth {
+        let is_known = status.stx_mask & StatxFlags::BTIME.bits() != 0;
+        let time = if is_known { (status.stx_btime.tv_sec, status.stx_btime.tv_nsec) } else { (0, 0) };
+        Birth { inode: status.stx_ino, time }
+    }
+}
+
+/// An empty path means `directory` itself. A symbolic link is not followed.
+pub fn examine(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<Statx> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW;
+    rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)
+}
+
+pub fn inode_of(status: &Statx) -> Inode {
+    (rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Regular,
+    /// Large, and protected against writing. What is read from it is checked, and not recorded.
+    Input,
+    Directory,
+    /// Its contents are made as they are read, like those of `/dev/urandom` and `/proc/meminfo`.
+    Generated,
+}
+
+/// What opening a file found. It is a receipt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub kind: Kind,
+    /// Absolute, and without symbolic links.
+    pub path: Vec<u8>,
+    pub flags: i32,
+    pub offset: u64,
+    /// As far as this rank knows.
+    pub size: u64,
+    /// What the program is told, in this incarnation and all later ones.
+    pub shown: Inode,
+    pub birth: Birth,
+    pub directory_birth: Birth,
+    /// If it is on one machine's own disk, which machine's.
+    pub host: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum State {
+    Attached,
+    /// Its descriptors are placeholders.
+    Detached,
+    /// They will stay so, for this reason. The job halts if the program uses them for anything new.
+    Lost(String),
+    /// It has no name, so it is the rank's alone: checkpoints contain it, and replay really writes it.
+    Scratch,
+}
+
+/// One open file description, which duplicated descriptors share.
+pub struct File {
+    pub found: Found,
+    pub state: State,
+    /// What this machine calls it.
+    pub inode: Inode,
+    pub locks: Vec<Lock>,
+    /// It has been changed since the rank last settled.
+    pub is_unsettled: bool,
+    /// Replayed writes that may not have lasted, each with its offset.
+    pub doubtful: Vec<(u64, Vec<u8>)>,
+    /// A script opened it before the program started, and has just done so again, perhaps emptying it.
+    pub is_reopened_by_script: bool,
+}
+
+impl File {
+    pub fn new(found: Found, state: State, inode: Inode) -> File {
+        let (locks, doubtful) = (Vec::new(), Vec::new());
+        File { found, state, inode, locks, is_unsettled: false, doubtful, is_reopened_by_script: false }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.found.flags & libc::O_ACCMODE != libc::O_RDONLY
+    }
+}
+
+#[derive(Default)]
+pub struct Table {
+    files: BTreeMap<u64, File>,
+    descriptors: BTreeMap<RawFd, u64>,
+    opened: u64,
+}
+
+impl Table {
+    pub fn insert(&mut self, fd: RawFd, file: File) {
+        self.opened += 1;
+        self.files.insert(self.opened, file);
+        self.list(fd, self.opened);
+    }
+
+    pub fn duplicate(&mut self, original: RawFd, copy: RawFd) {
+        self.list(copy, self.descriptors[&original]);
+    }
+
+    fn list(&mut self, fd: RawFd, file: u64) {
+        self.remove(fd);
+        self.descriptors.insert(fd, file);
+        LISTED[fd as usize / 64].fetch_or(1 << (fd % 64), Relaxed);
+    }
+
+    pub fn remove(&mut self, fd: RawFd) {
+        let Some(file) = self.descriptors.remove(&fd) else { return };
+        LISTED[fd as usize / 64].fetch_and(!(1 << (fd % 64)), Relaxed);
+        if !self.descriptors.values().any(|&other| other == file) {
+            self.files.remove(&file);
+        }
+    }
+
+    pub fn descriptors(&self) -> impl Iterator<Item = RawFd> {
+        self.descriptors.keys().copied()
+    }
+
+    /// `fd` and its duplicates.
+    pub fn duplicates(&self, fd: RawFd) -> Vec<RawFd> {
+        self.descriptors().filter(|other| self.descriptors[other] == self.descriptors[&fd]).collect()
+    }
+
+    /// One descriptor of each file that `wanted` picks, in the order in which they were opened.
+    pub fn select(&self, wanted: impl Fn(&File) -> bool) -> Vec<RawFd> {
+        let picked = self.descriptors.iter().filter(|(_, file)| wanted(&self.files[file]));
+        picked.map(|(&fd, &file)| (file, fd)).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    pub fn files(&mut self) -> impl Iterator<Item = &mut File> {
+        self.files.values_mut()
+    }
+
+    /// What to tell the program that this machine's `inode` is.
+    ///
+    /// Fortran and HDF5 remember the inodes of their open files, to notice one being opened twice. So
+    /// an open file must keep its number, and no other file may be given it.
+    pub fn shown(&self, inode: Inode) -> Inode {
+        if let Some(file) = self.files.values().find(|file| file.inode == inode) {
+            return file.found.shown;
+        }
+        let mut shown = inode;
+        while self.files.values().any(|file| file.found.shown == shown) {
+            shown.1 = shown.1.wrapping_add(1 << 56);
+        }
+        shown
+    }
+}
+
+impl Index<RawFd> for Table {
+    type Output = File;
+
+    fn index(&self, fd: RawFd) -> &File {
+        &self.files[&self.descriptors[&fd]]
+    }
+}
+
+impl IndexMut<RawFd> for Table {
+    fn index_mut(&mut self, fd: RawFd) -> &mut File {
+        self.files.get_mut(&self.descriptors[&fd]).expect("a listed descriptor has a file")
+    }
+}

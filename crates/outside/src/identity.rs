@@ -1,0 +1,55 @@
+//! The rank keeps the process id that its first incarnation had.
+//!
+//! Programs put it in file names and seeds, and compare it to notice a fork. The C library goes on
+//! using the real one. Where the program hands its own back to the kernel, it is translated.
+
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall};
+use crate::threads::{self, real_pid};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+static PID: AtomicI32 = AtomicI32::new(0);
+static PARENT: AtomicI32 = AtomicI32::new(0);
+
+impl Session<'_> {
+    pub(crate) fn learn_identity(&mut self) {
+        let (pid, parent) = self.remember(Question::about(libc::SYS_getpid, 0), |_| {
+            (real_pid(), rustix::process::Pid::as_raw(rustix::process::getppid()))
+        });
+        PID.store(pid, Relaxed);
+        PARENT.store(parent, Relaxed);
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn getpid() -> libc::pid_t {
+    if threads::is_rank() { PID.load(Relaxed) } else { real_pid() }
+}
+
+/// The system calls that take or give the id of a process or a thread.
+pub fn translate(mut call: Syscall) -> Option<Returned> {
+    let (shown, real) = (PID.load(Relaxed), real_pid());
+    let ids = match call.number {
+        libc::SYS_getppid => return Some(PARENT.load(Relaxed).into()),
+        _ if shown == real => return None,
+        // A thread learns that it is the main one by finding that its id is the process's.
+        libc::SYS_gettid => return (call.execute() == real.into()).then_some(shown.into()),
+        libc::SYS_tgkill | libc::SYS_rt_tgsigqueueinfo => 0..2,
+        libc::SYS_getpriority | libc::SYS_setpriority => 1..2,
+        _ => 0..1,
+    };
+    let mut is_changed = false;
+    for id in call.args[ids].iter_mut().filter(|id| **id as i32 == shown) {
+        (*id, is_changed) = (real as usize, true);
+    }
+    is_changed.then(|| call.execute())
+}
+
+/// If `path` is in the rank's directory under `/proc`, what follows that directory.
+pub fn in_own_proc(path: &[u8]) -> Option<&[u8]> {
+    let rest = path.strip_prefix(b"/proc/")?;
+    let (name, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'/').unwrap_or(rest.len()));
+    let pid: i32 = str::from_utf8(name).ok()?.parse().ok()?;
+    (pid == PID.load(Relaxed)).then_some(rest)
+}

@@ -1,0 +1,111 @@
+//! The world outside a rank's process: files, clocks, random numbers, its own name, and other programs.
+//!
+//! One rule covers them all. **What a rank learns from outside is a receipt, and replay does not go
+//! outside.** A call that is replayed gets the recorded answer, and changes nothing. A call that is
+//! live changes something only once every receipt before it is saved, and under a lease.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `patch` | diverts the C library's system calls, including those that it makes for itself |
+//! | `route` | decides which of them concern us, without taking a lock |
+//! | `session` | records an answer, or repeats it |
+//! | `time`, `identity`, `files`, `children` | know what each call means |
+//!
+//! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
+//! `errno` alone, and relies on the library that contains it to have an allocator of its own.
+
+mod children;
+mod files;
+mod identity;
+mod patch;
+mod route;
+mod session;
+mod syscall;
+mod threads;
+mod time;
+
+pub use session::{Recorder, Session};
+pub use threads::{Entrance, Patience, note_recorded_thread, thread};
+
+use std::os::fd::RawFd;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
+
+/// Changes nothing that the program can see, until [`Session::intercept`]. The process must have one thread.
+pub fn divert_system_calls() {
+    DIVERTED.get_or_init(patch::install);
+}
+
+/// All that a rank remembers about the world outside. It is plain memory, so checkpoints contain it.
+pub struct Outside {
+    clocks: time::Clocks,
+    files: files::Files,
+    /// What the user has been told already.
+    warned: Vec<&'static str>,
+}
+
+impl Outside {
+    /// The job's clock showed zero at `created`, since 1970. `spans_hosts` says whether a rank might
+    /// come back on a machine with other disks.
+    pub fn new(created: Option<Duration>, spans_hosts: bool) -> Outside {
+        Outside {
+            clocks: time::Clocks::new(created),
+            files: files::Files::new(spans_hosts),
+            warned: Vec::new(),
+        }
+    }
+
+    /// Whether [`Session::prepare_to_communicate`] has anything to do.
+    #[inline]
+    pub fn needs_attention(&self) -> bool {
+        self.files.needs_attention()
+    }
+
+    /// The descriptors that a checkpoint must not open again, because replay decides what they name.
+    pub fn placeholders(&self) -> Vec<RawFd> {
+        self.files.placeholders()
+    }
+
+    /// Whether the same goes for the working directory.
+    pub fn has_changed_directory(&self) -> bool {
+        self.files.directory.has_changed()
+    }
+}
+
+impl Session<'_> {
+    /// From now on the calls that [`divert_system_calls`] diverted come here, through `entrance`.
+    pub fn intercept(&mut self, entrance: Entrance) {
+        if let Err(reason) = DIVERTED.get_or_init(|| Err("Regrow was loaded too late".into())) {
+            return self.recorder.warn(format!(
+                "cannot have its files and clocks recorded, because {reason}. If it fails, its files may \
+                 come out wrong"
+            ));
+        }
+        self.learn_identity();
+        self.set_clocks();
+        self.adopt_inherited_files();
+        threads::open(entrance);
+    }
+
+    /// Another process has become the rank, so this one's calls are its own affair.
+    pub fn stop_intercepting(&mut self) {
+        threads::close();
+    }
+
+    /// Call before a capture, and [`Session::after_capture`] after it.
+    pub fn before_capture(&mut self) {
+        self.sync_for_checkpoint();
+        time::freeze();
+        threads::forget_process();
+    }
+
+    pub fn after_capture(&mut self, is_restored: bool) {
+        threads::note_process();
+        time::thaw(is_restored);
+        if is_restored {
+            self.outside.files.detach();
+        }
+    }
+}

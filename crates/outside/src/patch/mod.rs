@@ -1,0 +1,126 @@
+//! Diverts the C library's system calls by rewriting its code, in this process's memory only.
+//!
+//! Defining `write` in a preloaded library is not enough, because stdio calls the C library's own.
+//! So a jump is put beside each `syscall` instruction that may concern us. It leads to a stub:
+//!
+//! ```text
+//!   the library              the stub
+//!   jmp stub  ------------>  the instructions that the jump displaced
+//!                            call entry                 (asks `route`)
+//!   syscall   <------------  not ours: make it where it always was
+//!   ...       <------------  ours: the result is in rax
+//! ```
+
+mod entry;
+mod library;
+mod sites;
+
+use library::Library;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use sites::{JUMP_LEN, SYSCALL_LEN, Site};
+use std::ops::Range;
+
+/// Room for the longest stub.
+const STUB_LEN: usize = 96;
+
+/// The process must have one thread. The error completes a sentence that ends in "because".
+pub fn install() -> Result<(), String> {
+    let library = Library::find().ok_or("the GNU C library was not found in it")?;
+    let mut sites = Vec::new();
+    for function in library.functions_with_syscalls() {
+        sites::find(library.code(function.clone()), function.start, &mut sites).map_err(|address| {
+            format!(
+                "the system call at offset {:#x} of its C library cannot be diverted",
+                address - library.base
+            )
+        })?;
+    }
+
+    let len = (sites.len() + 1) * STUB_LEN;
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
+    let stubs = unsafe { mmap_anonymous(library.base as *mut _, len, access, MapFlags::PRIVATE) }
+        .map_err(|errno| format!("there is no memory for it ({errno})"))?;
+    if (stubs as usize).abs_diff(library.base) > 1 << 30 {
+        return Err("there is no free memory near its C library".into());
+    }
+
+    let mut code = Assembler { bytes: Vec::with_capacity(len), origin: stubs as usize };
+    let mut jumps: Vec<(Range<usize>, usize)> = Vec::new();
+    for site in &sites {
+        jumps.push((site.displaced.clone(), code.here()));
+        code.stub(site, &library);
+    }
+    // This one answers without a system call, and the library calls it for itself too.
+    jumps.push((library.clock_gettime..library.clock_gettime + JUMP_LEN, code.here()));
+    code.far(FAR_JUMP, crate::time::clock_gettime as *const () as usize);
+
+    let forbidden = |errno| format!("this system forbids changing code in memory ({errno})");
+    let runnable = MprotectFlags::READ | MprotectFlags::EXEC;
+    let (text, text_len) = (library.text.start as *mut _, library.text.len());
+    // SAFETY: the stubs fit in their mapping. Each jump replaces whole instructions that its stub
+    // repeats, and no other thread exists that could be running them.
+    unsafe {
+        stubs.cast::<u8>().copy_from_nonoverlapping(code.bytes.as_ptr(), code.bytes.len());
+        mprotect(stubs, len, runnable).map_err(forbidden)?;
+        mprotect(text, text_len, runnable | MprotectFlags::WRITE).map_err(forbidden)?;
+        for (displaced, stub) in jumps {
+            let mut jump = Assembler { bytes: Vec::new(), origin: displaced.start };
+            jump.jump(stub);
+            jump.bytes.resize(displaced.len(), TRAP);
+            (displaced.start as *mut u8).copy_from_nonoverlapping(jump.bytes.as_ptr(), displaced.len());
+        }
+        mprotect(text, text_len, runnable).map_err(forbidden)
+    }
+}
+
+const TRAP: u8 = 0xcc;
+const FAR_CALL: u8 = 0xd3;
+const FAR_JUMP: u8 = 0xe3;
+/// `lea rsp, [rsp - 128]` and back. The caller may keep data just below its stack pointer.
+const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
+const UNSKIP_RED_ZONE: [u8; 8] = [0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0];
+const JUMP_IF_NOT_ZERO: u8 = 0x75;
+
+struct Assembler {
+    bytes: Vec<u8>,
+    origin: usize,
+}
+
+impl Assembler {
+    fn here(&self) -> usize {
+        self.origin + self.bytes.len()
+    }
+
+    fn stub(&mut self, site: &Site, library: &Library) {
+        let Site { syscall, displaced } = site;
+        let start = self.bytes.len();
+        self.bytes.extend(library.code(displaced.start..*syscall));
+        self.bytes.extend(SKIP_RED_ZONE);
+        self.far(FAR_CALL, entry::entry as *const () as usize);
+        self.bytes.extend(UNSKIP_RED_ZONE);
+        if displaced.end == *syscall {
+            self.bytes.extend([JUMP_IF_NOT_ZERO, JUMP_LEN as u8]);
+            self.jump(*syscall);
+            self.jump(syscall + SYSCALL_LEN);
+        } else {
+            self.bytes.extend([JUMP_IF_NOT_ZERO, SYSCALL_LEN as u8]);
+            self.bytes.extend(library.code(*syscall..displaced.end));
+            self.jump(displaced.end);
+        }
+        assert!(self.bytes.len() - start <= STUB_LEN);
+    }
+
+    fn jump(&mut self, target: usize) {
+        let distance = target as i64 - (self.here() + JUMP_LEN) as i64;
+        self.bytes.push(0xe9);
+        self.bytes.extend(i32::try_from(distance).expect("the stubs are near the library").to_le_bytes());
+    }
+
+    /// Calls or jumps through r11, which neither a system call nor a function preserves.
+    fn far(&mut self, operation: u8, target: usize) {
+        self.bytes.extend([0x49, 0xbb]);
+        self.bytes.extend(target.to_le_bytes());
+        self.bytes.extend([0x41, 0xff, operation]);
+    }
+}

@@ -1,0 +1,122 @@
+//! Finds a function's system calls, and beside each the room for a jump.
+
+use crate::route;
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, OpKind, Register};
+use std::ops::Range;
+
+pub const JUMP_LEN: usize = 5;
+pub const SYSCALL_LEN: usize = 2;
+
+/// `mov rax, 15` and `syscall`.
+const RETURN_FROM_SIGNAL: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Site {
+    pub syscall: usize,
+    /// The instructions that make way for the jump. They end at `syscall`, or else include it.
+    pub displaced: Range<usize>,
+}
+
+/// The error is the address of a system call that may concern us, and has no room.
+pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), usize> {
+    // The table of functions has this one start a byte early, in the middle of an instruction.
+    if code.get(1..).is_some_and(|code| code.starts_with(&RETURN_FROM_SIGNAL)) {
+        return Ok(());
+    }
+    let all: Vec<Instruction> =
+        Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).into_iter().collect();
+    let targets: Vec<u64> = all.iter().map(Instruction::near_branch_target).filter(|&it| it != 0).collect();
+    let function = Function { all: &all, targets: &targets };
+    for index in (0..all.len()).filter(|&index| all[index].code() == Code::Syscall) {
+        if function.number_at(index).is_some_and(|number| !route::is_watched(number)) {
+            continue;
+        }
+        let syscall = all[index].ip() as usize;
+        let free_from = sites.last().map_or(0, |last| last.displaced.end.max(last.syscall + SYSCALL_LEN));
+        let displaced = function.room_at(index, free_from).ok_or(syscall)?;
+        sites.push(Site { syscall, displaced });
+    }
+    Ok(())
+}
+
+struct Function<'a> {
+    all: &'a [Instruction],
+    targets: &'a [u64],
+}
+
+impl Function<'_> {
+    fn is_target(&self, instruction: &Instruction) -> bool {
+        self.targets.contains(&instruction.ip())
+    }
+
+    /// Which system call this is, if the instruction before it leaves no doubt.
+    fn number_at(&self, index: usize) -> Option<i64> {
+        let before = self.all[..index].last().filter(|_| !self.is_target(&self.all[index]))?;
+        let is_number = matches!(before.code(), Code::Mov_r32_imm32 | Code::Mov_rm64_imm32)
+            && before.op0_kind() == OpKind::Register
+            && matches!(before.op0_register(), Register::EAX | Register::RAX);
+        is_number.then(|| before.immediate(1) as i64)
+    }
+
+    /// A run of instructions that is long enough, can run elsewhere, and is entered only at its start.
+    ///
+    /// One that ends before the system call is best. A thread that blocks there is then still in the
+    /// library's own code, where debuggers and `pthread_cancel` can unwind it.
+    fn room_at(&self, index: usize, free_from: usize) -> Option<Range<usize>> {
+        let before = (1..=JUMP_LEN.min(index)).map(|count| index - count..index);
+        let around = (0..=index.min(2))
+            .flat_map(|back| (1..=3).map(move |forward| index - back..index + forward))
+            .filter(|run| run.end <= self.all.len());
+        before.chain(around).find_map(|run| {
+            let bytes = self.all[run.start].ip() as usize..self.all[run.end - 1].next_ip() as usize;
+            let can_move = |at: usize| at == index || is_movable(&self.all[at]);
+            let is_entered = (run.start + 1..run.end.max(index + 1)).any(|at| self.is_target(&self.all[at]));
+            (bytes.len() >= JUMP_LEN && bytes.start >= free_from && run.clone().all(can_move) && !is_entered)
+                .then_some(bytes)
+        })
+    }
+}
+
+fn is_movable(instruction: &Instruction) -> bool {
+    matches!(instruction.flow_control(), FlowControl::Next | FlowControl::Return)
+        && !instruction.is_ip_rel_memory_operand()
+        && instruction.code() != Code::Endbr64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sites(code: &[u8]) -> Result<Vec<Site>, usize> {
+        let mut sites = Vec::new();
+        find(code, 100, &mut sites).map(|()| sites)
+    }
+
+    #[test]
+    fn the_instruction_that_names_the_call_makes_way() {
+        let write = [0xb8, 1, 0, 0, 0, 0x0f, 0x05, 0xc3];
+        assert_eq!(sites(&write), Ok(vec![Site { syscall: 105, displaced: 100..105 }]));
+    }
+
+    #[test]
+    fn a_call_that_does_not_concern_us_is_left_alone() {
+        let sched_yield = [0xb8, 24, 0, 0, 0, 0x0f, 0x05, 0xc3];
+        assert_eq!(sites(&sched_yield), Ok(vec![]));
+    }
+
+    #[test]
+    fn a_call_that_a_loop_jumps_to_is_displaced_itself() {
+        let retried = [0xb8, 24, 0, 0, 0, 0x0f, 0x05, 0x48, 0x85, 0xc0, 0x75, 0xf9, 0xc3];
+        assert_eq!(sites(&retried), Ok(vec![Site { syscall: 105, displaced: 105..110 }]));
+    }
+
+    #[test]
+    fn the_same_bytes_inside_another_instruction_are_no_call() {
+        assert_eq!(sites(&[0xb8, 0x0f, 0x05, 0, 0, 0xc3]), Ok(vec![]));
+    }
+
+    #[test]
+    fn a_call_with_no_room_is_reported() {
+        assert_eq!(sites(&[0x0f, 0x05, 0xeb, 0xfc]), Err(100));
+    }
+}

@@ -1,0 +1,145 @@
+//! Decides what becomes of each system call that the C library is about to make.
+//!
+//! Any thread may be here at any time. So whether a call is recorded is decided from its arguments
+//! alone, without a lock, and the same way in every incarnation.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::files::{self, Place};
+use crate::syscall::{Returned, Syscall, failure};
+use crate::threads::{self, Patience};
+use crate::{children, identity, time};
+use libc::*;
+
+/// Greater than the number of any call that concerns us.
+pub const NUMBERS: usize = 512;
+
+/// The stubs look here before they save any register.
+pub static WATCHED: [bool; NUMBERS] = {
+    let (mut table, mut number) = ([false; NUMBERS], 0);
+    while number < NUMBERS {
+        table[number] = kind(number as i64).is_some();
+        number += 1;
+    }
+    table
+};
+
+pub fn is_watched(number: i64) -> bool {
+    kind(number).is_some()
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Clock,
+    Deadline,
+    Identity,
+    Machine,
+    Process,
+    Network,
+    /// It could reach files behind our back. Its callers have other ways, for older kernels.
+    Refused,
+    Descriptor,
+    /// Names a file. The arguments are a path, or a directory and a path.
+    Path {
+        at: Option<usize>,
+        path: usize,
+    },
+}
+
+const fn kind(number: i64) -> Option<Kind> {
+    Some(match number {
+        SYS_clock_gettime | SYS_getrusage | SYS_times => Kind::Clock,
+        SYS_futex | SYS_clock_nanosleep => Kind::Deadline,
+        SYS_gettid | SYS_getppid | SYS_kill | SYS_tkill | SYS_tgkill | SYS_rt_sigqueueinfo => Kind::Identity,
+        SYS_rt_tgsigqueueinfo | SYS_sched_getaffinity | SYS_sched_setaffinity | SYS_prlimit64 => {
+            Kind::Identity
+        }
+        SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
+        SYS_getrandom | SYS_uname => Kind::Machine,
+        SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Process,
+        SYS_execve | SYS_execveat | SYS_exit_group => Kind::Process,
+        SYS_connect | SYS_bind => Kind::Network,
+        SYS_openat2 | SYS_io_setup | SYS_io_uring_setup => Kind::Refused,
+
+        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 => Kind::Descriptor,
+        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_lseek => Kind::Descriptor,
+        SYS_close | SYS_close_range | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_flock => {
+            Kind::Descriptor
+        }
+        SYS_fstat | SYS_fstatfs | SYS_fgetxattr | SYS_flistxattr | SYS_ioctl | SYS_mmap => Kind::Descriptor,
+        SYS_fsync | SYS_fdatasync | SYS_sync_file_range | SYS_fadvise64 | SYS_readahead => Kind::Descriptor,
+        SYS_ftruncate | SYS_fallocate | SYS_fchmod | SYS_fchown | SYS_fchdir | SYS_getcwd => Kind::Descriptor,
+        SYS_fsetxattr | SYS_fremovexattr | SYS_sendfile | SYS_copy_file_range | SYS_splice => {
+            Kind::Descriptor
+        }
+
+        SYS_open | SYS_creat | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_statfs | SYS_chdir
+        | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr | SYS_setxattr | SYS_lsetxattr
+        | SYS_removexattr | SYS_lremovexattr | SYS_mkdir | SYS_rmdir | SYS_unlink | SYS_rename
+        | SYS_mknod | SYS_truncate | SYS_chmod | SYS_chown | SYS_lchown | SYS_utime | SYS_utimes => {
+            Kind::Path { at: None, path: 0 }
+        }
+        SYS_openat | SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 | SYS_readlinkat
+        | SYS_mkdirat | SYS_unlinkat | SYS_renameat | SYS_renameat2 | SYS_mknodat | SYS_fchmodat
+        | SYS_fchmodat2 | SYS_fchownat | SYS_utimensat => Kind::Path { at: Some(0), path: 1 },
+        // What matters in a link is the name that it makes.
+        SYS_link | SYS_symlink => Kind::Path { at: None, path: 1 },
+        SYS_symlinkat => Kind::Path { at: Some(1), path: 2 },
+        SYS_linkat => Kind::Path { at: Some(2), path: 3 },
+        _ => return None,
+    })
+}
+
+/// The call's result, or `None` if the C library should go on and make it.
+pub fn route(call: Syscall) -> Option<Returned> {
+    match kind(call.number)? {
+        Kind::Deadline => time::wait(call),
+        Kind::Descriptor if !files::concerns_us(call) => None,
+        _ if !threads::is_rank() => None,
+        Kind::Clock => time::answer(call),
+        Kind::Identity => identity::translate(call),
+        Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
+        Kind::Machine => None,
+        Kind::Process => children::prepare(call),
+        Kind::Network => warn_of_network(call),
+        Kind::Refused => Some(failure(ENOSYS)),
+        Kind::Descriptor => files::on_descriptor(call),
+        Kind::Path { at, path } => {
+            let directory = at.map_or(AT_FDCWD, |at| call.int(at));
+            let Some(rest) = identity::in_own_proc(call.path(path)) else {
+                return files::on_path(call, Place { directory, argument: path });
+            };
+            let own = [b"/proc/self", rest, b"\0"].concat();
+            let call = call.with(path, own.as_ptr() as usize);
+            files::on_path(call, Place { directory, argument: path }).or_else(|| Some(call.execute()))
+        }
+    }
+}
+
+fn ask_machine(call: Syscall) -> Option<Returned> {
+    if call.number == SYS_uname {
+        return threads::enter(Patience::Brief, |session| session.observe(call, 0, size_of::<utsname>()));
+    }
+    files::in_pieces(call.args[1], files::MOST_RECORDED, |done, len| {
+        let piece = call.with(0, call.args[0] + done).with(1, len);
+        threads::enter(Patience::Brief, |session| session.observe_counted(piece, 0))
+    })
+}
+
+/// Local sockets are left out: the C library tries one whenever it looks up a user.
+fn warn_of_network(call: Syscall) -> Option<Returned> {
+    let family = i32::from(call.input::<sa_family_t>(1)?);
+    let port = u16::from_be(call.input::<[u16; 2]>(1).filter(|_| matches!(family, AF_INET | AF_INET6))?[1]);
+    // Port zero is how the C library finds out which of its addresses it would use.
+    if port != 0 || call.number == SYS_bind {
+        threads::enter(Patience::Brief, |session| {
+            session.warn_once("socket", || {
+                format!(
+                    "uses a network socket (port {port}). What passes through it is not recorded, and a \
+                     checkpoint cannot bring it back"
+                )
+            });
+        });
+    }
+    None
+}

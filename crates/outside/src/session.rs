@@ -1,0 +1,121 @@
+//! Records an answer from outside, or repeats the one that was recorded.
+
+use crate::Outside;
+use regrow_protocol::rank::Recalled;
+use regrow_protocol::receipt::Outcome;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The rank's sequence of receipts, and its line to the user. It takes no checkpoint.
+pub trait Recorder {
+    /// Starts a numbered call. If that is live, it must be ended by `note` or `pass`.
+    fn recall(&mut self) -> Recalled;
+
+    /// The same for a look at a clock, of which replay may take more or fewer.
+    fn glance(&mut self) -> Recalled;
+
+    /// `None` means "nothing new", which costs no receipt of its own.
+    fn note(&mut self, outcome: Option<Outcome>);
+
+    /// Like noting `None`, for a call that would answer the same if it were made again.
+    fn pass(&mut self);
+
+    fn is_replaying(&self) -> bool;
+
+    /// Whether the program has called `MPI_Init`.
+    fn has_joined(&self) -> bool;
+
+    /// Waits until every receipt so far is saved, and no other incarnation can change a file.
+    fn await_lease(&mut self);
+
+    /// Says how far the receipts have got, to whichever process may become the rank after this one.
+    fn bequeath(&mut self, is_leaving: bool);
+
+    /// The text continues a sentence that starts with the rank's name.
+    fn warn(&mut self, text: String);
+
+    fn halt(&mut self, reason: String) -> !;
+}
+
+/// One thread's turn with the receipts.
+pub struct Session<'a> {
+    pub outside: &'a mut Outside,
+    pub recorder: &'a mut dyn Recorder,
+}
+
+/// A digest of what was asked. It is recorded with the answer, so that replay cannot take the answer
+/// to one question for that to another.
+#[derive(Clone, Copy)]
+pub(crate) struct Question(u32);
+
+impl Question {
+    pub fn new(number: i64, detail: &[u8]) -> Question {
+        let mut hasher = crc32fast::Hasher::new_with_initial(number as u32);
+        hasher.update(detail);
+        Question(hasher.finalize())
+    }
+
+    pub fn about(number: i64, detail: usize) -> Question {
+        Question::new(number, &detail.to_le_bytes())
+    }
+
+    pub fn encode<T: Serialize>(self, answer: &T, bytes: &[u8]) -> Outcome {
+        let mut encoded = postcard::to_stdvec(&(self.0.to_le_bytes(), answer)).expect("a Vec has room");
+        encoded.extend_from_slice(bytes);
+        Outcome::Bytes(encoded)
+    }
+
+    /// Puts the bytes at the start of `buffer`.
+    pub fn decode<T: DeserializeOwned>(self, outcome: &Outcome, buffer: &mut [u8]) -> Option<T> {
+        let Outcome::Bytes(encoded) = outcome else { return None };
+        let (answer, bytes) = postcard::take_from_bytes(encoded.strip_prefix(&self.0.to_le_bytes())?).ok()?;
+        buffer.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        Some(answer)
+    }
+}
+
+impl Session<'_> {
+    /// What `find` answers, or what it answered the first time. It must make no numbered call itself.
+    pub(crate) fn remember<T: Serialize + DeserializeOwned>(
+        &mut self,
+        question: Question,
+        find: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        self.remember_filling(question, &mut [], |session, _| (find(session), 0))
+    }
+
+    /// The same, where `find` also fills the start of `buffer`, and says how much of it.
+    pub(crate) fn remember_filling<T: Serialize + DeserializeOwned>(
+        &mut self,
+        question: Question,
+        buffer: &mut [u8],
+        find: impl FnOnce(&mut Self, &mut [u8]) -> (T, usize),
+    ) -> T {
+        match self.recorder.recall() {
+            Recalled::Live => {
+                self.attach();
+                let (answer, len) = find(self, buffer);
+                self.recorder.note(Some(question.encode(&answer, &buffer[..len])));
+                answer
+            }
+            Recalled::Found(outcome) => question.decode(&outcome, buffer).unwrap_or_else(|| self.stray()),
+            Recalled::Missed => self.stray(),
+        }
+    }
+
+    pub(crate) fn stray(&mut self) -> ! {
+        self.diverge("it asked other things of the system than it did the first time")
+    }
+
+    pub(crate) fn diverge(&mut self, how: &str) -> ! {
+        self.recorder.halt(regrow_protocol::machine::diverged(how))
+    }
+
+    /// Tells the user of the first case of each `kind`.
+    pub(crate) fn warn_once(&mut self, kind: &'static str, text: impl FnOnce() -> String) {
+        if !self.outside.warned.contains(&kind) {
+            self.outside.warned.push(kind);
+            self.recorder.warn(text());
+        }
+    }
+}

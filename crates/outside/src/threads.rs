@@ -1,0 +1,88 @@
+//! Who is calling: the thread whose clock readings are recorded, another of the rank's, or a child.
+
+use crate::Session;
+use std::arch::asm;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
+
+/// How long to wait for another thread's turn with the receipts to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Patience {
+    Brief,
+    Endless,
+}
+
+/// Runs the action in a session, perhaps after a checkpoint. It does not if patience runs out, or if
+/// this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
+pub type Entrance = fn(Patience, &mut dyn FnMut(&mut Session));
+
+static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
+static IS_OPEN: AtomicBool = AtomicBool::new(false);
+static RECORDED_THREAD: AtomicUsize = AtomicUsize::new(0);
+/// The rank's real pid, or zero while a capture may be about to change it.
+static PROCESS: AtomicI32 = AtomicI32::new(0);
+
+/// The address of this thread's control block. Unlike its tid, that survives a restore.
+#[inline]
+pub fn thread() -> usize {
+    let pointer;
+    // SAFETY: the x86-64 TLS ABI keeps the block's own address in its first word.
+    unsafe { asm!("mov {}, fs:0", out(reg) pointer, options(nostack, readonly, preserves_flags)) };
+    pointer
+}
+
+/// Makes the calling thread the one whose clock readings and random numbers are recorded. Other
+/// threads take theirs in an order that timing decides, which one sequence of receipts cannot hold.
+pub fn note_recorded_thread() {
+    RECORDED_THREAD.store(thread(), Relaxed);
+}
+
+pub fn is_recorded_thread() -> bool {
+    RECORDED_THREAD.load(Relaxed) == thread()
+}
+
+pub fn open(entrance: Entrance) {
+    extern "C" fn in_child() {
+        close();
+    }
+    ENTRANCE.get_or_init(|| entrance);
+    note_recorded_thread();
+    note_process();
+    // SAFETY: the handler lives as long as the process, since this library is never unloaded.
+    unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+    IS_OPEN.store(true, Release);
+}
+
+pub fn close() {
+    IS_OPEN.store(false, Release);
+}
+
+/// True in the rank, and in a child that shares its memory until it calls `exec`.
+pub fn is_open() -> bool {
+    IS_OPEN.load(Acquire)
+}
+
+/// True in the rank alone. It costs a system call.
+pub fn is_rank() -> bool {
+    is_open() && [0, real_pid()].contains(&PROCESS.load(Relaxed))
+}
+
+pub fn real_pid() -> i32 {
+    rustix::process::getpid().as_raw_nonzero().get()
+}
+
+pub fn note_process() {
+    PROCESS.store(real_pid(), Relaxed);
+}
+
+pub fn forget_process() {
+    PROCESS.store(0, Relaxed);
+}
+
+/// `None` if the call has to go unrecorded.
+pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    let (mut action, mut result) = (Some(action), None);
+    ENTRANCE.get()?(patience, &mut |session| result = action.take().map(|action| action(session)));
+    result
+}

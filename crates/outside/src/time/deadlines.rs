@@ -1,0 +1,56 @@
+//! Waits until an absolute time. The program means a time on the clocks that it sees, and the kernel
+//! would take it for one on its own.
+
+use super::readings::Source;
+use super::{machine_clock, source_of, timeline, timespec};
+use crate::syscall::{Returned, Syscall};
+use crate::threads;
+use rustix::time::{ClockId, Timespec};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// The latest reading in nanoseconds, if it was replayed. Otherwise zero.
+static REPLAYED: AtomicU64 = AtomicU64::new(0);
+
+pub fn note_replayed_time(time: Option<Duration>) {
+    REPLAYED.store(time.map_or(0, |time| time.as_nanos() as u64), Relaxed);
+}
+
+/// `None` if the call has no deadline on one of our clocks.
+pub fn wait(call: Syscall) -> Option<Returned> {
+    let is_absolute = call.int(1) & libc::TIMER_ABSTIME != 0;
+    let (clock, argument) = match call.number {
+        libc::SYS_clock_nanosleep if is_absolute => (call.int(0), 2),
+        libc::SYS_futex => (futex_clock(call.int(1))?, 3),
+        _ => return None,
+    };
+    let (Source::Job, zero) = source_of(clock)? else { return None };
+    let deadline = Duration::try_from(call.input::<Timespec>(argument)?).ok()?;
+
+    // In replay every deadline is long past. A sleep may as well end at once, but a wait for another
+    // thread must last as long as it could the first time.
+    let now = match REPLAYED.load(Relaxed) {
+        replayed @ 1.. if call.number == libc::SYS_futex && threads::is_recorded_thread() => {
+            Duration::from_nanos(replayed)
+        }
+        _ => timeline::now_for_any_thread(),
+    };
+    let kernel_now = machine_clock(match clock {
+        libc::CLOCK_REALTIME => ClockId::Realtime,
+        libc::CLOCK_BOOTTIME => ClockId::Boottime,
+        _ => ClockId::Monotonic,
+    });
+    let deadline = timespec(kernel_now.saturating_add(deadline.saturating_sub(zero + now)));
+    Some(call.with(argument, &raw const deadline as usize).execute())
+}
+
+fn futex_clock(operation: i32) -> Option<i32> {
+    let is_calendar = operation & libc::FUTEX_CLOCK_REALTIME != 0;
+    match operation & libc::FUTEX_CMD_MASK {
+        libc::FUTEX_LOCK_PI => Some(libc::CLOCK_REALTIME),
+        libc::FUTEX_WAIT_BITSET | libc::FUTEX_WAIT_REQUEUE_PI | libc::FUTEX_LOCK_PI2 => {
+            Some(if is_calendar { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC })
+        }
+        _ => None,
+    }
+}

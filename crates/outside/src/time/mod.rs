@@ -1,0 +1,146 @@
+//! The clocks that a program sees.
+//!
+//! The calendar and the monotonic clocks all show the job's own time, each plus a constant. So none
+//! runs backwards, on whichever machine the rank finds itself.
+
+mod deadlines;
+mod readings;
+mod timeline;
+
+pub use deadlines::wait;
+pub use readings::Clocks;
+pub use timeline::{freeze, thaw};
+
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall};
+use crate::threads::{self, Patience};
+use readings::Source;
+use rustix::time::{ClockId, Timespec};
+use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
+use std::time::Duration;
+
+/// What the first incarnation's monotonic clocks showed when the job was created.
+static UPTIMES: OnceLock<[Duration; 3]> = OnceLock::new();
+
+const TICKS_PER_SECOND: u128 = 100;
+
+impl Session<'_> {
+    /// Until the rank first moves, its clocks show what its machine's do.
+    pub(crate) fn set_clocks(&mut self) {
+        let uptimes = self.remember(Question::about(libc::SYS_clock_gettime, 0), |_| {
+            let clocks = [ClockId::Monotonic, ClockId::MonotonicRaw, ClockId::Boottime];
+            clocks.map(|clock| {
+                let now = timeline::now();
+                machine_clock(clock).saturating_sub(now)
+            })
+        });
+        UPTIMES.get_or_init(|| uptimes);
+    }
+}
+
+/// What a clock measures, and what it shows when that is zero. A forked child keeps its parent's clocks.
+fn source_of(clock: c_int) -> Option<(Source, Duration)> {
+    let &[monotonic, raw, boot] = UPTIMES.get()?;
+    match clock {
+        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => Some((Source::Job, timeline::created())),
+        libc::CLOCK_MONOTONIC | libc::CLOCK_MONOTONIC_COARSE => Some((Source::Job, monotonic)),
+        libc::CLOCK_MONOTONIC_RAW => Some((Source::Job, raw)),
+        libc::CLOCK_BOOTTIME => Some((Source::Job, boot)),
+        libc::CLOCK_PROCESS_CPUTIME_ID => Some((Source::Process, Duration::ZERO)),
+        libc::CLOCK_THREAD_CPUTIME_ID => Some((Source::Thread, Duration::ZERO)),
+        _ => None,
+    }
+}
+
+/// The reading, for a caller that ignores what is finer than `grain`. `None` if the kernel's will do.
+fn read(clock: c_int, grain: Duration) -> Option<Duration> {
+    let (source, zero) = source_of(clock)?;
+    let recorded = if_recorded(|session| session.read_clock(source, zero, grain));
+    Some(zero + recorded.or_else(|| (source == Source::Job).then(timeline::now_for_any_thread))?)
+}
+
+fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    (threads::is_open() && threads::is_recorded_thread())
+        .then(|| threads::enter(Patience::Brief, action))
+        .flatten()
+}
+
+fn calendar(grain: Duration) -> Duration {
+    read(libc::CLOCK_REALTIME, grain).unwrap_or_else(|| machine_clock(ClockId::Realtime))
+}
+
+fn machine_clock(clock: ClockId) -> Duration {
+    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
+}
+
+fn timespec(time: Duration) -> Timespec {
+    Timespec { tv_sec: time.as_secs().min(i64::MAX as u64) as i64, tv_nsec: time.subsec_nanos().into() }
+}
+
+fn timeval(time: Duration) -> libc::timeval {
+    libc::timeval { tv_sec: time.as_secs() as i64, tv_usec: time.subsec_micros().into() }
+}
+
+/// The system calls that read a clock.
+pub fn answer(call: Syscall) -> Option<Returned> {
+    let ticks = |time: Duration| (time.as_millis() * TICKS_PER_SECOND / 1000) as i64;
+    match call.number {
+        libc::SYS_clock_gettime => call.output(1, timespec(read(call.int(0), Duration::ZERO)?)),
+        libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
+            call.output(1, if_recorded(|session| session.read_usage())?);
+        }
+        libc::SYS_getrusage => {
+            return if_recorded(|session| session.observe(call, 1, size_of::<libc::rusage>()));
+        }
+        libc::SYS_times => {
+            let tick = Duration::from_millis(10);
+            let [user, system, now] = if_recorded(|session| {
+                [Source::User, Source::System, Source::Job]
+                    .map(|it| session.read_clock(it, Duration::ZERO, tick))
+            })?;
+            call.output(0, [ticks(user), ticks(system), 0, 0]);
+            return Some(ticks(source_of(libc::CLOCK_MONOTONIC)?.1 + now));
+        }
+        _ => return None,
+    }
+    Some(0)
+}
+
+/// Takes the place of the C library's function.
+pub unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int {
+    let Some(now) = read(clock, Duration::ZERO) else {
+        // SAFETY: the caller passes what the system call expects.
+        return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, time) } as c_int;
+    };
+    // SAFETY: the caller passes room for the answer.
+    unsafe { time.write(timespec(now)) };
+    0
+}
+
+// The loader binds the next two straight to the kernel's code, so the C library has nothing to patch.
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -> c_int {
+    // SAFETY: each is null, or has room for its answer. A time zone is two integers, always zero.
+    unsafe {
+        if let Some(time) = time.as_mut() {
+            *time = timeval(calendar(Duration::from_micros(1)));
+        }
+        if let Some(zone) = zone.cast::<[c_int; 2]>().as_mut() {
+            *zone = [0; 2];
+        }
+    }
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
+    let now = calendar(Duration::from_secs(1)).as_secs() as libc::time_t;
+    // SAFETY: it is null, or has room for the answer.
+    if let Some(copy) = unsafe { copy.as_mut() } {
+        *copy = now;
+    }
+    now
+}

@@ -1,0 +1,142 @@
+//! Recorded readings of clocks. Each one that differs from the last is a receipt.
+
+use super::{deadlines, machine_clock, timeline, timeval};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::Syscall;
+use regrow_protocol::rank::Recalled;
+use regrow_protocol::receipt::Outcome;
+use rustix::time::ClockId;
+use std::time::Duration;
+
+/// Readings closer together than this are a program spinning on the clock.
+const SPINNING: Duration = Duration::from_micros(2);
+/// After this many of those in a row, the clocks move only in steps of `COARSE`.
+const TOLERATED: u32 = 16;
+const COARSE: Duration = Duration::from_micros(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Job,
+    // The rest measure processor time, which starts again from zero in each incarnation.
+    Process,
+    Thread,
+    User,
+    System,
+}
+
+const SOURCES: usize = 5;
+
+type Counters = [i64; 14];
+
+pub struct Clocks {
+    /// What the program was last told.
+    shown: [Duration; SOURCES],
+    /// The processor time that earlier incarnations used.
+    carried: [Duration; SOURCES],
+    counters: Counters,
+    last_read: Duration,
+    streak: u32,
+}
+
+impl Clocks {
+    pub fn new(created: Option<Duration>) -> Clocks {
+        timeline::start(created);
+        let zeroes = [Duration::ZERO; SOURCES];
+        Clocks { shown: zeroes, carried: zeroes, counters: [0; 14], last_read: Duration::ZERO, streak: 0 }
+    }
+
+    /// The time to show next, or `None` if the last will do.
+    fn read(&mut self, source: Source, zero: Duration, grain: Duration) -> Option<Duration> {
+        let now = timeline::now();
+        let is_spinning = now.saturating_sub(std::mem::replace(&mut self.last_read, now)) < SPINNING;
+        self.streak = if is_spinning { self.streak.saturating_add(1) } else { 0 };
+
+        let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+        let measured = match source {
+            Source::Job => now,
+            Source::Process => machine_clock(ClockId::ProcessCPUTime),
+            Source::Thread => machine_clock(ClockId::ThreadCPUTime),
+            Source::User => duration(usage().user),
+            Source::System => duration(usage().system),
+        };
+        let (shown, carried) = (self.shown[source as usize], &mut self.carried[source as usize]);
+        *carried = shown.saturating_sub(measured).max(*carried);
+        let time = measured + *carried;
+
+        let grains = |time: Duration| (zero + time).as_nanos() as u64 / (grain.as_nanos() as u64).max(1);
+        (grains(time) > grains(shown) && (self.streak < TOLERATED || time >= shown + COARSE)).then_some(time)
+    }
+}
+
+impl Session<'_> {
+    /// The time since the job was created.
+    pub fn job_time(&mut self) -> Duration {
+        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
+    }
+
+    /// The caller will add `zero`, and then drop what is finer than `grain`.
+    pub(super) fn read_clock(&mut self, source: Source, zero: Duration, grain: Duration) -> Duration {
+        let clocks = &mut self.outside.clocks;
+        let recalled = self.recorder.glance();
+        let is_live = recalled == Recalled::Live;
+        let shown = clocks.shown[source as usize];
+        // A receipt says which clock was read, since a replay that reads others may be handed it.
+        let time = match recalled {
+            Recalled::Live => {
+                let time = clocks.read(source, zero, grain);
+                let number = |time: Duration| time.as_nanos() as u64 * SOURCES as u64 + source as u64;
+                self.recorder.note(time.map(number).map(Outcome::Number));
+                time.unwrap_or(shown)
+            }
+            Recalled::Found(Outcome::Number(number)) if number % SOURCES as u64 == source as u64 => {
+                Duration::from_nanos(number / SOURCES as u64).max(shown)
+            }
+            Recalled::Found(_) | Recalled::Missed => shown,
+        };
+        clocks.shown[source as usize] = time;
+        if source == Source::Job {
+            deadlines::note_replayed_time((!is_live).then_some(time));
+            if !is_live {
+                timeline::reach(time);
+            }
+        }
+        time
+    }
+
+    pub(super) fn read_usage(&mut self) -> Usage {
+        let [user, system] = [Source::User, Source::System]
+            .map(|source| timeval(self.read_clock(source, Duration::ZERO, Duration::from_micros(1))));
+        let question = Question::about(libc::SYS_getrusage, 0);
+        let counters = match self.recorder.glance() {
+            Recalled::Live => {
+                let counters = usage().counters;
+                let is_new = counters != self.outside.clocks.counters;
+                self.recorder.note(is_new.then(|| question.encode(&counters, &[])));
+                counters
+            }
+            Recalled::Found(outcome) => {
+                question.decode(&outcome, &mut []).unwrap_or(self.outside.clocks.counters)
+            }
+            Recalled::Missed => self.outside.clocks.counters,
+        };
+        self.outside.clocks.counters = counters;
+        Usage { user, system, counters }
+    }
+}
+
+/// The kernel's `struct rusage`.
+#[repr(C)]
+pub struct Usage {
+    user: libc::timeval,
+    system: libc::timeval,
+    counters: Counters,
+}
+
+fn usage() -> Usage {
+    let zero = timeval(Duration::ZERO);
+    let mut usage = Usage { user: zero, system: zero, counters: [0; 14] };
+    let args = [libc::RUSAGE_SELF as usize, &raw mut usage as usize, 0, 0, 0, 0];
+    Syscall { number: libc::SYS_getrusage, args }.execute();
+    usage
+}

@@ -1,0 +1,117 @@
+//! The library's own heap, apart from the program's.
+//!
+//! What Regrow allocates depends on timing, and on whether it is replaying. On the program's heap that
+//! would move the program's own blocks about, and some programs hash their addresses. Besides, Regrow
+//! is called from inside `malloc`, when that asks the system for something.
+
+use crate::turn::Turn;
+use dlmalloc::Dlmalloc;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::UnsafeCell;
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+// Far from where the kernel puts the program's mappings.
+const SMALL_FROM: usize = 0x2000 << 32;
+const LARGE_FROM: usize = 0x2100 << 32;
+const LARGE_SPAN: usize = 0x0100 << 32;
+
+/// A block of this size is a mapping of its own, and goes back to the kernel when it is freed.
+const LARGE: usize = 32 << 20;
+const PAGE: usize = 4096;
+
+#[global_allocator]
+static HEAP: Heap = Heap { turn: Turn::new(), small: UnsafeCell::new(Dlmalloc::new_with_allocator(Arena)) };
+
+struct Heap {
+    turn: Turn,
+    small: UnsafeCell<Dlmalloc<Arena>>,
+}
+
+// SAFETY: `small` is used only by the thread that has the turn.
+unsafe impl Sync for Heap {}
+
+/// True if a signal has interrupted this thread inside the allocator.
+pub fn is_entered() -> bool {
+    HEAP.turn.is_mine()
+}
+
+impl Heap {
+    #[inline]
+    fn with_small<T>(&self, action: impl FnOnce(&mut Dlmalloc<Arena>) -> T) -> T {
+        let _turn = self.turn.take();
+        // SAFETY: this thread has the turn.
+        action(unsafe { &mut *self.small.get() })
+    }
+}
+
+fn is_large(layout: Layout) -> bool {
+    layout.size() >= LARGE && layout.align() <= PAGE
+}
+
+// SAFETY: each block comes from dlmalloc or is a fresh mapping, and its layout says which.
+unsafe impl GlobalAlloc for Heap {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        static MAPPED: AtomicUsize = AtomicUsize::new(0);
+        if is_large(layout) {
+            let len = layout.size().next_multiple_of(PAGE);
+            return map(LARGE_FROM + MAPPED.fetch_add(len, Relaxed) % LARGE_SPAN, len);
+        }
+        // SAFETY: the caller's promise about the layout.
+        self.with_small(|small| unsafe { small.malloc(layout.size(), layout.align()) })
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: `alloc` made this block for the same layout.
+        unsafe {
+            if is_large(layout) {
+                let _ = munmap(block.cast(), layout.size());
+            } else {
+                self.with_small(|small| small.free(block, layout.size(), layout.align()));
+            }
+        }
+    }
+}
+
+fn map(near: usize, len: usize) -> *mut u8 {
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
+    unsafe { mmap_anonymous(near as *mut _, len, access, MapFlags::PRIVATE) }
+        .map_or(null_mut(), <*mut _>::cast)
+}
+
+/// It only grows: a collective that needs a large buffer will need it again in the next step.
+struct Arena;
+
+// SAFETY: what it hands out is fresh memory that nothing else uses.
+unsafe impl dlmalloc::Allocator for Arena {
+    fn alloc(&self, len: usize) -> (*mut u8, usize, u32) {
+        static MAPPED: AtomicUsize = AtomicUsize::new(0);
+        (map(SMALL_FROM + MAPPED.fetch_add(len, Relaxed), len), len, 0)
+    }
+
+    fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
+        null_mut()
+    }
+
+    fn free_part(&self, _: *mut u8, _: usize, _: usize) -> bool {
+        false
+    }
+
+    fn free(&self, _: *mut u8, _: usize) -> bool {
+        false
+    }
+
+    fn can_release_part(&self, _: u32) -> bool {
+        false
+    }
+
+    fn allocates_zeros(&self) -> bool {
+        true
+    }
+
+    fn page_size(&self) -> usize {
+        PAGE
+    }
+}

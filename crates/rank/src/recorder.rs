@@ -1,0 +1,84 @@
+//! Lets the world outside use the rank's receipts.
+
+use crate::link::Link;
+use crate::runtime::ProgramBuffer;
+use regrow_protocol::machine::diverged;
+use regrow_protocol::rank::{Engine, Recalled, Stall};
+use regrow_protocol::receipt::Outcome;
+use regrow_shm::{Legacy, Record};
+use std::time::Duration;
+
+/// A change to a file is begun only with this much of the lease left.
+const LEASE_SLACK: Duration = Duration::from_millis(500);
+
+pub struct Recorder<'a> {
+    pub engine: &'a mut Engine<ProgramBuffer>,
+    pub link: &'a mut Link,
+    pub has_joined: bool,
+}
+
+impl Recorder<'_> {
+    fn finish_recall(&mut self) -> Recalled {
+        loop {
+            match self.engine.poll_recall(self.link) {
+                Ok(recalled) => return recalled,
+                Err(Stall::Diverged(how)) => self.link.halt(diverged(how)),
+                Err(Stall::Pending) => self.link.wait(Duration::MAX),
+            }
+        }
+    }
+}
+
+impl regrow_outside::Recorder for Recorder<'_> {
+    fn recall(&mut self) -> Recalled {
+        self.engine.begin();
+        self.finish_recall()
+    }
+
+    fn glance(&mut self) -> Recalled {
+        self.engine.begin_glance();
+        self.finish_recall()
+    }
+
+    fn note(&mut self, outcome: Option<Outcome>) {
+        self.engine.note(self.link, outcome);
+    }
+
+    fn pass(&mut self) {
+        self.engine.pass();
+    }
+
+    fn is_replaying(&self) -> bool {
+        self.engine.is_replaying()
+    }
+
+    fn has_joined(&self) -> bool {
+        self.has_joined
+    }
+
+    fn await_lease(&mut self) {
+        if let Some(daemon) = self.link.daemon() {
+            daemon.await_lease(LEASE_SLACK);
+        }
+    }
+
+    fn bequeath(&mut self, is_leaving: bool) {
+        if self.has_joined {
+            return;
+        }
+        let (call, unreplayed) = self.engine.bookmark(self.link);
+        if let Some(daemon) = self.link.daemon() {
+            daemon.bequeath(Legacy { call, unreplayed }, is_leaving);
+        }
+    }
+
+    fn warn(&mut self, text: String) {
+        if let Some(daemon) = self.link.daemon() {
+            daemon.tell(&Record::Warn(text));
+        }
+    }
+
+    fn halt(&mut self, reason: String) -> ! {
+        self.link.halt(reason)
+    }
+}

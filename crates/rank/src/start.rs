@@ -1,0 +1,62 @@
+//! What happens when the library is loaded, before any of the program's code runs.
+//!
+//! Programs read files, clocks and random numbers long before `MPI_Init`, so recording has to begin at
+//! once. But the library is also loaded into scripts around the program, and all that they run.
+
+use crate::link::Link;
+use std::ffi::{CStr, c_char, c_int, c_void};
+
+/// These load MPI only when the script asks for it.
+const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_START_UP: extern "C" fn() = {
+    extern "C" fn start() {
+        let Link::Daemon(daemon) = Link::open() else { return };
+        if !daemon.setup().protected {
+            return;
+        }
+        // Later the process may have threads, and then its code cannot be changed safely.
+        regrow_outside::divert_system_calls();
+        let is_rank = (is_interpreter() || is_linked_with_mpi())
+            && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
+        drop(daemon);
+        if is_rank {
+            crate::runtime::with(|_| ());
+        }
+    }
+    start
+};
+
+fn is_interpreter() -> bool {
+    let path = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).unwrap_or_default();
+    let name = path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
+}
+
+/// Whether the program, or a library of its, names an MPI library among those that it needs.
+fn is_linked_with_mpi() -> bool {
+    const NEEDED: usize = 1;
+    const STRING_TABLE: usize = 5;
+
+    unsafe extern "C" fn needs_mpi(info: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+        // SAFETY: the loader describes an object that it has loaded. Its dynamic section is a list of
+        // tags and values that ends with a zero tag, and each needed name is in its string table.
+        unsafe {
+            let base = (*info).dlpi_addr as usize;
+            let segments = std::slice::from_raw_parts((*info).dlpi_phdr, (*info).dlpi_phnum.into());
+            let Some(dynamic) = segments.iter().find(|it| it.p_type == libc::PT_DYNAMIC) else { return 0 };
+            let first = (base + dynamic.p_vaddr as usize) as *const [usize; 2];
+            let entries = || (0..).map(|index| *first.add(index)).take_while(|&[tag, _]| tag != 0);
+            let Some([_, strings]) = entries().find(|&[tag, _]| tag == STRING_TABLE) else { return 0 };
+            // The loader relocates this address, unless the section is read-only.
+            let strings = if strings < base { base + strings } else { strings };
+            let is_mpi =
+                |name| CStr::from_ptr((strings + name) as *const c_char).to_bytes().starts_with(b"libmpi");
+            entries().any(|[tag, name]| tag == NEEDED && is_mpi(name)).into()
+        }
+    }
+    // SAFETY: the callback ignores its last argument.
+    unsafe { libc::dl_iterate_phdr(Some(needs_mpi), std::ptr::null_mut()) != 0 }
+}
