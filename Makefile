@@ -27,7 +27,7 @@ packages:
 	@scripts/install-packages $$(sed 's/#.*//' scripts/packages.txt)
 
 demo:
-	@scripts/install-packages gcc libc6-dev gfortran jq
+	@scripts/install-packages gcc libc6-dev gfortran jq libnetcdff-dev
 	@$(MAKE) --no-print-directory all
 	@scripts/demo "$(BUILD)"
 

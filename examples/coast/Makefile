@@ -7,8 +7,8 @@ OUT ?= .
 FFLAGS = -O2 -fopenmp -ffp-contract=off
 
 # Each file uses only those before it.
-SOURCES = bay.f90 subdomains.f90 halos.f90 shallow_water.f90 report.f90 coast.f90
+SOURCES = bay.f90 subdomains.f90 halos.f90 shallow_water.f90 report.f90 history.f90 coast.f90
 
 $(OUT)/coast: $(SOURCES) Makefile
 	@mkdir -p $(OUT)
-	$(MPIFORT) $(FFLAGS) -J$(OUT) $(SOURCES) -o $@
+	$(MPIFORT) $(FFLAGS) $$(nf-config --fflags) -J$(OUT) $(SOURCES) $$(nf-config --flibs) -o $@

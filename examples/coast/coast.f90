@@ -5,12 +5,15 @@ program coast
   use bay
   use shallow_water
   use report
+  use history
   implicit none
 
   integer, parameter :: reports_per_tide = 12, reports_per_map = 6
   integer :: tides = 2, cells = 384, threads = 1
+  character(4096) :: history_directory = '', until = ''
   integer :: rank, ranks, provided, reports, step, ierror
   type(ocean) :: sea
+  type(archive) :: files
 
   call MPI_Init_thread(MPI_THREAD_FUNNELED, provided, ierror)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, ierror)
@@ -19,39 +22,60 @@ program coast
   call omp_set_num_threads(threads)
 
   sea = ocean_at_rest(grid_of(cells), rank, ranks)
-  do reports = 1, tides * reports_per_tide
+  if (history_directory /= '') files = open_archive(trim(history_directory), sea%grid, rank)
+  do reports = 1, huge(reports) - 1
     do step = 1, sea%steps_per_tide / reports_per_tide
       call advance(sea)
     end do
     call print_diagnostics(sea)
     if (mod(reports, reports_per_map) == 1) call print_map(sea)
+    if (history_directory /= '') call add_record(files, sea)
+    if (mod(reports, reports_per_tide) /= 0) cycle
+    if (is_over(reports / reports_per_tide)) exit
   end do
+  if (history_directory /= '') call close_archive(files)
   call print_result(sea)
   call MPI_Finalize(ierror)
 
 contains
 
+  logical function is_over(tides_done)
+    integer, intent(in) :: tides_done
+    is_over = tides_done == tides
+    if (until == '') return
+    if (rank == 0) inquire (file=until, exist=is_over)
+    call MPI_Bcast(is_over, 1, MPI_LOGICAL, 0, MPI_COMM_WORLD, ierror)
+  end function
+
   subroutine read_options()
-    character(32) :: name, text
-    integer :: n, value, status
+    character(4096) :: name, text
+    integer :: n
 
     do n = 1, command_argument_count(), 2
       call get_command_argument(n, name)
       call get_command_argument(n + 1, text)
-      read (text, *, iostat=status) value
-      if (status /= 0) call stop_with_usage()
-      if (value < 1) call stop_with_usage()
       select case (name)
-      case ('--tides'); tides = value
-      case ('--cells'); cells = value
-      case ('--threads'); threads = value
+      case ('--tides'); tides = count_in(text)
+      case ('--cells'); cells = count_in(text)
+      case ('--threads'); threads = count_in(text)
+      case ('--history'); history_directory = text
+      case ('--until'); until = text
       case default; call stop_with_usage()
       end select
     end do
   end subroutine
 
+  integer function count_in(text)
+    character(*), intent(in) :: text
+    integer :: status
+    read (text, *, iostat=status) count_in
+    if (status /= 0) call stop_with_usage()
+    if (count_in < 1) call stop_with_usage()
+  end function
+
   subroutine stop_with_usage()
     call say('usage: coast [--tides 2] [--cells 384 (along the bay)] [--threads 1 (per rank)]')
+    call say('             [--history DIRECTORY (for netCDF files)] [--until FILE (instead of --tides)]')
     call MPI_Finalize(ierror)
     stop 2, quiet=.true.
   end subroutine

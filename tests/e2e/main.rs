@@ -1,10 +1,13 @@
 //! Whole jobs, with real processes, sockets and files. They are one executable so that they can share out the cores.
 
+mod clocks;
 mod coast;
 mod commands;
 mod endings;
 mod faults;
+mod files;
 mod install;
+mod limits;
 mod models;
 mod mpi;
 mod output;

@@ -1,8 +1,10 @@
 //! The ways in which a test breaks a job. Each insists that it hit a job in mid-run.
 
 use crate::process::Process;
-use crate::{Job, Status};
+use crate::{Job, Program, Rank, Status, succeed};
 use rustix::process::Signal;
+use std::process::Command;
+use std::time::Duration;
 
 impl Job {
     pub fn kill_rank(&mut self, rank: usize) -> &mut Job {
@@ -15,6 +17,51 @@ impl Job {
     pub fn kill_machines(&mut self, names: &[&str]) -> &mut Job {
         let processes = self.freeze_machines(names);
         self.kill(&processes)
+    }
+
+    /// Kills a rank or a whole machine, `count` times. Half the time it is rank 0, which writes most files.
+    ///
+    /// Before each kill the job has got on since the last, and a killed machine has come back as a spare.
+    pub fn kill_at_random(&mut self, count: usize, mut seed: u64) -> &mut Job {
+        let mut draw = |choices: usize| {
+            seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (seed >> 33) as usize % choices
+        };
+        for _ in 0..count {
+            let before = self.status();
+            self.wait_until("the job to get on, with two machines to spare", |status| {
+                let has_got_on = |(now, then): (&Rank, &Rank)| now.deliveries > then.deliveries + 10;
+                status.can_lose == 2 && status.ranks.iter().zip(&before.ranks).all(has_got_on)
+            });
+            std::thread::sleep(Duration::from_millis(draw(300) as u64));
+            let rank = draw(2) * draw(before.ranks.len());
+            if draw(2) == 0 {
+                self.kill_rank(rank).wait_for_recovery();
+            } else {
+                let name = before.ranks[rank].machine.as_ref().expect("a rank that runs has a machine");
+                self.kill_machines(&[name]).wait_for_recovery();
+                self.start_node(name, "").wait_until("the machine to return", |status| status.is_up(name));
+            }
+        }
+        self
+    }
+
+    /// Kills a rank inside its next call to `create`, `write`, `rename` or `delete` in its own `directory`.
+    pub fn ambush(&mut self, rank: usize, directory: &str, change: &str) -> &mut Job {
+        let status = self.status();
+        let pid = self.take_victim(&status, rank).pid.to_string();
+        succeed(
+            Command::new(Program::new("ambush.c", "").path).arg(pid).arg(self.path(directory)).arg(change),
+        );
+        self
+    }
+
+    /// Stops one rank's process, until it is killed.
+    pub fn pause_rank(&mut self, rank: usize) -> &mut Job {
+        let process = self.status().ranks[rank].pid.and_then(Process::find).expect("every rank runs");
+        assert!(process.signal(Signal::STOP));
+        self.wait("the rank to stop", |_| process.read("status").contains("State:\tT").then_some(()));
+        self
     }
 
     /// Loses the disk of a machine that has crashed.

@@ -5,6 +5,7 @@ use crate::process::Process;
 use crate::workspace::Workspace;
 use crate::{Outcome, Program, Status, staged_build, succeed};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -22,7 +23,7 @@ pub struct Job {
     /// Ranks that a fault may or may not have ended.
     pub(crate) endangered: BTreeSet<usize>,
     pub(crate) paused: Vec<Process>,
-    nodes: Vec<Child>,
+    pub(crate) nodes: Vec<Child>,
     first_pids: BTreeMap<usize, u32>,
     ranks: usize,
     _cores: Reservation,
@@ -38,6 +39,16 @@ impl Job {
     pub fn run_from(prefix: &Path, options: &str, program: &Program) -> Job {
         let mut job = Job::new(prefix, options);
         let mut run = job.describe("run --job job", options, program);
+        job.console = Some(job.workspace.spawn("console", &mut run));
+        job
+    }
+
+    /// `regrow run OPTIONS -- PROGRAM < INPUT`.
+    pub fn run_with_input(options: &str, program: &Program, input: &str) -> Job {
+        let mut job = Job::new(&staged_build(), options);
+        fs::write(job.path("stdin"), input).unwrap();
+        let mut run = job.describe("run --job job", options, program);
+        run.stdin(File::open(job.path("stdin")).unwrap());
         job.console = Some(job.workspace.spawn("console", &mut run));
         job
     }
@@ -77,6 +88,11 @@ impl Job {
         let mut node = self.workspace.regrow(&format!("node job --name {name} {options}"));
         self.nodes.push(self.workspace.spawn(name, &mut node));
         self
+    }
+
+    /// Starts the machines that `--machines` and `--spares` named.
+    pub fn start_nodes(&mut self, count: usize) -> &mut Job {
+        (0..count).fold(self, |job, number| job.start_node(&format!("m{number}"), ""))
     }
 
     /// `regrow attach JOB`. From here on, the job's output is what this prints.

@@ -15,7 +15,9 @@
 pub mod chaos;
 mod cluster;
 mod cores;
+mod elsewhere;
 mod faults;
+mod files;
 mod job;
 mod namespaces;
 mod outcome;

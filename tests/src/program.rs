@@ -20,6 +20,16 @@ impl Program {
         Program::compiled(&format!("tests/programs/{source}"), args)
     }
 
+    /// An executable script under `tests/programs/`.
+    pub fn script(name: &str) -> Program {
+        Program { path: repository().join("tests/programs").join(name), args: String::new() }
+    }
+
+    /// The same, as the arguments of a script that starts it.
+    pub fn through(&self, script: &str) -> Program {
+        Program { args: format!("{} {}", self.path.display(), self.args), ..Program::script(script) }
+    }
+
     pub fn yardstick(args: &str) -> Program {
         Program::compiled("bench/halo.c", args)
     }

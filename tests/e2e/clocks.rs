@@ -1,0 +1,47 @@
+//! Clocks, random numbers, pids and addresses. The programs send these on, so a replay that got others would halt.
+
+use regrow_tests::{Job, Program};
+use std::fs;
+
+const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
+
+#[test]
+fn they_are_replayed_from_a_checkpoint() {
+    let mut job = Job::run(&format!("{FIVE} 1s"), &Program::new("clocks.c", ""));
+    job.wait_for_checkpoints(1).kill_at_random(10, 5);
+    job.stop().assert_passed();
+}
+
+#[test]
+fn they_are_replayed_from_the_start_and_through_a_launcher() {
+    let program = Program::new("clocks.c", "").through("prepare.py");
+    let mut job = Job::run(&format!("{FIVE} 1h"), &program);
+    job.wait_for_line("under way").kill_at_random(4, 6);
+    let outcome = job.stop();
+    outcome.assert_passed();
+
+    let names = fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("prepared.")).count(), 5);
+}
+
+#[test]
+fn time_goes_on_and_deadlines_hold_on_a_machine_whose_clocks_differ() {
+    for ahead in [-30, 1_000_000] {
+        let mut job = Job::init(&format!("{FIVE} 1s"), &Program::new("clocks.c", ""));
+        job.start_nodes(5).start_node_elsewhere("m5", ahead).attach().wait_for_checkpoints(1);
+        job.wait_until("the spare", |status| status.is_up("m5"));
+        let moved = job.kill_machines(&["m1"]).wait_for_recovery();
+        assert_eq!(moved.ranks_on("m5"), [1]);
+        job.wait_until("it to get on", |status| status.ranks[1].deliveries > moved.ranks[1].deliveries + 100);
+        job.stop().assert_passed();
+    }
+}
+
+#[test]
+fn python_is_replayed_from_its_start_and_from_checkpoints() {
+    for (interval, seed) in [("1h", 7), ("1s", 8)] {
+        let mut job = Job::run(&format!("{FIVE} {interval}"), &Program::script("interpreted.py"));
+        job.wait_for_file("rounds.0").kill_at_random(4, seed);
+        job.stop().assert_passed();
+    }
+}

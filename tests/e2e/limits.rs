@@ -1,0 +1,113 @@
+//! What cannot be restored is named: before any failure if it can be known then, and never passed over.
+
+use regrow_tests::{Job, Program};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
+const HALTED: i32 = 70;
+
+fn doing(what: &str) -> Job {
+    let mut job = Job::run(FIVE, &Program::new("limits.c", what));
+    job.wait_for_line("under way");
+    job
+}
+
+#[track_caller]
+fn assert_halts(job: Job, naming: &[&str]) {
+    let stderr = job.finish_with(HALTED).stderr;
+    let report = stderr.split_once("halted").unwrap().1;
+    assert!(naming.iter().all(|part| report.contains(part)), "{stderr}");
+}
+
+#[test]
+fn an_open_file_that_went_with_its_machine_halts_the_job() {
+    let mut job = doing("hold");
+    fs::remove_file(job.pause_rank(1).path("held")).unwrap();
+    job.kill_machines(&["m1"]);
+    assert_halts(job, &["/held open"]);
+}
+
+/// Rank 1 moves to a computer that does not have the first one's disk.
+fn moved_while_doing(what: &str) -> Job {
+    let mut job = Job::init(&format!("{FIVE} --spares 1"), &Program::new("limits.c", what));
+    job.start_nodes(5).start_node_elsewhere("m5", 0).attach().wait_for_line("under way");
+    job.wait_until("the spare", |status| status.is_up("m5"));
+    job.kill_machines(&["m1"]);
+    job
+}
+
+#[test]
+fn a_file_that_was_open_on_the_lost_machines_own_disk_halts_the_job() {
+    assert_halts(moved_while_doing("hold"), &["/held open", "own disk"]);
+}
+
+#[test]
+fn a_file_that_was_left_on_it_is_reported_and_halts_the_job_once_it_is_needed() {
+    let mut job = moved_while_doing("leave");
+    job.wait_for_warning("/left on the disk of a lost machine");
+    fs::write(job.path("stop"), "").unwrap();
+    assert_halts(job, &["it needs", "/left"]);
+}
+
+#[test]
+fn another_file_of_the_same_name_is_not_taken_for_it() {
+    let mut job = doing("hold");
+    fs::copy(job.pause_rank(1).path("held"), job.path("copy")).unwrap();
+    fs::rename(job.path("copy"), job.path("held")).unwrap();
+    job.kill_machines(&["m1"]);
+    assert_halts(job, &["/held open", "replaced"]);
+}
+
+#[test]
+fn an_open_file_that_another_process_renamed_is_found() {
+    let mut job = doing("hold");
+    fs::rename(job.path("held"), job.path("rotated")).unwrap();
+    job.kill_machines(&["m1"]).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!(fs::read(outcome.file("rotated")).unwrap(), vec![b'm'; outcome.rounds()]);
+}
+
+#[test]
+fn a_shared_mapping_is_reported_at_once_and_halts_a_replay() {
+    let mut job = doing("map");
+    job.wait_for_warning("/held through a shared mapping").kill_rank(1);
+    assert_halts(job, &["/held through a shared mapping"]);
+}
+
+#[test]
+fn a_lock_that_was_waited_for_is_reported_at_once_and_halts_a_replay() {
+    let mut job = doing("lock");
+    job.wait_for_warning("waits for a lock on").kill_rank(1);
+    assert_halts(job, &["held a lock on", "/held"]);
+}
+
+#[test]
+fn a_socket_is_reported_before_any_checkpoint() {
+    let mut job = doing("socket");
+    job.wait_for_warning("network socket");
+    job.stop();
+}
+
+#[test]
+fn threads_that_take_turns_with_a_file_are_reported_and_replayed() {
+    let mut job = doing("thread");
+    job.wait_for_warning("/held from a second thread").kill_machines(&["m1"]).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!(fs::read(outcome.file("held")).unwrap(), vec![b't'; outcome.rounds()]);
+}
+
+#[test]
+fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
+    let mut job = Job::init(FIVE, &Program::new("limits.c", "read"));
+    let provide = |job: &Job, byte: u8| {
+        fs::write(job.path("draft"), vec![byte; 4 << 20]).unwrap();
+        fs::set_permissions(job.path("draft"), fs::Permissions::from_mode(0o444)).unwrap();
+        fs::rename(job.path("draft"), job.path("input")).unwrap();
+    };
+    provide(&job, 1);
+    job.start_nodes(5).attach().wait_for_line("under way").kill_rank(1).wait_for_recovery();
+    provide(&job, 2);
+    job.kill_rank(1);
+    assert_halts(job, &["/input is not what it was"]);
+}

@@ -1,0 +1,77 @@
+/* Rank 1 does one thing that tests the limits of replay. Then all pass messages round, until there is
+ * a file called `stop`. */
+#include "testing.h"
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+static uint64_t digest;
+static int held = -1;
+
+static void *write_in_thread(void *unused) {
+    REQUIRE(write(held, "t", 1) == 1, "the thread cannot write");
+    return unused;
+}
+
+static void read_whole(const char *path) {
+    static uint64_t words[1 << 20];
+    FILE *file = fopen(path, "r");
+    REQUIRE(file, "%s cannot be opened", path);
+    for (size_t count; (count = fread(words, 8, 1 << 20, file)) > 0;)
+        for (size_t at = 0; at < count; at++) digest = mix(digest, words[at]);
+    fclose(file);
+}
+
+static void begin(const char *what) {
+    if (!strcmp(what, "read")) return read_whole("input");
+    if (!strcmp(what, "visit")) {
+        REQUIRE(mkdir("inside", 0777) == 0 && chdir("inside") == 0, "the directory cannot be entered");
+        while (access("../go", F_OK) != 0) usleep(1000);
+        REQUIRE(chdir("..") == 0 && rmdir("inside") == 0, "the directory cannot be removed");
+    }
+    if (!strcmp(what, "leave")) return (void)fclose(fopen("left", "w"));
+    held = open("held", O_CREAT | O_RDWR, 0666);
+    if (!strcmp(what, "map")) {
+        REQUIRE(ftruncate(held, 4096) == 0, "the file cannot be extended");
+        *(char *)mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, held, 0) = 1;
+    } else if (!strcmp(what, "lock")) {
+        REQUIRE(lockf(held, F_LOCK, 0) == 0, "the file cannot be locked");
+    } else if (!strcmp(what, "socket")) {
+        struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+        REQUIRE(bind(socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address) == 0, "there is no socket");
+    }
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "hold|thread|lose|visit|leave|read|map|lock|socket");
+    if (rank == 1) begin(argv[1]);
+    if (rank == 1 && !strcmp(argv[1], "lose")) {
+        /* It tells nobody of this write, so nothing has made it last. */
+        REQUIRE(write(held, "cached", 6) == 6, "the file cannot be written");
+        printf("written at %f\n", MPI_Wtime());
+        fflush(stdout);
+        while (access("stop", F_OK) != 0) usleep(1000);
+        held = -1;
+    }
+    long round = 0;
+    for (int goes_on = 1; goes_on; round++) {
+        if (held >= 0 && !strcmp(argv[1], "thread")) {
+            pthread_t thread;
+            pthread_create(&thread, NULL, write_in_thread, NULL);
+            pthread_join(thread, NULL);
+        } else if (held >= 0) {
+            REQUIRE(write(held, "m", 1) == 1, "the file cannot be written");
+        }
+        digest = pass_round(digest);
+        usleep(2000);
+        if (rank == 0 && round == 20) puts("under way"), fflush(stdout);
+        goes_on = access("stop", F_OK) != 0;
+        MPI_Bcast(&goes_on, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    }
+    if (rank == 1 && !strcmp(argv[1], "leave")) read_whole("left");
+    if (rank == 0) printf("RESULT after %ld\n", round);
+    MPI_Finalize();
+}

@@ -1,0 +1,17 @@
+//! A machine that is another computer, as far as a rank can tell.
+
+use crate::{Job, repository};
+use std::process::Command;
+
+impl Job {
+    /// Like `start_node`. The new machine has another boot id, and its monotonic clocks are `ahead` by
+    /// so many seconds. A rank therefore takes this computer's disk for another's.
+    pub fn start_node_elsewhere(&mut self, name: &str, ahead: i64) -> &mut Job {
+        let node = self.workspace.regrow(&format!("node job --name {name}"));
+        let mut command = Command::new(repository().join("tests/programs/elsewhere.sh"));
+        command.arg(ahead.to_string()).arg(node.get_program()).args(node.get_args());
+        command.envs(node.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        self.nodes.push(self.workspace.spawn(name, command.current_dir(self.path("."))));
+        self
+    }
+}
