@@ -36,3 +36,11 @@ fn on_seven_ranks() {
 fn on_sixteen_ranks() {
     every_program_passes("-n 16 --machines 5");
 }
+
+#[test]
+fn other_threads_may_call_wtime_while_a_rank_communicates_and_replays() {
+    let program = Program::new("timing_threads.c", "3000");
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1s", &program);
+    job.wait_for_checkpoints(1).wait_for_line("done 40%").kill_machines(&["m1"]);
+    job.finish().assert_passed();
+}

@@ -119,7 +119,14 @@ pub fn get_processor_name(name: OutText, len: Out) -> Result<()> {
 }
 
 pub fn wtime() -> f64 {
-    if phase() == Phase::Unstarted { 0.0 } else { regrow_rank::seconds() }
+    if phase() == Phase::Unstarted {
+        return 0.0;
+    }
+    // Models time their OpenMP loops with this whatever level they asked for. Receipts for those
+    // readings would fall among the main thread's in an order that timing decides.
+    let is_racing =
+        THREAD_LEVEL.load(Relaxed) < THREAD_SERIALIZED && MAIN_THREAD.load(Relaxed) != this_thread();
+    if is_racing { regrow_rank::unrecorded_seconds() } else { regrow_rank::seconds() }
 }
 
 pub fn wtick() -> f64 {

@@ -26,6 +26,7 @@ mod time;
 
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
+pub use time::now_for_any_thread;
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;

@@ -62,6 +62,11 @@ pub fn seconds() -> f64 {
     with(|runtime| runtime.look_outside(|session| session.job_time())).as_secs_f64()
 }
 
+/// The same clock with no receipt, for a thread that may run beside the one that calls in.
+pub fn unrecorded_seconds() -> f64 {
+    regrow_outside::now_for_any_thread().as_secs_f64()
+}
+
 /// Copies `payload` into the sender log. The send is then complete.
 pub fn send(address: Address, payload: &[u8]) {
     with(|runtime| runtime.send(address, payload, false));

@@ -9,7 +9,7 @@ mod timeline;
 
 pub use deadlines::wait;
 pub use readings::Clocks;
-pub use timeline::{freeze, thaw};
+pub use timeline::{freeze, now_for_any_thread, thaw};
 
 use crate::Session;
 use crate::session::Question;
