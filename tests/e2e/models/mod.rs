@@ -1,8 +1,10 @@
 //! Programs that we did not write, run without privilege. `docs/third-party-tests.md` describes them.
 
+mod hdf5;
 mod mpi4py;
 mod netpipe;
 mod scalapack;
+mod veros;
 
 use regrow_tests::{cores, repository};
 use std::panic::{RefUnwindSafe, catch_unwind};

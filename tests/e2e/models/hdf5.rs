@@ -1,0 +1,47 @@
+//! Debian's parallel HDF5, which netCDF-4 is built on, over Regrow's MPI-IO.
+
+use super::source;
+use regrow_tests::{Outcome, Program, User, succeed};
+use std::process::Command;
+
+const OPTIONS: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 500ms";
+
+fn series(user: &User, steps: u32) -> Program {
+    let flags = succeed(Command::new("pkg-config").args(["--cflags", "--libs", "hdf5-mpich"]));
+    let mut mpicc = Command::new("mpicc.mpich");
+    mpicc.arg(source("parallel_hdf5.c")).args(flags.split_whitespace());
+    succeed(mpicc.args(["-o", "series"]).current_dir(user.home()));
+    Program { path: user.home().join("series"), args: steps.to_string() }
+}
+
+/// What a reader that knows nothing of MPI finds in the file.
+fn contents(directory: &std::path::Path) -> String {
+    succeed(Command::new("ncdump").arg("series.h5").current_dir(directory))
+}
+
+fn checked_contents(outcome: Outcome) -> String {
+    outcome.assert_regrow_ran_unprivileged();
+    outcome.assert_passed();
+    contents(&outcome.file("."))
+}
+
+#[test]
+fn it_writes_what_it_writes_under_mpich() {
+    let user = User::with_regrow();
+    let series = series(&user, 3);
+    user.run_under_mpich(3, &series, user.home());
+    let outcome = user.run("-n 3 --machines 5", &series, &[]).finish();
+    assert!(checked_contents(outcome) == contents(user.home()), "the files differ");
+}
+
+#[test]
+fn its_file_is_the_same_after_losing_two_machines() {
+    let user = User::with_regrow();
+    let series = series(&user, 100);
+    let undisturbed = checked_contents(user.run(OPTIONS, &series, &[]).finish());
+
+    let mut job = user.run(OPTIONS, &series, &[]);
+    job.wait_for_checkpoints(1).wait_for_line("done 20%");
+    job.kill_machines(&["m0", "m3"]).wipe_store("m0").wipe_store("m3");
+    assert!(checked_contents(job.finish()) == undisturbed, "the files differ");
+}
