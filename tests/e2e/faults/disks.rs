@@ -62,8 +62,9 @@ fn a_slow_disk_and_a_hung_one_stop_no_checkpoint_and_no_recovery() {
 
 #[test]
 fn a_machine_that_hangs_reading_its_spilled_log_is_replaced() {
+    // A log spills only while its receiver has less than the budget, so that is above any window.
     let mut cluster =
-        at("transfer", &format!("{SEVEN} --log-memory 4MiB --log-spill 64MiB --checkpoint-every 1h"));
+        at("transfer", &format!("{SEVEN} --log-memory 16MiB --log-spill 64MiB --checkpoint-every 1h"));
     cluster.wait_to_see("rank 0 to spill", |status| status.ranks[0].spilled_bytes > 16 << 20);
     cluster.expect_to_lose(&["m0"]).hang_disk("m0", &[DiskCall::Read]);
     go_on_to_the_end(cluster);
