@@ -51,7 +51,7 @@ small stand-ins, written to the same contracts.
 
 ## Bugs that it found
 
-Each has a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/rules.rs`, except the fifth, which
+The first six have a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/rules.rs`, except the fifth, which
 `--real-control --marathon` looks for.
 
 1. **Replay did not end at a repeated miss.** The rank and its daemon may both record one missed poll. The second receipt stayed at
@@ -65,16 +65,12 @@ Each has a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/ru
    group with an entry of its own, which carries that news to a majority.
 6. **A job could finish with a wrong answer after a divergence.** A rank had exited, and was restarted with a sender whose replay differed.
    The job ended on the old exit, before the new incarnation could notice. Now it waits for a restarted rank to exit again.
-
-## Still open
-
-Both need a program that breaks the rules, by depending on something that is not recorded. `--diverging --seeds 0..60000` met them in 9 runs.
-
-- **It can still hang** (4 runs; `--diverging --seed 13851`). A replay writes fewer bytes than its receiver has, and then waits, for an
-  acknowledgement or a recorded delivery, before it needs any new receipt. Nothing tells that from a slow, faithful replay. The cure is
-  to record how much a rank has sent among its receipts.
-- **Its output can be a splice of two histories** (5 runs; `--diverging --seed 24756`). The difference shows only on stdout, and no
-  console answers between the restart and the exit, so nothing compares the two. The console could, when it reads what was left for it.
+7. **A diverged replay could still hang** (4 of 60,000 runs with `--diverging`). It wrote fewer bytes than its receiver had, and then waited
+   for a recorded delivery. Nothing told that from a slow, faithful replay. Receipts now include a tally of the sends before them.
+8. **Output could be a splice of two histories** (5 of those runs). The difference showed only on stdout, and no console answered between
+   the restart and the exit. The digest of stdout is now a receipt, saved before the output is released, so the check needs no console.
+9. **Recovery gave up on a lossy link.** With one holder left, it tried a failed fetch again only every 3 s, and eight failures in a row
+   used up its patience. It now passes a holder over for long only if another can stand in.
 
 ## Where the simulator was wrong
 
@@ -84,6 +80,8 @@ Both need a program that breaks the rules, by depending on something that is not
 - A partition may cost a rank k replicas at once while the rank lives. If it crashes before it has new ones, the job halts, though the
   machines would have come back. That is more than k-1 failures, and waiting instead would stall every rank that lost those loggers.
 - A rank that cannot start on the only machine left halts the job.
+- The real daemon reads all that a pipe holds at once. The stand-in passed on each line apart, which with a receipt for each swamped
+  links that carry 30 bytes at a time.
 
 ## How sharp it is
 

@@ -84,6 +84,9 @@ impl fmt::Display for What {
             }
             What::RankCaughtUp { rank, .. } => write!(f, "rank {rank} has caught up"),
             What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
+            What::RedundancyRestored { can_lose: 0 } => {
+                write!(f, "the repair is done, but too few machines are left to survive another loss")
+            }
             What::RedundancyRestored { can_lose } => {
                 write!(f, "redundancy is restored: any {can_lose} more machines may fail")
             }

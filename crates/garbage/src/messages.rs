@@ -38,7 +38,7 @@ pub fn message_samples() -> Vec<Vec<u8>> {
     let payload = Message::Payload { from: LIFE, to: Destination::Stdout, at: ORIGIN };
     vec![
         encode(&(payload, "tide")),
-        encode(&Message::Sealed { by: LIFE, receipts, checkpoint: None }),
+        encode(&Message::Sealed { by: LIFE, receipts, checkpoint: None, durable: None }),
         vec![0; 40],
     ]
 }

@@ -55,6 +55,8 @@ pub enum Message {
         by: Life,
         receipts: Option<ReceiptLog>,
         checkpoint: Option<CheckpointId>,
+        /// The latest that it has been told is durable. This is only for counting.
+        durable: Option<CheckpointId>,
     },
     /// Asks a sealed logger for some of the receipts that `writer` left, from `at`.
     Read {

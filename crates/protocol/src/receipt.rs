@@ -1,6 +1,6 @@
 //! Receipts: the record of everything that timing decided for a rank, in the order it was decided.
 
-use crate::Rank;
+use crate::{Mark, Rank};
 use serde::{Deserialize, Serialize};
 
 /// Counts the calls in which a rank waited, polled or looked outside.
@@ -36,6 +36,27 @@ pub enum Receipt {
         call: Call,
         outcome: Outcome,
     },
+    /// The sends that the rank had begun before the receipts that follow. A replay that makes
+    /// others has diverged, even if it then waits for a message that can no longer come.
+    Sent(Tally),
+    /// Where the rank's stdout had got to. The daemon makes this receipt before it releases any
+    /// output, so that replay can be checked even while no console is there to ask.
+    Printed(Mark),
+}
+
+/// How many sends a rank has begun, and a digest of their destinations and envelopes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tally {
+    pub count: u64,
+    pub digest: u16,
+}
+
+impl Tally {
+    pub fn add(&mut self, words: [u64; 4]) {
+        let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        let hash = mix(words.into_iter().fold(self.digest.into(), mix), 0);
+        (self.count, self.digest) = (self.count + 1, hash as u16);
+    }
 }
 
 /// What a call answered, where it could have answered otherwise.

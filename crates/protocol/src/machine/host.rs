@@ -13,7 +13,7 @@ use crate::message::{Message, Pressure};
 use crate::rank::{Capture, Report};
 use crate::receipt::Receipt;
 use crate::roster::Proposal;
-use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Time};
+use crate::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -78,6 +78,8 @@ pub struct Host {
     period: u128,
     deliveries: u64,
     deliveries_saved: u64,
+    /// The end of its stdout.
+    printed: Mark,
     /// Set while the rank waits for a lease: when the loggers were last asked for one, or zero.
     effect: Option<Time>,
     /// When every lease of an earlier incarnation has run out, with slack for clocks that drift.
@@ -86,7 +88,7 @@ pub struct Host {
 
 impl Host {
     pub fn start(life: Life, inheritance: Inheritance, cx: &mut Context<impl World>) -> Option<Host> {
-        let Inheritance { checkpoint, base, receipts } = inheritance;
+        let Inheritance { checkpoint, durable, base, receipts } = inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
         let adopted =
@@ -97,9 +99,16 @@ impl Host {
             return None;
         }
 
-        let to_replay =
-            Receipt::all(script).filter(|(receipt, _)| matches!(receipt, Receipt::Delivery { .. }));
-        let deliveries = manifest.map_or(0, |manifest| manifest.deliveries) + to_replay.count() as u64;
+        let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
+        for (receipt, _) in Receipt::all(script) {
+            match receipt {
+                Receipt::Delivery { .. } => deliveries += 1,
+                Receipt::Printed(mark) if mark.position > printed.position => printed = mark,
+                _ => {}
+            }
+        }
+        let stdout = manifest
+            .and_then(|manifest| manifest.tails.iter().find(|tail| tail.stream == Destination::Stdout));
         let exit = manifest.and_then(|manifest| manifest.exit);
         let mut host = Host {
             life,
@@ -108,7 +117,7 @@ impl Host {
             log: SenderLog::new(life, manifest.map_or(&[], |manifest| &manifest.tails), cx),
             incoming: Incoming::new(life, manifest.map_or(&[], |manifest| &manifest.taken), cx),
             saving: Saving::new(life, base, receipts),
-            storing: Storing::new(life, number),
+            storing: Storing::new(life, durable),
             set: 0,
             unsettled: false,
             replaying: life.incarnation > 0,
@@ -117,9 +126,14 @@ impl Host {
             period: period(cx),
             deliveries,
             deliveries_saved: 0,
+            printed: stdout
+                .map_or(Mark::START, |tail| cx.world.digest(life.rank, tail.stream, tail.base, tail.end)),
             effect: None,
             sole_from: if life.incarnation == 0 { Time::ZERO } else { cx.now + super::LEASE * 5 / 4 },
         };
+        if printed != Mark::START {
+            host.log.expect_printed(printed);
+        }
         host.handle_roster(cx);
         host.hold(Held::Deliveries(deliveries));
         if let Some((id, manifest)) = adopted {
@@ -234,6 +248,10 @@ impl Host {
     }
 
     pub fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
+        if to == Destination::Stdout && cx.config.protected {
+            self.printed = cx.world.digest(self.life.rank, to, self.printed, self.printed.position + len);
+            self.saving.append(&Receipt::Printed(self.printed));
+        }
         match self.log.append(to, len, cx) {
             Ok(end) => self.hold(Held::Bytes { to, end }),
             Err(diverged) => self.halt_if(Some(diverged), cx),
@@ -257,7 +275,7 @@ impl Host {
             return self.disown(cx);
         }
         let Capture { taken, unreplayed, deliveries } = capture;
-        let receipts = self.saving.end() - unreplayed;
+        let receipts = if unreplayed > 0 { self.saving.inherited() - unreplayed } else { self.saving.end() };
         self.capturing = false;
         self.store(
             Manifest { receipts, deliveries, taken, tails: self.log.tails(), image_len, exit: None },
@@ -348,7 +366,8 @@ impl Host {
         cx.config.protected
             && self.stage == Stage::Running
             && !self.storing.is_busy()
-            && capture.unreplayed <= if self.replaying { self.saving.end() - previous } else { 0 }
+            && capture.unreplayed
+                <= if self.replaying { self.saving.inherited().saturating_sub(previous) } else { 0 }
             && capture.deliveries <= self.deliveries
             && self.incoming.could_have_taken(&capture.taken)
     }

@@ -23,7 +23,7 @@ use crate::rank::{Capture, Report};
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
 use host::Host;
-use recovery::{Inheritance, Progress, Recovery};
+use recovery::{Answer, Inheritance, Progress, Recovery};
 use replica::{Batch, Replica};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -187,7 +187,8 @@ impl Machine {
                 Some(_) => {}
                 None if cx.roster.end.is_some() => {}
                 None if life.incarnation == 0 => {
-                    let nothing = Inheritance { checkpoint: None, base: ORIGIN, receipts: Vec::new() };
+                    let nothing =
+                        Inheritance { checkpoint: None, durable: 0, base: ORIGIN, receipts: Vec::new() };
                     self.tenants.insert(rank, (life, Tenant::start(life, nothing, cx)));
                 }
                 None => {
@@ -254,8 +255,8 @@ impl Machine {
         match (self.tenants.get_mut(&rank), message, peer) {
             (Some((_, Tenant::Hosted(host))), ..) => host.handle_message(peer, message, body, cx),
             (Some((life, Tenant::Recovering(recovery))), message, Peer::Machine(from)) => match *message {
-                Message::Sealed { by, receipts, checkpoint } if by == *life => {
-                    recovery.handle_sealed(from, receipts, checkpoint);
+                Message::Sealed { by, receipts, checkpoint, durable } if by == *life => {
+                    recovery.handle_sealed(from, Answer { receipts, checkpoint, durable });
                 }
                 Message::Excerpt { by, writer, at } if by == *life => {
                     recovery.handle_excerpt(from, writer, at, body, cx)

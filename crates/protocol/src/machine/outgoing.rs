@@ -115,6 +115,14 @@ impl Outgoing {
         Ok(self.written)
     }
 
+    /// Makes replay reproduce the stream up to `mark`, unless it has to reach further already.
+    pub fn expect(&mut self, mark: Mark) {
+        if mark.position > self.accounted {
+            self.accounted = mark.position;
+            self.expected = Some(mark);
+        }
+    }
+
     pub fn release(&mut self, end: u64) {
         self.released = end;
     }
@@ -143,10 +151,7 @@ impl Outgoing {
         self.confirmed = self.confirmed.max(received);
         self.sent = if want.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
         self.limit = self.limit.max(want.limit);
-        if received > self.accounted {
-            self.accounted = received;
-            self.expected = Some(want.received);
-        }
+        self.expect(want.received);
         if want.covered.position > self.covered.position {
             self.covered = want.covered;
         }
@@ -170,6 +175,10 @@ impl Outgoing {
     /// Transmits what has been released, as far as the receiver allows.
     pub fn ship(&mut self, cx: &mut Context<impl World>) {
         let Some(receiver) = self.receiver else { return };
+        // A line cannot be taken back, and unlike a rank, a console can wait for the check.
+        if self.to == Destination::Stdout && self.is_behind() {
+            return;
+        }
         self.sent = self.sent.max(self.base.position);
         while self.sent < self.released.min(self.limit) {
             let end = self.released.min(self.limit).min(self.sent + cx.config.limits.piece);

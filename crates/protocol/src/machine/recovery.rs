@@ -17,12 +17,14 @@ const RETRY: Duration = Duration::from_millis(200);
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a fetch runs before another holder is asked as well.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a member that let us down is passed over.
+/// How long a member that let us down is passed over, if another can stand in for it.
 const PASSED_OVER: Duration = Duration::from_secs(3);
 
 /// All that the new incarnation starts from.
 pub struct Inheritance {
     pub checkpoint: Option<(CheckpointId, Manifest)>,
+    /// How many checkpoints are known to have become durable. The one above may not have.
+    pub durable: u64,
     pub base: u64,
     /// The receipts from `base`, which is at or before the checkpoint.
     pub receipts: Vec<u8>,
@@ -35,9 +37,10 @@ pub enum Progress {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Answer {
-    receipts: Option<ReceiptLog>,
-    checkpoint: Option<CheckpointId>,
+pub struct Answer {
+    pub receipts: Option<ReceiptLog>,
+    pub checkpoint: Option<CheckpointId>,
+    pub durable: Option<CheckpointId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -79,13 +82,8 @@ impl Recovery {
         }
     }
 
-    pub fn handle_sealed(
-        &mut self,
-        from: MachineId,
-        receipts: Option<ReceiptLog>,
-        checkpoint: Option<CheckpointId>,
-    ) {
-        self.answers.entry(from).or_insert(Answer { receipts, checkpoint });
+    pub fn handle_sealed(&mut self, from: MachineId, answer: Answer) {
+        self.answers.entry(from).or_insert(answer);
     }
 
     /// Says whether this is the checkpoint to start from.
@@ -214,7 +212,15 @@ impl Recovery {
         if !(base..=base + receipts.len() as u64).contains(&start) {
             return Progress::Hopeless("its saved receipts do not continue its checkpoint".to_string());
         }
-        Progress::Done(Inheritance { checkpoint, base, receipts })
+        // No checkpoint is taken before the one before it is durable.
+        let before = checkpoint.as_ref().map_or(0, |(id, _)| id.number - 1);
+        let durable = self
+            .answers
+            .values()
+            .filter_map(|answer| answer.durable)
+            .map(|id| id.number)
+            .fold(before, u64::max);
+        Progress::Done(Inheritance { checkpoint, durable, base, receipts })
     }
 
     /// The greatest claim that can be had, and who makes it, this machine first. `None` while a
@@ -224,9 +230,19 @@ impl Recovery {
         claim: impl Fn(&Answer) -> Option<T>,
         cx: &Context<impl World>,
     ) -> Option<(Option<T>, Vec<MachineId>)> {
+        self.choose_passing_over(PASSED_OVER, &claim, cx)
+            .or_else(|| self.choose_passing_over(RETRY, &claim, cx))
+    }
+
+    fn choose_passing_over<T: Ord + Copy>(
+        &self,
+        passed_over: Duration,
+        claim: impl Fn(&Answer) -> Option<T>,
+        cx: &Context<impl World>,
+    ) -> Option<(Option<T>, Vec<MachineId>)> {
         let is_usable = |member: MachineId| {
             !cx.roster.is_lost(member)
-                && self.failed.get(&member).is_none_or(|&(at, _)| cx.now >= at + PASSED_OVER)
+                && self.failed.get(&member).is_none_or(|&(at, _)| cx.now >= at + passed_over)
         };
         let usable = || self.answers.iter().filter(|&(&member, _)| is_usable(member));
         let best = usable().filter_map(|(_, answer)| claim(answer)).max();

@@ -121,7 +121,7 @@ impl Replica {
         let best = self.logs.iter().rfind(|(_, log)| log.supersedes());
         let receipts = best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.span.base });
         let checkpoint = self.checkpoints.keys().next_back().copied();
-        cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint }, &[]);
+        cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint, durable: self.durable }, &[]);
     }
 
     pub fn handle_read(

@@ -59,6 +59,11 @@ impl Saving {
         self.span.base + self.log.len() as u64
     }
 
+    /// Where the receipts that this incarnation replays end.
+    pub fn inherited(&self) -> u64 {
+        self.span.inherited
+    }
+
     pub fn saved(&self) -> u64 {
         self.saved
     }

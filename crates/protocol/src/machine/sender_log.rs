@@ -26,6 +26,14 @@ impl SenderLog {
         SenderLog { life, streams, stirred: Vec::new(), pressure: Pressure::None }
     }
 
+    /// Makes replay print again what an earlier incarnation printed up to `mark`.
+    pub fn expect_printed(&mut self, mark: Mark) {
+        let stdout = self.stream(Destination::Stdout);
+        if mark.position > stdout.tail().end {
+            stdout.expect(mark);
+        }
+    }
+
     pub fn tails(&self) -> Vec<Tail> {
         self.streams.values().map(Outgoing::tail).collect()
     }

@@ -66,7 +66,7 @@ pub struct Storing {
     members: Arc<[MachineId]>,
     latest: Option<Latest>,
     durable: Option<CheckpointId>,
-    /// The number of the checkpoint that this incarnation started from.
+    /// How many of its predecessors' checkpoints became durable.
     inherited: u64,
     inquired: Option<Time>,
     turn: usize,

@@ -6,7 +6,7 @@ use super::script::Script;
 use super::{
     Address, Answer, Buffer, Capture, HowMany, Pattern, Port, Query, Recalled, Report, Request, Stall, Status,
 };
-use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, is_glance};
+use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -39,6 +39,9 @@ pub struct Engine<B> {
     missed: Option<Call>,
     /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
     told_of_miss: Call,
+    sends: Tally,
+    /// Whether a send has begun since the last receipt.
+    has_sent: bool,
     /// Acknowledgements that have their receipt, and go into the log before anything else.
     acknowledgements: VecDeque<Sending>,
     throttled: BTreeSet<Rank>,
@@ -55,6 +58,8 @@ impl<B: Buffer> Engine<B> {
             call: ORIGIN,
             missed: None,
             told_of_miss: 0,
+            sends: Tally::default(),
+            has_sent: false,
             acknowledgements: VecDeque::new(),
             throttled: BTreeSet::new(),
             unmatched_limit,
@@ -88,6 +93,8 @@ impl<B: Buffer> Engine<B> {
 
     pub fn start_send(&mut self, address: Address, len: usize, synchronous: bool) -> Sending {
         let Address { to, context, tag } = address;
+        self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
+        self.has_sent = true;
         let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode();
         Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
     }
@@ -99,6 +106,9 @@ impl<B: Buffer> Engine<B> {
         sending: &mut Sending,
         payload: &[u8],
     ) -> Result<(), Stall> {
+        if self.is_replaying() && self.script.contradicts(self.sends) {
+            return Err(Stall::Diverged("it made other sends than it did the first time"));
+        }
         self.record_misses(port);
         if sending.append(port, payload) { Ok(()) } else { self.await_room(port) }
     }
@@ -369,6 +379,10 @@ impl<B: Buffer> Engine<B> {
                 }
                 Some(Receipt::Missed { through }) if through < self.call || through == self.told_of_miss => {}
                 Some(Receipt::Decided { call, .. }) if call < self.call && is_glance(call) => {}
+                Some(Receipt::Sent(tally)) if tally.count > self.sends.count => {
+                    return Ok(Some(Missing::Call));
+                }
+                Some(Receipt::Sent(_) | Receipt::Printed(_)) => {}
                 Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),
                 Some(_) => break,
                 None => {
@@ -460,7 +474,7 @@ impl<B: Buffer> Engine<B> {
 
     fn report_matches(&mut self, port: &mut impl Port) {
         if !self.mailbox.receipts.is_empty() {
-            self.record_misses(port);
+            self.record_preceding(port);
             self.mailbox.receipts.drain(..).for_each(|receipt| port.report(Report::Receipt(receipt)));
         }
         if let Some(source) = self.mailbox.drawn_from.take().filter(|source| self.throttled.contains(source))
@@ -470,13 +484,21 @@ impl<B: Buffer> Engine<B> {
     }
 
     fn record(&mut self, port: &mut impl Port, receipt: Receipt) {
-        self.record_misses(port);
+        self.record_preceding(port);
         port.report(Report::Receipt(receipt));
     }
 
     fn miss(&mut self, port: &mut impl Port) {
         (self.missed, self.told_of_miss) = (Some(self.call), self.call);
         port.missed(self.call);
+    }
+
+    fn record_preceding(&mut self, port: &mut impl Port) {
+        // A miss that is still unrecorded came after the latest send.
+        if std::mem::take(&mut self.has_sent) {
+            port.report(Report::Receipt(Receipt::Sent(self.sends)));
+        }
+        self.record_misses(port);
     }
 
     fn record_misses(&mut self, port: &mut impl Port) {

@@ -74,10 +74,11 @@ pub struct Mailbox<B> {
     pub drawn_from: Option<Rank>,
 }
 
-/// Why a recorded delivery cannot be made yet.
+/// Why the next receipt cannot be replayed yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Missing {
-    Receive,
+    /// The program has yet to post a receive, or to make a send.
+    Call,
     Message,
 }
 
@@ -182,7 +183,7 @@ impl<B: Buffer> Mailbox<B> {
         receive: u64,
     ) -> Result<Option<Missing>, Stall> {
         if receive >= self.next_receive {
-            return Ok(Some(Missing::Receive));
+            return Ok(Some(Missing::Call));
         }
         if !self.has_arrived(source, sequence) {
             return Ok(Some(Missing::Message));

@@ -1,6 +1,6 @@
 //! The receipts that a restarted rank has yet to replay.
 
-use crate::receipt::{Call, Receipt, is_glance};
+use crate::receipt::{Call, Receipt, Tally, is_glance};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Script {
@@ -9,11 +9,13 @@ pub struct Script {
     head: usize,
     /// No receipt between `head` and here concerns the current call or a later one.
     scout: usize,
+    /// Likewise, for the tally of the current send or a later one.
+    tally_scout: usize,
 }
 
 impl Script {
     pub fn new(bytes: Vec<u8>) -> Script {
-        Script { bytes, head: 0, scout: 0 }
+        Script { bytes, ..Script::default() }
     }
 
     pub fn remaining(&self) -> usize {
@@ -39,12 +41,28 @@ impl Script {
         self.scout = self.scout.max(self.head);
         loop {
             match self.at(self.scout)? {
-                (Receipt::Delivery { .. }, next) => self.scout = next,
+                (Receipt::Delivery { .. } | Receipt::Sent(_) | Receipt::Printed(_), next) => {
+                    self.scout = next
+                }
                 (Receipt::Missed { through }, next) if through < call => self.scout = next,
                 (Receipt::Decided { call: made, .. }, next) if made < call && is_glance(made) => {
                     self.scout = next
                 }
                 (receipt, _) => return Some(receipt),
+            }
+        }
+    }
+
+    /// Whether the first execution had made other sends, when it had made as many.
+    pub fn contradicts(&mut self, sends: Tally) -> bool {
+        self.tally_scout = self.tally_scout.max(self.head);
+        loop {
+            match self.at(self.tally_scout) {
+                Some((Receipt::Sent(tally), _)) if tally.count >= sends.count => {
+                    return tally.count == sends.count && tally != sends;
+                }
+                Some((_, next)) => self.tally_scout = next,
+                None => return false,
             }
         }
     }

@@ -6,7 +6,7 @@ use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::receipt::Call;
-use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
+use regrow_protocol::{Destination, Mark, Rank};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -19,6 +19,8 @@ pub struct Stream {
     pub freed: u64,
     /// How far the daemon has been told of it.
     pub announced: u64,
+    /// The mark at `start`.
+    pub base: Mark,
 }
 
 #[derive(Debug, Default)]
@@ -43,8 +45,9 @@ pub struct Link {
 }
 
 impl Stream {
-    pub fn new(start: u64, bytes: Vec<u8>) -> Stream {
-        Stream { start, freed: start, announced: start + bytes.len() as u64, bytes }
+    pub fn new(base: Mark, bytes: Vec<u8>) -> Stream {
+        let start = base.position;
+        Stream { start, base, freed: start, announced: start + bytes.len() as u64, bytes }
     }
 
     pub fn read(&self, range: Range<u64>) -> &[u8] {
@@ -70,7 +73,7 @@ impl Link {
     }
 
     pub fn stream(&mut self, to: Destination) -> &mut Stream {
-        self.streams.entry(to).or_insert_with(|| Stream::new(ORIGIN, Vec::new()))
+        self.streams.entry(to).or_insert_with(|| Stream::new(Mark::START, Vec::new()))
     }
 
     pub fn has_mail(&self) -> bool {

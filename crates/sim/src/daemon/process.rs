@@ -57,8 +57,7 @@ impl Process {
     pub fn start(life: Life, node: Node, from: Option<&Checkpoint>, script: &[u8], env: &mut Env) -> Process {
         let scenario = &env.scenario;
         let tails = from.iter().flat_map(|from| from.manifest.tails.iter().zip(&from.tails));
-        let streams =
-            tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base.position, bytes.clone())));
+        let streams = tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base, bytes.clone())));
         let taken = from.map_or_else(|| vec![ORIGIN; scenario.workload.ops.len()], |from| from.taken.clone());
         let mut process = Process {
             life,

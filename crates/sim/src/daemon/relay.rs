@@ -95,8 +95,13 @@ impl Daemon {
             if let Some(through) = note.filter(|_| is_new && !env.has(Bug::ForgetMisses)) {
                 self.pass(life, RankEvent::Report(Report::Receipt(Receipt::Missed { through })), env);
             }
-            for (to, bytes) in output {
-                self.pass(life, RankEvent::Appended { to, len: bytes.len() as u64 }, env);
+            // Like the real daemon, which reads all that a pipe holds at once.
+            for to in [Destination::Stdout, Destination::Stderr] {
+                let len =
+                    output.iter().filter(|part| part.0 == to).map(|(_, bytes)| bytes.len() as u64).sum();
+                if len > 0 {
+                    self.pass(life, RankEvent::Appended { to, len }, env);
+                }
             }
         } else if let Some(event) = link.events.pop_front() {
             if let RankEvent::Captured { .. } = event {
@@ -120,6 +125,10 @@ impl Daemon {
                 let stream = self.here.process(life).expect("it has just appended").link.stream(to);
                 let at = stream.announced;
                 stream.announced += len;
+                if to == Destination::Stdout {
+                    let mark = stream.base.after(&stream.bytes[..(stream.announced - stream.start) as usize]);
+                    env.observe(Fact::Receipt { life, receipt: &Receipt::Printed(mark) });
+                }
                 env.observe(Fact::Appended { life, to, at, bytes: stream.read(at..at + len) });
             }
             _ => {}
