@@ -71,6 +71,10 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
    the restart and the exit. The digest of stdout is now a receipt, saved before the output is released, so the check needs no console.
 9. **Recovery gave up on a lossy link.** With one holder left, it tried a failed fetch again only every 3 s, and eight failures in a row
    used up its patience. It now passes a holder over for long only if another can stand in.
+10. **A sender adopted a replaced receiver, and the job hung** (1 run in a million). A rank that had been cut off greeted a restarted
+    sender before that one had a stream to it. The stream was made after the roster that would have corrected it.
+11. **A checkpoint taken during replay could hide a divergence** (1 of 100,000 with `--diverging`). Trimming took the receiver's digest
+    for the stream's own. The two are now compared first.
 
 ## Where the simulator was wrong
 
@@ -82,6 +86,7 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
 - A rank that cannot start on the only machine left halts the job.
 - The real daemon reads all that a pipe holds at once. The stand-in passed on each line apart, which with a receipt for each swamped
   links that carry 30 bytes at a time.
+- A congested rank and its daemon woke each other without pause, which used up a run's allowance of events.
 
 ## How sharp it is
 

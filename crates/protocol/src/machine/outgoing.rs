@@ -133,7 +133,11 @@ impl Outgoing {
         want: &Want,
         cx: &mut Context<impl World>,
     ) -> Result<(), Diverged> {
-        if want.incarnation < self.receiver_incarnation {
+        // A stream that is newer than the roster has not been told who its receiver is.
+        let is_replaced = |rank| cx.roster.has_replaced(Life { rank, incarnation: want.incarnation });
+        if want.incarnation < self.receiver_incarnation
+            || matches!(self.to, Destination::Rank(rank) if is_replaced(rank))
+        {
             return Ok(());
         }
         self.answered = true;
@@ -231,6 +235,14 @@ impl Outgoing {
             }
         }
         let base = if self.covered.position <= self.written { self.covered } else { self.checked };
+        // The next checkpoint will start from this digest, which must not hide a difference so far.
+        if self.is_behind()
+            && (self.base.position + 1..=self.written).contains(&self.covered.position)
+            && self.to != Destination::Stderr
+            && cx.world.digest(self.from.rank, self.to, self.base, base.position) != base
+        {
+            return Err(Diverged);
+        }
         if base.position > self.base.position {
             self.base = base;
             if self.checked.position < base.position {

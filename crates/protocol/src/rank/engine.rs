@@ -110,7 +110,7 @@ impl<B: Buffer> Engine<B> {
             return Err(Stall::Diverged("it made other sends than it did the first time"));
         }
         self.record_misses(port);
-        if sending.append(port, payload) { Ok(()) } else { self.await_room(port) }
+        if sending.append(port, payload) { self.replay(port).map(drop) } else { self.await_room(port) }
     }
 
     pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {

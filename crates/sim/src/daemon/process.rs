@@ -131,7 +131,8 @@ impl Process {
         if self.program.progress() > before {
             env.observe(Fact::Advanced);
         }
-        if self.relay.has_news(&self.link) {
+        // A daemon that has found the rank congested comes back to it by itself.
+        if self.relay.has_news(&self.link) && !self.is_held_up {
             self.call_daemon(env);
         }
     }
