@@ -75,6 +75,7 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
     sender before that one had a stream to it. The stream was made after the roster that would have corrected it.
 11. **A checkpoint taken during replay could hide a divergence** (1 of 100,000 with `--diverging`). Trimming took the receiver's digest
     for the stream's own. The two are now compared first.
+12. **A diverged replay could hang on a synchronous send** (1 of 300,000 with `--diverging`), the one wait that needed no receipt. It has one now.
 
 ## Where the simulator was wrong
 
@@ -87,6 +88,7 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
 - The real daemon reads all that a pipe holds at once. The stand-in passed on each line apart, which with a receipt for each swamped
   links that carry 30 bytes at a time.
 - A congested rank and its daemon woke each other without pause, which used up a run's allowance of events.
+- The real daemon records a missed poll before a rank's exit. The stand-in did not.
 
 ## How sharp it is
 

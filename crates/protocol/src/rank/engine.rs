@@ -146,14 +146,17 @@ impl<B: Buffer> Engine<B> {
                 Some(Receipt::Acknowledged { call }) => call <= self.call,
                 _ => false,
             };
-            if !bound && let Some(done) = self.mailbox.requests.collect(request) {
-                return Ok(done);
+            if !bound && let Some((status, buffer)) = self.mailbox.requests.collect(request) {
+                if buffer.is_none() && !status.cancelled {
+                    self.pass_synchronous_send(port)?;
+                }
+                return Ok((status, buffer));
             }
             let needs_receipts = bound || self.mailbox.requests.posted(request).is_some();
             if self.is_replaying() && needs_receipts && missing != Some(Missing::Message) {
                 return Err(OTHER_CALLS);
             }
-            if !self.is_replaying() && needs_receipts {
+            if !self.is_replaying() && !self.mailbox.requests.is_filling(request) {
                 self.break_new_ground(port);
             }
             self.take_or_stall(port, None)?;
@@ -395,6 +398,17 @@ impl<B: Buffer> Engine<B> {
             self.script.pop();
         }
         Ok(None)
+    }
+
+    /// Timing decided nothing here. But without a receipt, a replay that has diverged and waits for an
+    /// acknowledgement that will never come would look just like a faithful one.
+    fn pass_synchronous_send(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        self.told_of_miss = self.call;
+        if self.is_replaying() {
+            return self.replay(port).map(drop);
+        }
+        self.record(port, Receipt::Missed { through: self.call });
+        Ok(())
     }
 
     fn break_new_ground(&mut self, port: &mut impl Port) {

@@ -67,6 +67,10 @@ impl<B> Requests<B> {
         matches!(self.get(request), State::Complete { .. })
     }
 
+    pub fn is_filling(&self, request: Request) -> bool {
+        matches!(self.get(request), State::Filling { .. })
+    }
+
     /// The number and pattern of a receive that has no message yet.
     pub fn posted(&self, request: Request) -> Option<(u64, Pattern)> {
         match *self.get(request) {

@@ -107,6 +107,9 @@ impl Daemon {
             if let RankEvent::Captured { .. } = event {
                 process.must_capture = false;
                 process.wake(State::Captured, env);
+            } else if let (RankEvent::Exited(_), Some(through)) = (&event, link.note) {
+                // As in the real daemon: the exit code may depend on a missed poll.
+                self.pass(life, RankEvent::Report(Report::Receipt(Receipt::Missed { through })), env);
             }
             self.pass(life, event, env);
         } else {
