@@ -76,14 +76,16 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
 11. **A checkpoint taken during replay could hide a divergence** (1 of 100,000 with `--diverging`). Trimming took the receiver's digest
     for the stream's own. The two are now compared first.
 12. **A diverged replay could hang on a synchronous send** (1 of 300,000 with `--diverging`), the one wait that needed no receipt. It has one now.
+    The first attempt let a replaying rank pass that wait without making the receipt, and 1 run in 2,000,000 halted for nothing.
+13. **Machines that were only cut off were given up while they held all k copies of a running rank's state** (2 runs in 2,300,000). If the
+    rank crashed before it had new replicas, the job halted. At first the checker excused this. Now the job waits for such machines, and
+    goes on without them only after `--wait-for-machines`.
 
 ## Where the simulator was wrong
 
 - A partition has two sides. If the voters go with the machines that were cut off, the others are the ones that get replaced.
 - With real consensus, a failure that the job has not noticed costs one of `can_lose`, even if that machine holds nothing yet. It may be
   about to become a voter.
-- A partition may cost a rank k replicas at once while the rank lives. If it crashes before it has new ones, the job halts, though the
-  machines would have come back. That is more than k-1 failures, and waiting instead would stall every rank that lost those loggers.
 - A rank that cannot start on the only machine left halts the job.
 - The real daemon reads all that a pipe holds at once. The stand-in passed on each line apart, which with a receipt for each swamped
   links that carry 30 bytes at a time.

@@ -84,21 +84,24 @@ impl Ledger {
         let (silent, overdue) = self.silent_and_overdue(silence);
         silent != *self.suspects
             || self.waiting == overdue.is_empty()
-            || (self.waiting && (silence.expired || self.obstacle(&silent).is_none()))
+            || (self.waiting
+                && (silence.expired || self.obstacle(&silent).is_none() && !self.would_expose(&silent)))
     }
 
     pub(super) fn judge(&mut self, silence: &Silence) {
         let (silent, overdue) = self.silent_and_overdue(silence);
-        let obstacle = if overdue.is_empty() || !self.protected { None } else { self.obstacle(&silent) };
+        let is_at_stake = !overdue.is_empty() && self.protected;
+        let obstacle = if is_at_stake { self.obstacle(&silent) } else { None };
+        let must_wait = obstacle.is_some() || is_at_stake && !silence.expired && self.would_expose(&silent);
         let names: Vec<String> = silent.iter().map(|&id| self.roster.name(id).to_owned()).collect();
         let has_changed = silent != *self.suspects;
         self.suspects = Arc::new(silent);
-        let was_waiting = std::mem::replace(&mut self.waiting, obstacle.is_some());
+        let was_waiting = std::mem::replace(&mut self.waiting, must_wait);
         match obstacle {
             Some(report) if silence.expired => self.halt(report),
-            Some(_) if was_waiting && !has_changed => {}
-            Some(_) => self.record(What::Waiting { machines: names }),
-            None => {
+            _ if must_wait && was_waiting && !has_changed => {}
+            _ if must_wait => self.record(What::Waiting { machines: names }),
+            _ => {
                 if was_waiting {
                     self.record(What::WaitOver);
                 }

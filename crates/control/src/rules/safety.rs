@@ -31,6 +31,16 @@ impl Ledger {
         margin as u32
     }
 
+    /// Whether giving up the `silent` would leave a rank that is running with no way to be recovered,
+    /// until it has new replicas. They may come back, so that is worth waiting for, but not halting for.
+    pub(super) fn would_expose(&self, silent: &BTreeSet<MachineId>) -> bool {
+        let is_kept = |id| !self.roster.is_lost(id);
+        self.roster.ranks.iter().flat_map(|rank| &rank.sets).any(|set| {
+            set.is_readable(self.k, is_kept)
+                && !set.is_readable(self.k, |id| is_kept(id) && !silent.contains(&id))
+        })
+    }
+
     /// The report to halt with, if the job cannot go on without the lost machines and the `silent`.
     pub(super) fn obstacle(&self, silent: &BTreeSet<MachineId>) -> Option<String> {
         if !self.protected {

@@ -83,6 +83,7 @@ impl<B: Buffer> Engine<B> {
     pub fn capture(&mut self, port: &mut impl Port) -> Result<Capture, Stall> {
         // What is taken now, its sender may free.
         self.drain(port, 16 * PIECES_PER_POLL)?;
+        self.replay(port)?;
         self.record_misses(port);
         Ok(Capture {
             taken: self.mailbox.taken(),
@@ -139,15 +140,18 @@ impl<B: Buffer> Engine<B> {
         port: &mut impl Port,
         request: Request,
     ) -> Result<(Status, Option<B>), Stall> {
+        let is_send = self.mailbox.requests.is_send(request);
         loop {
             let missing = self.progress(port)?;
             let bound = match self.script.next_bound(self.call) {
                 Some(Receipt::Decided { call, .. }) if call <= self.call => return Err(OTHER_CALLS),
                 Some(Receipt::Acknowledged { call }) => call <= self.call,
+                // Its receipt is still to be made, which only a live rank can do.
+                None => is_send && self.is_replaying(),
                 _ => false,
             };
             if !bound && let Some((status, buffer)) = self.mailbox.requests.collect(request) {
-                if buffer.is_none() && !status.cancelled {
+                if is_send {
                     self.pass_synchronous_send(port)?;
                 }
                 return Ok((status, buffer));

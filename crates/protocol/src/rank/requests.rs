@@ -67,6 +67,13 @@ impl<B> Requests<B> {
         matches!(self.get(request), State::Complete { .. })
     }
 
+    pub fn is_send(&self, request: Request) -> bool {
+        match self.get(request) {
+            State::Complete { status, buffer } => buffer.is_none() && !status.cancelled,
+            state => matches!(state, State::Unacknowledged),
+        }
+    }
+
     pub fn is_filling(&self, request: Request) -> bool {
         matches!(self.get(request), State::Filling { .. })
     }

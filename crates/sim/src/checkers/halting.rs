@@ -2,10 +2,8 @@
 
 use super::{Common, Fact, Verdict, ensure};
 use crate::workload::Op;
-use regrow_protocol::Life;
 use regrow_protocol::machine::Exit;
-use regrow_protocol::roster::{End, ReplicaSet};
-use std::collections::BTreeSet;
+use regrow_protocol::roster::End;
 
 const HALTED: i32 = 70;
 const SEGMENTATION_FAULT: i32 = 128 + 11;
@@ -13,9 +11,6 @@ const SEGMENTATION_FAULT: i32 = 128 + 11;
 #[derive(Default)]
 pub struct Halting {
     was_partitioned: bool,
-    crashed: BTreeSet<Life>,
-    /// A partition has cost a rank k of its replicas at once, and it crashed before it had new ones.
-    crashed_unprotected: bool,
     /// If so, a rank that cannot start on that machine has nowhere to go.
     has_one_machine: bool,
 }
@@ -24,20 +19,13 @@ impl Halting {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             Fact::Partitioned => self.was_partitioned = true,
-            Fact::Crashed(life) => drop(self.crashed.insert(life)),
             Fact::Decided(roster) if self.was_partitioned => {
                 self.has_one_machine = roster.machines.values().filter(|machine| !machine.lost).count() == 1;
-                self.crashed_unprotected |= self.crashed.iter().any(|life| {
-                    let placement = &roster.ranks[life.rank as usize];
-                    let is_lost = |set: &ReplicaSet| !set.is_readable(common.k(), |id| !roster.is_lost(id));
-                    placement.incarnation == life.incarnation + 1
-                        && placement.sets.iter().any(|set| set.writer == life.incarnation && is_lost(set))
-                });
             }
             Fact::Ended(end) => {
                 let is_homeless = self.has_one_machine
                     && end.is_some_and(|end| end.report.contains("could not be started"));
-                judge(end, common.is_beyond_limits || self.crashed_unprotected || is_homeless, common)?;
+                judge(end, common.is_beyond_limits || is_homeless, common)?;
             }
             _ => {}
         }
