@@ -35,7 +35,7 @@ pub fn sender_log(mut bytes: &[u8]) {
     let mut ends = [ORIGIN; 4];
     while let Ok(((to, span, frees), rest)) = postcard::take_from_bytes::<(u8, Span, bool)>(bytes) {
         bytes = rest;
-        log.tend(&mut link, &SPILLER, Time::ZERO);
+        log.tend(&mut link, &SPILLER, Time::ZERO, || 0);
         let (end, to) = (&mut ends[usize::from(to % 4)], Rank::from(to % 4));
         if log.appended(to, span).is_err() {
             return;
