@@ -105,3 +105,10 @@ fn rounding_modes_threads_and_open_files_come_back_on_another_machine() {
     job.wait_for_checkpoints(so_far + 1).kill_machines(&["m0", "m4"]).wipe_store("m0").wipe_store("m4");
     job.finish().assert_same_as(&program.mpich_answer(6));
 }
+
+#[test]
+fn uninitialised_memory_in_messages_is_the_same_on_replay() {
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 2s", &Program::new("leavings.c", "4000"));
+    job.wait_for_checkpoints(1).wait_for_line("done 50%").kill_rank(2);
+    job.finish().assert_passed();
+}

@@ -10,10 +10,12 @@ mod heap;
 mod link;
 mod recorder;
 mod runtime;
+mod stack;
 mod start;
 mod turn;
 
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
+pub use stack::apart;
 
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_protocol::receipt::Outcome;

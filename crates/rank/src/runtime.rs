@@ -81,7 +81,7 @@ pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
 fn in_turn<T>(_turn: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
     // SAFETY: this thread has the turn, which it cannot take twice.
     let runtime = unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start);
-    let result = action(runtime);
+    let result = crate::stack::apart(|| action(runtime));
     if let Some(daemon) = runtime.link.daemon() {
         daemon.wake_daemon();
     }

@@ -14,10 +14,10 @@ pub fn call(name: &'static str, owner: Owner, implementation: impl FnOnce() -> R
 
 #[inline(always)]
 pub fn anytime(name: &'static str, owner: Owner, implementation: impl FnOnce() -> Result<()>) -> i32 {
-    match implementation() {
+    regrow_rank::apart(|| match implementation() {
         Ok(()) => SUCCESS,
         Err(error) => error::raise(name, owner, error),
-    }
+    })
 }
 
 #[cold]

@@ -8,6 +8,8 @@ use std::arch::naked_asm;
 /// The x87, SSE, AVX and AVX-512 registers, and the room that `xsave` needs for them.
 const VECTOR_STATE: u32 = 0xe7;
 const VECTOR_ROOM: usize = 3072;
+/// What `divert` uses of the program's stack, before it moves to the library's own.
+const FRAME_ROOM: usize = 1536;
 
 /// Sets the zero flag if the caller has to make the system call after all. Otherwise rax is its result.
 #[unsafe(naked)]
@@ -39,10 +41,17 @@ pub unsafe extern "C" fn entry() {
         "mov eax, {state}",
         "xsave64 [rsp]",
         "call {divert}",
-        "movzx ecx, al",
+        "movzx r11d, al",
         "xor edx, edx",
         "mov eax, {state}",
         "xrstor64 [rsp]",
+        // What was left on the program's stack here differs between the first time and replay.
+        "lea rdi, [rsp - {frames}]",
+        "lea rcx, [rbp - 56]",
+        "sub rcx, rdi",
+        "xor eax, eax",
+        "rep stosb",
+        "mov ecx, r11d",
         "lea rsp, [rbp - 56]",
         "pop rax", "pop rdi", "pop rsi", "pop rdx", "pop r10", "pop r8", "pop r9",
         "pop rbp",
@@ -54,6 +63,7 @@ pub unsafe extern "C" fn entry() {
         count = const route::NUMBERS,
         watched = sym WATCHED,
         futex = const libc::SYS_futex,
+        frames = const FRAME_ROOM,
         room = const VECTOR_ROOM,
         state = const VECTOR_STATE,
         divert = sym divert,

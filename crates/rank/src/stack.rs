@@ -1,0 +1,58 @@
+//! The library's own stack, apart from the program's.
+//!
+//! What Regrow leaves behind on a stack or in registers depends on timing, and on whether it is
+//! replaying. Programs send uninitialised local arrays and the padding of structures, and would pick
+//! those leavings up. Replay would then send other bytes, and the job would halt for nothing.
+
+use crate::turn::Turn;
+use std::arch::asm;
+use std::cell::UnsafeCell;
+
+/// The program's callbacks and signal handlers run here too. Pages that are never touched cost nothing.
+const SIZE: usize = 64 << 20;
+
+#[repr(C, align(4096))]
+struct Stack(UnsafeCell<[u8; SIZE]>);
+
+// SAFETY: only the thread that has `TURN` runs on it.
+unsafe impl Sync for Stack {}
+
+static STACK: Stack = Stack(UnsafeCell::new([0; SIZE]));
+static TURN: Turn = Turn::new();
+
+/// Runs `action` on the library's stack, or where it is if this thread or another is there already.
+#[inline]
+pub fn apart<T>(action: impl FnOnce() -> T) -> T {
+    let Some(_turn) = TURN.try_take() else { return action() };
+    // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
+    let result = unsafe { psm::on_stack(STACK.0.get().cast(), SIZE, action) };
+    clear_scratch_registers();
+    result
+}
+
+/// The program may save these on its stack without having used them.
+#[inline]
+fn clear_scratch_registers() {
+    // SAFETY: each block writes only registers that any call may, and only those that the processor has.
+    unsafe {
+        if is_x86_feature_detected!("avx512vl") {
+            asm!(
+                ".irp n, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31",
+                "vpxord xmm\\n, xmm\\n, xmm\\n",
+                ".endr",
+                clobber_abi("C"),
+                options(nomem, nostack),
+            );
+        }
+        asm!(
+            ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+            "pxor xmm\\n, xmm\\n",
+            ".endr",
+            ".irp r, eax, ecx, edx, esi, edi, r8d, r9d, r10d, r11d",
+            "xor \\r, \\r",
+            ".endr",
+            clobber_abi("C"),
+            options(nomem, nostack),
+        );
+    }
+}

@@ -1,0 +1,29 @@
+# Uninitialised memory in messages
+
+**Decision:** the library keeps off the program's heap and stack, and clears scratch registers as it returns.
+
+## The problem
+
+Replay is checked against a digest of what was sent the first time. Real programs send bytes that they never wrote: the
+corners of a halo, the padding of a structure. Veros does, and at first its replay halted as diverged although its answer was
+right. Those bytes hold whatever was there before, and if that was Regrow's, it depends on timing and on whether the rank is replaying.
+
+Not checking was no option, since the digest is what stands between an unrecorded clock and a wrong answer.
+
+## What it took
+
+`tests/programs/leavings.c` sends 16 KiB of untouched stack and heap in each round. One rank is killed after a checkpoint.
+
+| Step | Replay |
+|---|---|
+| A heap of the library's own | diverges, though this is enough for Veros |
+| And its own stack, for the engine alone | diverges |
+| And that stack from each MPI entry point on; scratch registers cleared; the frame of a diverted system call wiped | agrees |
+
+The last three went in together, so which of them is needed was not measured. The wrong guess was that only the engine's frames
+depend on timing. The bindings hold addresses from a heap that they share with it, and a diverted call saves every vector register.
+
+## What is left
+
+Killed before its first checkpoint, the same program still diverges. A new process has a new stack canary and pointer guard,
+and copies of them lie about on its stack. The job halts with a report. A checkpoint at `MPI_Init` would nearly close that window.
