@@ -16,7 +16,14 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
+| [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
+| [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
+| [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
+| [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
+| [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
+| [Fuzzing](fuzzing.md) | every decoder is fed garbage |
+| [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |

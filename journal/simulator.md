@@ -81,6 +81,9 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
     rank crashed before it had new replicas, the job halted. At first the checker excused this. Now the job waits for such machines, and
     goes on without them only after `--wait-for-machines`.
 
+After these, seeds 0 to 2,000,000 broke no promise, nor did 300,000 with `--diverging` (at commit 23bd874, in about a minute on 80 cores).
+Bugs 9 to 13 are held by seeds alone, and only a run of that size finds them.
+
 ## Where the simulator was wrong
 
 - A partition has two sides. If the voters go with the machines that were cut off, the others are the ones that get replaced.
