@@ -63,9 +63,9 @@ threads in one process, with encrypted sockets on loopback and a roster of 4,096
 
 ## Limits
 
-- One bad link between two machines that others can reach gets neither replaced. Ranks that talk across it
-  wait until it heals.
-- Only the member thread is watched. A daemon whose other threads hang still answers.
+- Gossip replaces neither end of one bad link between machines that others can reach. The data path reports such a link
+  itself: see [Breaking real jobs](fault-testing.md).
+- Only the member thread is watched from outside. A daemon whose courier hangs has to notice that itself, and exit.
 - A firewall that rejects, rather than drops, looks like a dead daemon: a machine behind it is replaced in
   under a second, if the job can do without it.
 - Without a quorum nothing can be decided, so each machine waits the whole `--wait-for-machines`, even if the

@@ -1,0 +1,56 @@
+# Breaking real jobs
+
+The simulator checks the protocol. It cannot see what the kernel, the allocator or a disk does to a daemon, so every fault
+is also made to happen to real processes: once each in `tests/e2e/faults`, and at random in `tests/chaos`.
+
+## How the faults are made
+
+| Fault | How | What was not used |
+|---|---|---|
+| power loss, cuts, resets | each job has its own user and network namespace, and nftables drops or resets by address | killing alone: the kernel closes the connections, which is the easy case |
+| full disk | a 4 KiB tmpfs in the daemon's mount namespace | |
+| hung or slow disk | a preloaded library blocks the store's reads, writes, syncs or deletions on a lock that the test holds | `fsfreeze` needs root, and cannot pick one stage of a checkpoint |
+| other libraries | a bind mount that one machine sees | |
+
+No fault test races its job. The program stays at the chosen moment, or goes on and on, until the test makes a file.
+
+## Results
+
+All on one machine of 32 cores, shared with builds and other tests at a load average of 60 to 280. The long runs kept their
+stores in memory (`TMPDIR=/dev/shm`), after other work had saturated the disk and once filled it. `make test` uses the disk.
+
+@RESULTS@
+
+## What was found
+
+| Found by | What was wrong | Now |
+|---|---|---|
+| a cut between two machines | Both answered the voters, so neither was lost, and the job stalled for ever. Likewise with TCP alone blocked, or only large packets | After 10 s of failed connections the end with more bad links is replaced. If neither can go, the job halts after `--wait-for-machines` |
+| a hung read of spilled log | The member thread went on answering for a daemon that did nothing | A watchdog ends a daemon whose courier has used no CPU time for 15 s. A busy one is left alone |
+| random faults, seed 1 | Once the last founder had gone, no machine could join | Joiners also greet the addresses announced in the job directory, or the one given with `--via` |
+| reading the code for the library test | Libraries were compared only by a restore, so not before the first checkpoint, and three unfit machines halted a job that had a fit one | The program and its libraries are part of a machine's platform, which placement follows |
+| two silent vaults, three times over | The patience for a vault was twice the time that the last checkpoint took, waits for silent vaults included. It grew until no checkpoint was made for over 70 s | It follows the time of the deposit that succeeded, and the vault that failed last is tried last |
+| `mpiexec -n 4 --log-memory 4MiB seq 10000000`, once 60 s instead of 3 | The console synced on every turn and received nothing meanwhile, so it took 1 MiB a rank for each sync. With 300 ms added to each sync it had not finished after 100 s and 304 syncs | It receives for as long as the last sync took: 4.5 s and 6 syncs |
+| endurance | One daemon grew from 8 to 54 MiB, because glibc kept the blocks of finished vault threads in their arenas | Fixed thresholds for `mmap` and trimming: 7 MiB |
+| endurance | Its descriptors rose from 30 to 110, with knocks on silent machines that the kernel repeats for two minutes | Knocks are closed after 2 s, and calls to a vault after 10 |
+| endurance | A deposit from a lost machine kept its thread and partial file for 60 s | Transfers end when their machine is lost |
+
+A replayed hello from a daemon that the roster has forgotten does not oust its successor, because joins are ordered by the
+daemon's start. `crates/control/tests/rules.rs` holds that.
+
+## False alarms, and checks that were replaced
+
+- Two runs lost a paused daemon for no reason. It had been sent SIGHUP when the shell that started the run in the
+  background exited. The driver now says how a daemon ended. Start a long run in the foreground, or with `setsid`.
+- A run of 2,615 faults gave up on seed 43 at step 18,500 of 20,000. It was still printing: `REGROW_TEST_PATIENCE` had been
+  lowered from 600 to 70. The run above starts with that seed.
+- The endurance run first required one machine's store to stay level. That follows its share of the copies, which changes
+  with placement. Now the total must stay level, and no file may outlive five losses, which found the partial files above.
+- With the disk saturated, memory and disk are about double while deposits queue. A run of 30 losses, during which other
+  work saturated it, failed the check for that reason.
+
+## Limits
+
+- A link that connects and is then always *reset* before a frame gets through is not counted as bad.
+- A courier that spins for ever is not noticed. Only one that is blocked is.
+- A replayed hello under a name that nobody holds adds a machine that does not exist, until it is found silent.
