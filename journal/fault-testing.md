@@ -16,10 +16,37 @@ No fault test races its job. The program stays at the chosen moment, or goes on 
 
 ## Results
 
-All on one machine of 32 cores, shared with builds and other tests at a load average of 60 to 280. The long runs kept their
+All on one machine of 32 cores, shared with builds and other tests at a load average of 30 to 280. The long runs kept their
 stores in memory (`TMPDIR=/dev/shm`), after other work had saturated the disk and once filled it. `make test` uses the disk.
 
-@RESULTS@
+Both runs below are of commit 764df22, with shorter failure timeouts than the default of 3 s.
+
+    tests/chaos --faults 2000 --jobs 16 --seed 43 --failure-timeout 1000
+
+**2,744 faults in 54 jobs and 663 s, with no violation.** Each job has 6 ranks, and k of 2, 3 or 4. Forty ran `orphans.c`, and
+14 the yardstick with wildcards. Ranks were restarted 1,824 times, never one that had survived.
+
+| Power loss | Crash | Pause | Cut, one way or both | Bad link | Resets | Hung disk | Damaged copies | Rank killed | Console killed |
+|---|---|---|---|---|---|---|---|---|---|
+| 558 | 390 | 279 | 400 | 115 | 116 | 136 | 127 | 536 | 87 |
+
+    tests/chaos --endure 84 --failure-timeout 1500
+
+**One job lost 84 machines and came to the right answer.** `can_lose` was back at 2 after each. Positions start just below
+2^32, so they cross it. The last two columns are the one daemon that lived throughout.
+
+| Loss | Memory of 7 daemons, MiB | Stores, MiB | Descriptors | Its memory, MiB | Its descriptors |
+|---|---|---|---|---|---|
+| 1 | 19.4 | 28.0 | 205 | 2.9 | 29 |
+| 12 | 31.3 | 32.1 | 220 | 5.9 | 32 |
+| 24 | 32.9 | 35.4 | 212 | 6.2 | 34 |
+| 36 | 32.9 | 34.3 | 217 | 6.5 | 36 |
+| 48 | 32.7 | 30.8 | 216 | 6.7 | 34 |
+| 60 | 33.4 | 35.8 | 216 | 6.8 | 36 |
+| 72 | 34.6 | 33.6 | 221 | 7.0 | 37 |
+| 84 | 35.4 | 33.8 | 218 | 7.1 | 37 |
+
+That daemon still gains about 17 KiB a loss. The roster's events and lost machines are the likely cause, and both are bounded.
 
 ## What was found
 
