@@ -42,6 +42,8 @@ fn a_deserted_job_ends_with_the_code_of_the_rank_that_failed() {
     for seed in 0..64 {
         let calm = Scenario::calm(workload.clone(), 2);
         let outcome = Sim::new(Scenario { seed, deliberation: Duration::from_secs(10), ..calm }).run();
-        assert_eq!((outcome.violation, outcome.end.map(|end| end.code)), (None, Some(3)));
+        let end = outcome.end.expect("it ends");
+        assert_eq!((outcome.violation, end.code), (None, 3));
+        assert!(end.report.contains("without calling MPI_Finalize"), "{}", end.report);
     }
 }

@@ -37,6 +37,11 @@ fn what_recovery_finds_on_one_machine_is_copied_before_it_counts() {
     job.fill_disk_of(home);
     partners[1..].iter().for_each(|&partner| _ = job.fill_disk_of(partner));
     job.run_steps(5).start_checkpoint(RECEIVER).run_until(|job| job.holders_of(RECEIVER) == [partners[0]]);
+    // Recovery may go by any three answers. Without these two, the holder's is one of them.
+    let unheard = [partners[2], partners[3]].map(Peer::Machine);
+    job.lose_messages(move |from, _, message| {
+        matches!(message, Message::Sealed { .. }) && unheard.contains(&from)
+    });
     job.crash(RECEIVER).await_incarnation(RECEIVER, 1).run_steps(5);
     assert_eq!(job.count("restarts from a checkpoint"), 1);
     job.lose([home, partners[0]]).heal();

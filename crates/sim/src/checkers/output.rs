@@ -17,7 +17,7 @@ impl Output {
         match *fact {
             Fact::Printed { rank, to, bytes } => self.shown.entry((rank, to)).or_default().extend(bytes),
             Fact::Exited { life, record } => {
-                if common.is_current(life) {
+                if common.is_current(life) || !self.printed.contains_key(&(life.rank, Destination::Stdout)) {
                     self.printed.insert((life.rank, Destination::Stdout), record.stdout.clone());
                 }
                 // Replay is not held to what was said on stderr.
