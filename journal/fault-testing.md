@@ -48,6 +48,10 @@ Both runs below are of commit 764df22, with shorter failure timeouts than the de
 
 That daemon still gains about 17 KiB a loss. The roster's events and lost machines are the likely cause, and both are bounded.
 
+An independent review pointed out that moving the stores to memory after a failed run had made the test easier. So the same 84 losses
+were run again with the stores on disk, beside `make test`, on the build of 8fdc2a6. Everything stayed level: the daemons had 54 MiB at
+loss 20 and 60 MiB at loss 84, and the stores 79 and 73 MiB. What a disk that stays saturated does to those figures has no proven bound.
+
 ## What was found
 
 | Found by | What was wrong | Now |
@@ -61,6 +65,8 @@ That daemon still gains about 17 KiB a loss. The roster's events and lost machin
 | endurance | One daemon grew from 8 to 54 MiB, because glibc kept the blocks of finished vault threads in their arenas | Fixed thresholds for `mmap` and trimming: 7 MiB |
 | endurance | Its descriptors rose from 30 to 110, with knocks on silent machines that the kernel repeats for two minutes | Knocks are closed after 2 s, and calls to a vault after 10 |
 | endurance | A deposit from a lost machine kept its thread and partial file for 60 s | Transfers end when their machine is lost |
+| programs written by an independent tester | A rank whose script piped its stdout (`model \| tee log`) was restored without the pipe, and the log came out short with code 0 | Only the daemon's own pipes count as stdout. Any other is reported, and halts the job if the rank fails |
+| the same | `sysinfo` was not recorded, so printing the free memory halted a replay | It is recorded |
 
 A replayed hello from a daemon that the roster has forgotten does not oust its successor, because joins are ordered by the
 daemon's start. `crates/control/tests/rules.rs` holds that.

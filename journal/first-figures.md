@@ -109,3 +109,17 @@ These are the lines in each second:
   checkpoint is due during that replay, and may be what slows it. That was not tested either.
 
 Not measured: `--cores 20`, the `deep` workload, Regrow's default interval of 30 s, and separate computers.
+
+## After files, clocks and the later checks
+
+`bench/BASELINE` against c78b0dd, alternately, three times each on one 32-core virtual machine:
+
+    bench/desk regrow regrow-off openmpi --steps 70000 --store tmpfs --repeats 1
+
+| Seconds | regrow | regrow-off | openmpi |
+|---|---|---|---|
+| `bench/BASELINE` | 57.9, 41.2, 37.4 | 16.4, 16.9, 15.9 | 19.8, 42.9, 16.3 |
+| c78b0dd | 38.0, 41.0, 37.9 | 24.7, 15.0, 15.4 | 17.7, 18.4, 18.3 |
+
+The host was busy during some runs, and they are all here. Recording files and clocks, the tally of sends and the separate stack
+cost nothing that shows: the median step is 386 us against 382, and the whole run takes 2.07 to 2.23 times Open MPI's.

@@ -35,7 +35,7 @@ could hear but not send; two racks were cut off from the other two for 12 or 20 
 
 ## What they showed
 
-No bug. But steps were slow: 4 ms where the same job takes a fraction of that on one computer, and 5.4 ms (83 ms for the slowest
+No bug. But steps were slow: a median of 4 ms on 4 cores, and 5.4 ms (83 ms for the slowest
 1%) on 2 cores. The machines' network runs on those same cores, and ranks and daemons look for work for 200 us before they sleep.
 That is a guess at the cause, and was not tested.
 

@@ -111,3 +111,21 @@ fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
     job.kill_rank(1);
     assert_halts(job, &["/input is not what it was"]);
 }
+
+#[test]
+fn a_pipe_that_a_script_put_on_stdout_is_reported_and_halts_the_job() {
+    let mut job =
+        Job::run("-n 1 --checkpoint-every 1s", &Program::new("limits.c", "hold").through("pipe.sh"));
+    job.wait_for_warning("a pipe to another process");
+    job.wait_for_checkpoints(1).kill_rank(0);
+    assert_halts(job, &["a pipe to another process"]);
+}
+
+#[test]
+fn a_script_that_is_lost_in_a_restore_is_reported() {
+    let program = Program::new("limits.c", "hold").through("afterwards.sh");
+    let mut job = Job::run("-n 1 --checkpoint-every 1s", &program);
+    job.wait_for_line("under way").wait_for_checkpoints(1).kill_rank(0);
+    job.wait_for_warning("restored without the script");
+    job.stop();
+}

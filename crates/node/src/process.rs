@@ -8,7 +8,7 @@ use regrow_shm::{RankEnd, Record, fd};
 use rustix::event::EventfdFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
@@ -62,6 +62,7 @@ impl Launcher {
         &self,
         job: &Description,
         files: &Inherited,
+        [(stdout, to_stdout), (stderr, to_stderr)]: [(PipeReader, PipeWriter); 2],
         registry: &Registry,
         token: Token,
     ) -> io::Result<Process> {
@@ -111,15 +112,14 @@ impl Launcher {
         };
         // SAFETY: `prepare` makes only system calls, which are safe between fork and exec.
         unsafe { command.pre_exec(prepare) };
-        let mut child = command
+        let child = command
             .process_group(0)
             .stdin(files.input.map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from))
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
+            .stdout(to_stdout)
+            .stderr(to_stderr)
             .spawn()?;
 
-        let pipes: [OwnedFd; 2] =
-            [child.stdout.take().expect("piped").into(), child.stderr.take().expect("piped").into()];
+        let pipes: [OwnedFd; 2] = [stdout.into(), stderr.into()];
         let pidfd = rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let process = Process { child: Some(child), pidfd, inner: None, bell, pipes: pipes.map(File::from) };
         for pipe in &process.pipes {

@@ -80,6 +80,8 @@ impl Tenant {
     ) -> io::Result<Tenant> {
         let job = premises.job;
         let (page_size, pages) = Setup::paging(job.log_memory, job.ranks);
+        let outputs = [io::pipe()?, io::pipe()?];
+        let inode = |pipe: usize| rustix::fs::fstat(&outputs[pipe].0).map(|status| status.st_ino);
         let setup = Setup {
             rank: life.rank,
             incarnation: life.incarnation,
@@ -88,6 +90,8 @@ impl Tenant {
             machine: premises.machine.to_owned(),
             spans_hosts: job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
+            daemon: std::process::id(),
+            outputs: [inode(0)?, inode(1)?],
             page_size,
             pages,
         };
@@ -108,7 +112,7 @@ impl Tenant {
             input: input.as_ref(),
         };
         let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
-        let spawn = || premises.launcher.spawn(job, &inherited, premises.registry, token(life));
+        let spawn = || premises.launcher.spawn(job, &inherited, outputs, premises.registry, token(life));
         let process = (!has_exited).then(spawn).transpose()?;
         Ok(Tenant {
             life,
@@ -257,8 +261,8 @@ impl Tenant {
                 self.enter(Phase::Initialized);
                 self.pid = pid;
                 if self.process.as_mut().is_some_and(|process| process.follow(pid, registry, token(life))) {
-                    let text = "is started by a script that does not `exec` it. If it has to be restored, \
-                                the rest of that script will not run";
+                    let text = "is started by a script that does not `exec` it. If it fails, that script will \
+                                either run again and repeat its own effects, or never run to its end";
                     news.proposals.push(Proposal::Warn { life, text: text.into() });
                 }
             }

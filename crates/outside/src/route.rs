@@ -55,7 +55,7 @@ const fn kind(number: i64) -> Option<Kind> {
             Kind::Identity
         }
         SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
-        SYS_getrandom | SYS_uname => Kind::Machine,
+        SYS_getrandom | SYS_uname | SYS_sysinfo => Kind::Machine,
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Process,
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Process,
         SYS_connect | SYS_bind => Kind::Network,
@@ -117,6 +117,9 @@ pub fn route(call: Syscall) -> Option<Returned> {
 }
 
 fn ask_machine(call: Syscall) -> Option<Returned> {
+    if call.number == SYS_sysinfo {
+        return threads::enter(Patience::Brief, |session| session.observe(call, 0, size_of::<sysinfo>()));
+    }
     if call.number == SYS_uname {
         return threads::enter(Patience::Brief, |session| session.observe(call, 0, size_of::<utsname>()));
     }

@@ -56,6 +56,8 @@ pub struct Runtime {
     milestones: Vec<Record>,
     /// Whether the program has called `MPI_Init`. Before that, another process may yet become the rank.
     has_joined: bool,
+    /// A script stands between this process and its daemon.
+    is_in_script: bool,
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
@@ -125,6 +127,7 @@ impl Runtime {
             ),
             milestones: Vec::new(),
             has_joined: false,
+            is_in_script: false,
             link,
             progress: 0,
             misses_in_a_row: 0,
@@ -162,6 +165,16 @@ impl Runtime {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
         }
         daemon.tell(&Record::Initialized { pid: self.pid });
+        let parent = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get() as u32);
+        let is_in_script = parent != Some(daemon.setup().daemon);
+        if std::mem::replace(&mut self.is_in_script, is_in_script) && !is_in_script {
+            let rank = daemon.setup().rank;
+            daemon.tell(&Record::Warn(format!(
+                "has been restored without the script that started it. What that script would have done \
+                 after rank {rank} ended will not be done"
+            )));
+        }
+        regrow_snapshot::launcher_gave(daemon.setup().outputs);
         self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
     }
 

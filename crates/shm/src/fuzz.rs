@@ -14,6 +14,8 @@ pub fn setup() -> Setup {
         ranks: 4,
         protected: true,
         spans_hosts: false,
+        daemon: 0,
+        outputs: [0; 2],
         machine: String::new(),
         created: Duration::ZERO,
         page_size: 64,

@@ -4,14 +4,17 @@
 //! place, and move it back after the capture.
 
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FileType, Stat, fstat, major, minor};
 
 use crate::sys;
 
 /// The device and inode of each stream, or zeroes.
 static STREAMS: [[AtomicU64; 2]; 3] = [const { [AtomicU64::new(0), AtomicU64::new(0)] }; 3];
+
+static INPUT_IS_FOREIGN: AtomicBool = AtomicBool::new(false);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -38,6 +41,24 @@ pub fn note_streams(streams: Streams) {
     }
 }
 
+/// Says which pipes the launcher really gave as stdout and stderr, by inode, and that it gave none as
+/// stdin. A script in between may have put its own there, and those do not come back.
+pub fn launcher_gave(outputs: [u64; 2]) {
+    for [device, inode] in &STREAMS[1..] {
+        if !outputs.contains(&inode.load(Relaxed)) {
+            device.store(0, Relaxed);
+            inode.store(0, Relaxed);
+        }
+    }
+    INPUT_IS_FOREIGN.store(true, Relaxed);
+}
+
+/// Whether nothing more can ever be read from `fd`.
+fn is_exhausted(fd: RawFd) -> bool {
+    let mut poll = [PollFd::from_borrowed_fd(sys::borrow(fd), PollFlags::IN)];
+    rustix::event::poll(&mut poll, Some(&Timespec::default())).is_ok() && poll[0].revents() == PollFlags::HUP
+}
+
 /// Which of the launcher's streams `fd` is. If the launcher gave the same one twice, `fd`'s own.
 pub fn stream_of(fd: RawFd, status: &Stat) -> Option<u8> {
     let is = |stream: &RawFd| {
@@ -45,7 +66,8 @@ pub fn stream_of(fd: RawFd, status: &Stat) -> Option<u8> {
             (device.load(Relaxed), inode.load(Relaxed)) == (status.st_dev, status.st_ino)
         })
     };
-    [fd, 1, 2, 0].into_iter().find(is).map(|stream| stream as u8)
+    let stream = [fd, 1, 2, 0].into_iter().find(is)?;
+    (stream != 0 || !INPUT_IS_FOREIGN.load(Relaxed) || is_exhausted(fd)).then_some(stream as u8)
 }
 
 /// Files, directories, and the devices that have no state: null, zero, full, random and urandom.

@@ -87,7 +87,10 @@ pub struct RankStatus {
 
 /// The reason to halt with, when replay does not repeat the first execution.
 pub fn diverged(how: &str) -> String {
-    format!("its replay diverged: {how}. The program depends on something that Regrow does not record")
+    format!(
+        "its replay diverged: {how}. The program, or a script around it, depends on something that \
+         Regrow does not record, such as a hardware random number or uninitialised memory. docs/limits.md lists these"
+    )
 }
 
 /// What every part needs while it handles one thing.

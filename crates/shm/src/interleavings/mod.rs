@@ -20,6 +20,8 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             ranks: 1,
             protected: true,
             spans_hosts: false,
+            daemon: 0,
+            outputs: [0; 2],
             machine: String::new(),
             created: Duration::ZERO,
             page_size: 8,

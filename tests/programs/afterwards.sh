@@ -1,0 +1,4 @@
+#!/bin/sh
+# Has more to do after the program.
+"$@"
+: >afterwards
