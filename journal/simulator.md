@@ -82,7 +82,12 @@ The first six have a test in `crates/sim/tests/regressions.rs` or `crates/contro
     goes on without them only after `--wait-for-machines`.
 
 After these, seeds 0 to 2,000,000 broke no promise, nor did 300,000 with `--diverging` (at commit 23bd874, in about a minute on 80 cores).
-Bugs 9 to 13 are held by seeds alone, and only a run of that size finds them.
+Bugs 9 to 13 are held by seeds alone, and only a run of that size finds them. The next million found one more:
+
+14. **`can_lose` overlooked a vote that was on its way.** With four machines left, one died as it was made the fourth voter. The ledger still
+    knew of three, promised that another could fail, and that cost the quorum. It now records learners too, and counts a failed one as a voter.
+15. **A leader that had committed its own removal spun for ever** (`--real-control --marathon --seed 1888`). It stayed in office, had every
+    proposal refused, and made the same one again at once. It now steps down. This showed only as a sweep that did not finish.
 
 ## Where the simulator was wrong
 

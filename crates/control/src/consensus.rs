@@ -214,6 +214,10 @@ impl Consensus {
                     .push((message.to, message.write_to_bytes().expect("a Vec accepts every write")));
             }
         }
+        // A leader may inherit, and commit, its own removal. The crate leaves it in office, refusing every proposal.
+        if self.is_leader() && !self.voters.contains(&self.id()) {
+            self.node.raft.become_follower(self.term(), INVALID_ID);
+        }
         progress
     }
 

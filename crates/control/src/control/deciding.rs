@@ -161,9 +161,13 @@ impl Control {
         let group = self.consensus.as_mut().expect("it leads");
         // A voter follows a change of the group only once it hears that the change is committed. So
         // the ledger, and with it `can_lose`, counts a new voter only after one more entry has told a majority.
-        let is_recorded = self.founding.is_some() || self.history.ledger.voters().elected == group.voters();
+        let is_recorded =
+            self.founding.is_some() || self.history.ledger.voters().are(group.voters(), group.learners());
         if !is_recorded {
-            commands.push(Command::Voters(group.voters().to_vec()));
+            commands.push(Command::Voters {
+                elected: group.voters().to_vec(),
+                learners: group.learners().to_vec(),
+            });
         }
         let review = self.founding.is_none() && is_recorded && std::mem::take(&mut self.agenda.review_voters);
         let change = review.then(|| electing::next_change(&self.history.ledger, group)).flatten();
@@ -180,7 +184,8 @@ impl Control {
 
     fn next_commands(&mut self) -> Vec<Command> {
         if let Some(founding) = &self.founding {
-            let voters = Command::Voters((1..=founding.voters().len() as VoterId).collect());
+            let elected = (1..=founding.voters().len() as VoterId).collect();
+            let voters = Command::Voters { elected, learners: Vec::new() };
             return founding
                 .berths(&self.config)
                 .map_or_else(Vec::new, |berths| vec![Command::Start(berths), voters]);

@@ -40,7 +40,10 @@ pub enum Command {
     Silence(Silence),
     Propose(Proposal),
     /// Records the consensus group's own membership. Without it, `can_lose` ignores the voters.
-    Voters(Vec<VoterId>),
+    Voters {
+        elected: Vec<VoterId>,
+        learners: Vec<VoterId>,
+    },
 }
 
 /// One founder's part in the start.
@@ -137,7 +140,10 @@ impl Ledger {
                 Command::Join { id, machine, born } => self.join(*id, machine, *born),
                 Command::Silence(silence) => self.judge(silence),
                 Command::Propose(proposal) => self.grant(proposal),
-                Command::Voters(voters) => self.voters.elected.clone_from(voters),
+                Command::Voters { elected, learners } => {
+                    self.voters.elected.clone_from(elected);
+                    self.voters.learners.clone_from(learners);
+                }
             }
         }
         if self.degraded && self.roster.end.is_none() && self.is_repaired() {
@@ -159,7 +165,7 @@ impl Ledger {
             }
             Command::Silence(silence) => !self.is_news(silence),
             Command::Propose(proposal) => !self.is_open(proposal),
-            Command::Voters(voters) => *voters == self.voters.elected,
+            Command::Voters { elected, learners } => self.voters.are(elected, learners),
         }
     }
 

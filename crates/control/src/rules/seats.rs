@@ -30,6 +30,8 @@ pub(crate) struct Voters {
     pub wanted: usize,
     /// Those that vote at present. Empty if the rules run without Raft.
     pub elected: Vec<VoterId>,
+    /// Those that may be given a vote at any moment.
+    pub learners: Vec<VoterId>,
     /// Every live machine, whether it votes or not.
     roll: BTreeMap<VoterId, MachineId>,
     latest: VoterId,
@@ -39,7 +41,13 @@ impl Voters {
     pub(super) fn new(k: usize) -> Voters {
         let wanted = voters_for(k);
         // The ids up to `wanted` belong to the founding voters, whether they came or not.
-        Voters { wanted, elected: Vec::new(), roll: BTreeMap::new(), latest: wanted as VoterId }
+        Voters {
+            wanted,
+            elected: Vec::new(),
+            learners: Vec::new(),
+            roll: BTreeMap::new(),
+            latest: wanted as VoterId,
+        }
     }
 
     pub(super) fn enrol(&mut self, machine: MachineId, founding: Option<VoterId>) {
@@ -68,10 +76,17 @@ impl Voters {
         self.elected.iter().filter_map(|&voter| self.machine(voter))
     }
 
+    pub fn are(&self, elected: &[VoterId], learners: &[VoterId]) -> bool {
+        self.elected == elected && self.learners == learners
+    }
+
     /// How many more voters may fail and leave a majority.
     pub(super) fn margin(&self, is_gone: impl Fn(MachineId) -> bool) -> Option<usize> {
         let answering = self.machines().filter(|&machine| !is_gone(machine)).count();
-        (!self.elected.is_empty()).then(|| answering.saturating_sub(self.elected.len() / 2 + 1))
+        // A learner that has failed may have got its vote just before, which makes a majority larger.
+        let has_failed = |&learner: &VoterId| self.machine(learner).is_none_or(&is_gone);
+        let size = self.elected.len() + usize::from(self.learners.iter().any(has_failed));
+        (!self.elected.is_empty()).then(|| answering.saturating_sub(size / 2 + 1))
     }
 
     pub(super) fn are_complete(&self) -> bool {
@@ -137,5 +152,20 @@ impl Ledger {
 
     fn seat_of(&self, machine: MachineId) -> Option<usize> {
         self.seats.iter().position(|&seat| seat == Some(machine))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_learner_that_has_failed_counts_as_a_voter_that_has() {
+        let mut voters = Voters::new(3);
+        (1..=4).for_each(|id| voters.enrol(MachineId(id), Some(id)));
+        (voters.elected, voters.learners) = (vec![1, 2, 3], vec![4]);
+        assert_eq!(voters.margin(|_| false), Some(1));
+        voters.strike(MachineId(4));
+        assert_eq!(voters.margin(|_| false), Some(0));
     }
 }
