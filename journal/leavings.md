@@ -23,6 +23,12 @@ Not checking was no option, since the digest is what stands between an unrecorde
 The last three went in together, so which of them is needed was not measured. The wrong guess was that only the engine's frames
 depend on timing. The bindings hold addresses from a heap that they share with it, and a diverted call saves every vector register.
 
+## Too clean a stack
+
+That broke two of ScaLAPACK's testers, `xssyevr` and `xcheevr`: 105 of 136 cases failed with "IL, IU, VL or VU altered". It looks as if
+they compare uninitialised variables with copies, which fails for a NaN, and as if under MPICH the library's frames happen to
+overwrite that NaN. Each call now zeroes 2 KiB below its caller. That is the same on replay, and they pass again.
+
 ## What is left
 
 Killed before its first checkpoint, the same program still diverges. A new process has a new stack canary and pointer guard,

@@ -11,6 +11,9 @@ use std::cell::UnsafeCell;
 /// The program's callbacks and signal handlers run here too. Pages that are never touched cost nothing.
 const SIZE: usize = 64 << 20;
 
+/// About as deep as a send or a receive goes in another MPI.
+const WIPED: usize = 2048;
+
 #[repr(C, align(4096))]
 struct Stack(UnsafeCell<[u8; SIZE]>);
 
@@ -26,8 +29,16 @@ pub fn apart<T>(action: impl FnOnce() -> T) -> T {
     let Some(_turn) = TURN.try_take() else { return action() };
     // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
     let result = unsafe { psm::on_stack(STACK.0.get().cast(), SIZE, action) };
+    wipe_below();
     clear_scratch_registers();
     result
+}
+
+/// Any other MPI overwrites the stack below its caller, and programs that read uninitialised variables
+/// have come to rely on not finding their own leavings there. Zeroes are the most harmless thing to find.
+#[inline(never)]
+fn wipe_below() {
+    std::hint::black_box(&mut [0u8; WIPED]);
 }
 
 /// The program may save these on its stack without having used them.
