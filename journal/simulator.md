@@ -89,6 +89,8 @@ Bugs 9 to 13 are held by seeds alone, and only a run of that size finds them. Th
 15. **A leader that had committed its own removal spun for ever** (`--real-control --marathon --seed 1888`). It stayed in office, had every
     proposal refused, and made the same one again at once. It now steps down. This showed only as a sweep that did not finish.
 
+At commit cd56102, seeds 0 to 3,000,000 broke no promise, nor did 9,000 with `--real-control --marathon`.
+
 ## Where the simulator was wrong
 
 - A partition has two sides. If the voters go with the machines that were cut off, the others are the ones that get replaced.
