@@ -1,6 +1,6 @@
 //! Files end as they do without failures. Each reference run is unprotected, so nothing in it is diverted.
 
-use regrow_tests::{Job, Outcome, Program, succeed};
+use regrow_tests::{Job, Outcome, Program, User, succeed};
 use std::fs;
 use std::process::Command;
 
@@ -98,9 +98,11 @@ fn open_files_are_still_known_by_name_where_their_inodes_differ() {
 #[test]
 fn netcdf_data_is_identical_after_twenty_random_kills() {
     let coast = |length: &str| Program::coast(&format!("--cells 64 --threads 2 --history out {length}"));
-    let mut job = Job::run(SIX, &coast("--until stop"));
+    let (user, endless) = (User::with_regrow(), coast("--until stop"));
+    let mut job = user.run(SIX, &Program { path: user.copy(&endless.path), ..endless }, &[]);
     job.wait_for_file("out/restart.nc").kill_at_random(20, 4);
     let outcome = job.stop();
+    outcome.assert_regrow_ran_unprivileged();
 
     let tides = outcome.stdout.lines().filter(|line| line.starts_with("hour")).count() / 12;
     outcome.assert_same_files_as(

@@ -86,6 +86,7 @@ impl Job {
     /// `regrow node JOB --name NAME OPTIONS`.
     pub fn start_node(&mut self, name: &str, options: &str) -> &mut Job {
         let mut node = self.workspace.regrow(&format!("node job --name {name} {options}"));
+        crate::user::as_owner_of(&self.workspace.directory, &mut node);
         self.nodes.push(self.workspace.spawn(name, &mut node));
         self
     }

@@ -86,6 +86,13 @@ impl User {
     }
 }
 
+/// A daemon that joins a user's job has to be that user's too.
+pub(crate) fn as_owner_of(directory: &Path, command: &mut Command) {
+    if is_root() && fs::metadata(directory).unwrap().uid() == NOBODY {
+        command.uid(NOBODY).gid(NOBODY);
+    }
+}
+
 impl Outcome {
     /// The job ran without privilege, and its messages went through Regrow's library and no other.
     #[track_caller]
