@@ -1,8 +1,15 @@
 //! `--log-memory` holds, and nothing is dropped or deadlocked to make it hold.
 
 use regrow_tests::{Job, Program};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const MIB: u64 = 1 << 20;
+
+/// Each test of large messages writes gigabytes of checkpoints. Together they only slow each other down.
+fn have_the_disk() -> MutexGuard<'static, ()> {
+    static DISK: Mutex<()> = Mutex::new(());
+    DISK.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Runs `flood`, whose senders each send 50 times the budget. The checkpoint timer is out of the
 /// way, so that it is the filling log that has to ask.
@@ -50,18 +57,21 @@ fn a_sender_that_is_far_ahead_and_its_receiver_can_die_together() {
 
 #[test]
 fn messages_from_nothing_to_four_times_the_budget_arrive_whole() {
+    let _disk = have_the_disk();
     let sizes = Program::new("sizes.c", "64 3");
     Job::run("-n 6 --machines 6 --log-memory 16MiB", &sizes).finish().assert_passed();
 }
 
 #[test]
 fn they_do_so_within_one_machine() {
+    let _disk = have_the_disk();
     let sizes = Program::new("sizes.c", "64 3");
     Job::run("-n 2 --machines 1 --log-memory 16MiB", &sizes).finish().assert_passed();
 }
 
 #[test]
 fn they_do_so_when_a_machine_dies_among_them() {
+    let _disk = have_the_disk();
     let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("sizes.c", "32 10"));
     job.wait_for_line("done 10%").kill_machines(&["m1"]).wipe_store("m1");
     job.finish().assert_passed();
