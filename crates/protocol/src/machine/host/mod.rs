@@ -3,24 +3,24 @@
 //! All that leaves the rank passes through one queue, in the order in which the rank did it, and
 //! waits there until the receipts before it are saved. That queue is the first promise.
 
+mod checkpoints;
+
 use super::incoming::Incoming;
 use super::recovery::Inheritance;
 use super::saving::Saving;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::storing::Storing;
-use super::{Context, Exit, Manifest, Peer, RankStatus, World};
+use super::{Context, Exit, Peer, RankStatus, World};
 use crate::message::{Message, Pressure};
-use crate::rank::{Capture, Report};
+use crate::rank::Report;
 use crate::receipt::Receipt;
 use crate::roster::Proposal;
-use crate::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Time};
+use crate::{CheckpointId, Destination, Life, Mark, ORIGIN, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How long an exited rank waits for a console, before leaving its output in the job's directory.
 const CONSOLE_PATIENCE: Duration = Duration::from_secs(2);
-/// Ranks usually exit together. One that does not takes a last checkpoint after this long.
-const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
 /// How long the others get to follow a rank that exited without `MPI_Finalize`: failing, and not.
 const DESERTION_GRACE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 
@@ -123,7 +123,7 @@ impl Host {
             replaying: life.incarnation > 0,
             on_new_ground: false,
             capturing: false,
-            period: period(cx),
+            period: checkpoints::period(cx),
             deliveries,
             deliveries_saved: 0,
             printed: stdout
@@ -220,10 +220,7 @@ impl Host {
                 self.saving.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
             }
             (Message::Holding { writer, checkpoints }, Peer::Machine(from)) => {
-                if let Some(durable) = self.storing.handle_holding(from, *writer, checkpoints, cx) {
-                    self.saving.trim(&durable);
-                    self.incoming.cover(&durable, cx);
-                }
+                self.handle_holding(from, *writer, checkpoints, cx);
             }
             _ => {}
         }
@@ -268,29 +265,6 @@ impl Host {
 
     pub fn handle_pressure(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
         self.log.set_pressure(pressure, cx);
-    }
-
-    pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
-        if !self.is_possible(&capture, cx) {
-            return self.disown(cx);
-        }
-        let Capture { taken, unreplayed, deliveries } = capture;
-        let receipts = if unreplayed > 0 { self.saving.inherited() - unreplayed } else { self.saving.end() };
-        self.capturing = false;
-        self.store(
-            Manifest { receipts, deliveries, taken, tails: self.log.tails(), image_len, exit: None },
-            cx,
-        );
-    }
-
-    pub fn handle_deposit_failure(
-        &mut self,
-        id: CheckpointId,
-        to: MachineId,
-        reason: &str,
-        cx: &mut Context<impl World>,
-    ) {
-        self.storing.handle_failure(id, to, reason, cx);
     }
 
     pub fn handle_exit(&mut self, exit: Exit, cx: &mut Context<impl World>) {
@@ -347,29 +321,7 @@ impl Host {
             return;
         }
         self.log.remind(cx);
-        self.storing.tick(cx);
-        if self.checkpoint_is_due(cx) {
-            self.checkpoint(cx);
-        }
-        if let Some(reason) = self.storing.hopeless(cx.now, 2 * cx.config.wait_for_machines) {
-            self.halt(
-                format!("its checkpoint cannot be stored on {} machines ({reason})", cx.config.replicas),
-                cx,
-            );
-        }
-    }
-
-    /// A capture comes through memory that the program can overwrite, and senders trim by it.
-    /// One that was not asked for does no harm, unless another is still being stored.
-    fn is_possible(&self, capture: &Capture, cx: &Context<impl World>) -> bool {
-        let previous = self.storing.latest().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
-        cx.config.protected
-            && self.stage == Stage::Running
-            && !self.storing.is_busy()
-            && capture.unreplayed
-                <= if self.replaying { self.saving.inherited().saturating_sub(previous) } else { 0 }
-            && capture.deliveries <= self.deliveries
-            && self.incoming.could_have_taken(&capture.taken)
+        self.tick_checkpoints(cx);
     }
 
     /// Treats a rank that talks nonsense as if its wild pointer had crashed it.
@@ -449,54 +401,6 @@ impl Host {
         }
     }
 
-    fn checkpoint_is_due(&self, cx: &Context<impl World>) -> bool {
-        let latest = self.storing.latest().map(|(_, manifest)| manifest);
-        let receipts = self.saving.end() - latest.map_or(ORIGIN, |manifest| manifest.receipts);
-        self.storing.needs_fresh()
-            || match self.stage {
-                Stage::Running => {
-                    period(cx) > self.period
-                        || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
-                }
-                Stage::Reported { at, .. } => {
-                    cx.now >= at + LAST_CHECKPOINT_AFTER
-                        && latest.is_none_or(|manifest| manifest.exit.is_none())
-                }
-                _ => false,
-            }
-    }
-
-    /// Starts a checkpoint, unless one is under way.
-    fn checkpoint(&mut self, cx: &mut Context<impl World>) {
-        if !cx.config.protected || cx.roster.end.is_some() || self.capturing || self.storing.is_busy() {
-            return;
-        }
-        self.period = period(cx);
-        match self.stage {
-            Stage::Running => {
-                self.capturing = true;
-                cx.world.request_capture(self.life.rank);
-            }
-            // With this a rank that has exited never runs again, and its senders can free everything.
-            Stage::Released { exit, .. } | Stage::Reported { exit, .. } => {
-                let (receipts, deliveries) = (self.saving.end(), self.deliveries);
-                let (taken, tails) = (self.incoming.received(), self.log.tails());
-                self.store(
-                    Manifest { receipts, deliveries, taken, tails, image_len: 0, exit: Some(exit) },
-                    cx,
-                );
-            }
-            Stage::Exiting(_) | Stage::Halted => {}
-        }
-    }
-
-    fn store(&mut self, manifest: Manifest, cx: &mut Context<impl World>) {
-        let id = self.storing.next_id();
-        cx.world.pin(id, &manifest);
-        self.storing.hold(id, manifest);
-        self.hold(Held::Checkpoint);
-    }
-
     fn caught_up(&mut self, cx: &mut Context<impl World>) {
         if std::mem::take(&mut self.replaying) {
             cx.world.propose(Proposal::CaughtUp { life: self.life });
@@ -511,8 +415,4 @@ impl Host {
         };
         self.halt(super::diverged(&format!("what it {what} differs from the first time")), cx);
     }
-}
-
-fn period(cx: &Context<impl World>) -> u128 {
-    cx.now.as_nanos() / cx.config.checkpoint_every.as_nanos().max(1)
 }
