@@ -55,7 +55,19 @@ On the path of a message this costs one test of a flag. The receipt of the sync 
 replay that would write other bytes halts. A write that succeeds has no receipt of its own, so a run of them waits for the loggers once.
 
 Appends, renames and deletions cannot be made twice. Each is announced in a receipt, and a successor that finds no result
-looks at what is there. The two cases in which that is ambiguous are warned of. Random kills seldom fall between a change
+looks at what is there. Another rank may have made the very same change, which at first was only warned of.
+
+| Option | Why not |
+|---|---|
+| Halt whenever the bytes or the name are found | a log that is flushed at every step is in doubt for much of the time |
+| Lock the file from announcement to result | the lock dies with the rank, just when it is needed |
+| Append a unique token, then write over it | one more round trip, and readers see the token |
+| **Each rank writes down its own changes, before and after, in the job directory** | chosen: they are read only in a doubt |
+
+That also showed that a search for `5\n` found the end of another rank's `15\n`. Two ranks that fail together with one copy
+between them still cannot tell whose it is, and halt.
+
+Random kills seldom fall between a change
 and its result, so one test has the kernel send SIGKILL from inside the call (`tests/programs/ambush.c`).
 
 A machine's own disk is the exception. At first it was synced like any other. With the same disk busy storing checkpoints,

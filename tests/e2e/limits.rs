@@ -5,7 +5,6 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
-const HALTED: i32 = 70;
 
 fn doing(what: &str) -> Job {
     let mut job = Job::run(FIVE, &Program::new("limits.c", what));
@@ -13,19 +12,12 @@ fn doing(what: &str) -> Job {
     job
 }
 
-#[track_caller]
-fn assert_halts(job: Job, naming: &[&str]) {
-    let stderr = job.finish_with(HALTED).stderr;
-    let report = stderr.split_once("halted").unwrap().1;
-    assert!(naming.iter().all(|part| report.contains(part)), "{stderr}");
-}
-
 #[test]
 fn an_open_file_that_went_with_its_machine_halts_the_job() {
     let mut job = doing("hold");
     fs::remove_file(job.pause_rank(1).path("held")).unwrap();
     job.kill_machines(&["m1"]);
-    assert_halts(job, &["/held open"]);
+    job.assert_halts(&["/held open"]);
 }
 
 /// Rank 1 moves to a computer that does not have the first one's disk.
@@ -39,7 +31,7 @@ fn moved_while_doing(what: &str) -> Job {
 
 #[test]
 fn a_file_that_was_open_on_the_lost_machines_own_disk_halts_the_job() {
-    assert_halts(moved_while_doing("hold"), &["/held open", "own disk"]);
+    moved_while_doing("hold").assert_halts(&["/held open", "own disk"]);
 }
 
 #[test]
@@ -47,7 +39,7 @@ fn a_file_that_was_left_on_it_is_reported_and_halts_the_job_once_it_is_needed() 
     let mut job = moved_while_doing("leave");
     job.wait_for_warning("/left on the disk of a lost machine");
     fs::write(job.path("stop"), "").unwrap();
-    assert_halts(job, &["it needs", "/left"]);
+    job.assert_halts(&["it needs", "/left"]);
 }
 
 #[test]
@@ -56,7 +48,7 @@ fn another_file_of_the_same_name_is_not_taken_for_it() {
     fs::copy(job.pause_rank(1).path("held"), job.path("copy")).unwrap();
     fs::rename(job.path("copy"), job.path("held")).unwrap();
     job.kill_machines(&["m1"]);
-    assert_halts(job, &["/held open", "replaced"]);
+    job.assert_halts(&["/held open", "replaced"]);
 }
 
 #[test]
@@ -72,14 +64,14 @@ fn an_open_file_that_another_process_renamed_is_found() {
 fn a_shared_mapping_is_reported_at_once_and_halts_a_replay() {
     let mut job = doing("map");
     job.wait_for_warning("/held through a shared mapping").kill_rank(1);
-    assert_halts(job, &["/held through a shared mapping"]);
+    job.assert_halts(&["/held through a shared mapping"]);
 }
 
 #[test]
 fn a_lock_that_was_waited_for_is_reported_at_once_and_halts_a_replay() {
     let mut job = doing("lock");
     job.wait_for_warning("waits for a lock on").kill_rank(1);
-    assert_halts(job, &["held a lock on", "/held"]);
+    job.assert_halts(&["held a lock on", "/held"]);
 }
 
 #[test]
@@ -109,7 +101,7 @@ fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
     job.start_nodes(5).attach().wait_for_line("under way").kill_rank(1).wait_for_recovery();
     provide(&job, 2);
     job.kill_rank(1);
-    assert_halts(job, &["/input is not what it was"]);
+    job.assert_halts(&["/input is not what it was"]);
 }
 
 #[test]
@@ -118,14 +110,5 @@ fn a_pipe_that_a_script_put_on_stdout_is_reported_and_halts_the_job() {
         Job::run("-n 1 --checkpoint-every 1s", &Program::new("limits.c", "hold").through("pipe.sh"));
     job.wait_for_warning("a pipe to another process");
     job.wait_for_checkpoints(1).kill_rank(0);
-    assert_halts(job, &["a pipe to another process"]);
-}
-
-#[test]
-fn a_script_that_is_lost_in_a_restore_is_reported() {
-    let program = Program::new("limits.c", "hold").through("afterwards.sh");
-    let mut job = Job::run("-n 1 --checkpoint-every 1s", &program);
-    job.wait_for_line("under way").wait_for_checkpoints(1).kill_rank(0);
-    job.wait_for_warning("restored without the script");
-    job.stop();
+    job.assert_halts(&["a pipe to another process"]);
 }

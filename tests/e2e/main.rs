@@ -1,5 +1,6 @@
 //! Whole jobs, with real processes, sockets and files. They are one executable so that they can share out the cores.
 
+mod children;
 mod clocks;
 mod coast;
 mod commands;
@@ -13,5 +14,6 @@ mod mpi;
 mod output;
 mod promises;
 mod recovery;
+mod scripts;
 mod sender_log;
 mod toolchains;

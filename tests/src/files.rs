@@ -36,6 +36,15 @@ impl Job {
         self
     }
 
+    /// Waits for the job to halt, with a report that contains each of `naming`.
+    #[track_caller]
+    pub fn assert_halts(self, naming: &[&str]) -> Outcome {
+        let outcome = self.finish_with(70);
+        let report = outcome.stderr.split_once("halted").unwrap().1;
+        assert!(naming.iter().all(|part| report.contains(part)), "{}", outcome.stderr);
+        outcome
+    }
+
     /// Ends a program that goes on until it finds a file called `stop`, and checks as `finish` does.
     pub fn stop(mut self) -> Outcome {
         self.tell("stop");
@@ -44,6 +53,10 @@ impl Job {
 }
 
 impl Outcome {
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.file(name)).unwrap()
+    }
+
     /// Both jobs printed the same, and have the same files under `out`.
     #[track_caller]
     pub fn assert_same_files_as(&self, reference: &Outcome) {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 const DESCRIPTION: &str = "job.json";
 const KEY: &str = "key";
 const INPUT: &str = "stdin";
+const CLAIMS: &str = "claims";
 const STARTED: &str = "started";
 const ADDRESSES: &str = "addresses";
 
@@ -92,6 +93,11 @@ impl JobDir {
     /// The file that rank 0 has as its stdin. Without it, that is empty.
     pub fn input(&self) -> PathBuf {
         self.path.join(INPUT)
+    }
+
+    /// Where each rank writes down its appends, and the names that it makes and removes. The first makes it.
+    pub fn claims(&self) -> PathBuf {
+        self.path.join(CLAIMS)
     }
 
     /// Call before any daemon starts.

@@ -27,6 +27,7 @@ pub struct Inherited<'a> {
     pub link: &'a File,
     pub staging: &'a File,
     pub receipts: &'a File,
+    pub board: &'a File,
     pub checkpoint: Option<&'a Fetched>,
     pub input: Option<&'a File>,
 }
@@ -85,6 +86,7 @@ impl Launcher {
             (files.staging.as_fd(), fd::STAGING),
             (files.receipts.as_fd(), fd::RECEIPTS),
         ];
+        inherited.extend(job.protection.then(|| (files.board.as_fd(), fd::BOARD)));
         inherited.extend(files.checkpoint.map(|checkpoint| (checkpoint.file.file().as_fd(), fd::CHECKPOINT)));
         // A daemon with many connections may have its own descriptors at the very numbers that it hands down.
         let lift = |(file, to)| Ok((rustix::io::fcntl_dupfd_cloexec(file, fd::CHECKPOINT + 1)?, to));
@@ -161,10 +163,10 @@ impl Process {
         self.inner.as_ref().map(|&(pid, _)| pid).or(self.child.as_ref().map(Child::id))
     }
 
-    /// Notes which process called `MPI_Init`. Says whether that is another than the one that was started.
-    pub fn follow(&mut self, pid: u32, registry: &Registry, token: Token) -> bool {
+    /// Notes which process called `MPI_Init`.
+    pub fn follow(&mut self, pid: u32, registry: &Registry, token: Token) {
         if self.pid().is_none_or(|own| own == pid) {
-            return false;
+            return;
         }
         let pidfd = i32::try_from(pid)
             .ok()
@@ -174,7 +176,6 @@ impl Process {
             let _ = registry.register(&mut SourceFd(&pidfd.as_raw_fd()), token, Interest::READABLE);
             self.inner = Some((pid, pidfd));
         }
-        true
     }
 
     /// Whether the rank has ended inside a script that goes on.

@@ -181,6 +181,7 @@ impl World for Surroundings<'_> {
         let input = site.job.input();
         let premises = Premises {
             input: &input,
+            claims: &site.job.claims(),
             job: site.job.description(),
             machine: &site.name,
             store: &site.store,

@@ -7,13 +7,13 @@ use crate::log::{LargeFile, Log, Spiller};
 use crate::process::{Death, Inherited, Launcher, Process};
 use mio::{Registry, Token};
 use regrow_job::Description;
-use regrow_protocol::machine::{Exit, RankEvent};
+use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, Life, Time};
-use regrow_shm::{Corrupt, DaemonEnd, Record, Setup};
+use regrow_shm::{Board, Corrupt, DaemonEnd, Record, Setup, Turn};
 use rustix::fs::{MemfdFlags, Mode};
 use std::fs::File;
 use std::io::{self, Write};
@@ -48,6 +48,7 @@ pub struct Premises<'a> {
     pub store: &'a Path,
     /// What rank 0 reads as its stdin, if that file exists.
     pub input: &'a Path,
+    pub claims: &'a Path,
     pub launcher: &'a Launcher,
     pub registry: &'a Registry,
 }
@@ -61,6 +62,7 @@ pub struct Tenant {
     /// Something has happened to the process or its pipes, which has not been looked at.
     pub stirred: bool,
     process: Option<Process>,
+    board: Board<File>,
     pid: u32,
     ranks: u32,
     phase: Phase,
@@ -103,17 +105,27 @@ impl Tenant {
         let staging = LargeFile::new(private_memory("regrow-staging")?);
         let mut receipts_file = private_memory("regrow-receipts")?;
         receipts_file.write_all(receipts)?;
+        let board = Board(private_memory("regrow-board")?);
+        board.set_claims(premises.claims.as_os_str().as_encoded_bytes());
+        board.set_turn(match (life.incarnation, receipts) {
+            (0, _) => Turn::First,
+            (_, []) => Turn::InDoubt,
+            _ => Turn::Repeated,
+        });
         let input = (life.rank == 0).then(|| File::open(premises.input).ok()).flatten();
         let inherited = Inherited {
             link: &link_file,
             staging: staging.file(),
             receipts: &receipts_file,
+            board: &board.0,
             checkpoint,
             input: input.as_ref(),
         };
         let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
         let spawn = || premises.launcher.spawn(job, &inherited, outputs, premises.registry, token(life));
         let process = (!has_exited).then(spawn).transpose()?;
+        let pid = process.as_ref().and_then(Process::pid).unwrap_or(0);
+        board.set_first_process(pid);
         Ok(Tenant {
             life,
             link,
@@ -121,7 +133,8 @@ impl Tenant {
             staging,
             pinned: checkpoint.map(Fetched::pin),
             stirred: false,
-            pid: process.as_ref().and_then(Process::pid).unwrap_or(0),
+            pid,
+            board,
             process,
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
@@ -260,10 +273,8 @@ impl Tenant {
             Record::Initialized { pid } => {
                 self.enter(Phase::Initialized);
                 self.pid = pid;
-                if self.process.as_mut().is_some_and(|process| process.follow(pid, registry, token(life))) {
-                    let text = "is started by a script that does not `exec` it. If it fails, that script will \
-                                either run again and repeat its own effects, or never run to its end";
-                    news.proposals.push(Proposal::Warn { life, text: text.into() });
+                if let Some(process) = &mut self.process {
+                    process.follow(pid, registry, token(life));
                 }
             }
             Record::Finalized => self.enter(Phase::Finalized),
@@ -288,8 +299,16 @@ impl Tenant {
     fn bury(&mut self, death: Death, news: &mut News) {
         let life = self.life;
         crate::drop_elsewhere(self.process.take().inspect(Process::kill));
+        let complaint = self.board.complaint();
         let exit = match (std::mem::replace(&mut self.phase, Phase::Accounted), death) {
             (Phase::Accounted, _) => return,
+            _ if complaint.is_some() => return news.events.extend(complaint.map(RankEvent::Halt)),
+            (Phase::Starting, Death::Exited(_))
+                if self.board.turn() == Turn::Repeated && !self.link.has_been_held() =>
+            {
+                let how = "the script ended without starting the program, which it did start the first time";
+                return news.events.push(RankEvent::Halt(diverged(how)));
+            }
             (Phase::Aborted(code), _) => Exit::Abort(code),
             (_, Death::Killed(signal)) => {
                 tracing::warn!("rank {} was killed by signal {signal}", life.rank);

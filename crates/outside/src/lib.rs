@@ -10,6 +10,7 @@
 //! | `route` | decides which of them concern us, without taking a lock |
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `files`, `children` | know what each call means |
+//! | `script` | watches the processes around the rank, which replay runs again |
 //!
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
@@ -19,11 +20,14 @@ mod files;
 mod identity;
 mod patch;
 mod route;
+mod script;
 mod session;
 mod syscall;
 mod threads;
 mod time;
 
+pub use children::is_starting_child;
+pub use script::join;
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
 pub use time::now_for_any_thread;
@@ -34,26 +38,29 @@ use std::time::Duration;
 
 static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
 
-/// Changes nothing that the program can see, until [`Session::intercept`]. The process must have one thread.
+/// Until [`Session::intercept`], they are watched as a script's are. The process must have one thread.
 pub fn divert_system_calls() {
     DIVERTED.get_or_init(patch::install);
+    script::watch();
 }
 
 /// All that a rank remembers about the world outside. It is plain memory, so checkpoints contain it.
 pub struct Outside {
     clocks: time::Clocks,
     files: files::Files,
+    children: children::Children,
     /// What the user has been told already.
     warned: Vec<&'static str>,
 }
 
 impl Outside {
     /// The job's clock showed zero at `created`, since 1970. `spans_hosts` says whether a rank might
-    /// come back on a machine with other disks.
-    pub fn new(created: Option<Duration>, spans_hosts: bool) -> Outside {
+    /// come back on a machine with other disks. `place` is this rank, and the number of ranks.
+    pub fn new(created: Option<Duration>, place: (u32, u32), spans_hosts: bool) -> Outside {
         Outside {
             clocks: time::Clocks::new(created),
-            files: files::Files::new(spans_hosts),
+            files: files::Files::new(place, spans_hosts),
+            children: children::Children::default(),
             warned: Vec::new(),
         }
     }
@@ -84,6 +91,7 @@ impl Session<'_> {
                  come out wrong"
             ));
         }
+        self.outside.files.claims.begin();
         self.learn_identity();
         self.set_clocks();
         self.adopt_inherited_files();

@@ -5,10 +5,11 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+use crate::children::{Start, pipes};
 use crate::files::{self, Place};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
-use crate::{children, identity, time};
+use crate::{children, identity, script, time};
 use libc::*;
 
 /// Greater than the number of any call that concerns us.
@@ -34,7 +35,10 @@ enum Kind {
     Deadline,
     Identity,
     Machine,
-    Process,
+    Start,
+    Leave,
+    Wait,
+    Pipe,
     Network,
     /// It could reach files behind our back. Its callers have other ways, for older kernels.
     Refused,
@@ -44,6 +48,21 @@ enum Kind {
         at: Option<usize>,
         path: usize,
     },
+}
+
+impl Kind {
+    fn place(self, call: Syscall) -> Option<Place> {
+        let Kind::Path { at, path } = self else { return None };
+        Some(Place { directory: at.map_or(AT_FDCWD, |at| call.int(at)), argument: path })
+    }
+}
+
+pub enum Routed {
+    /// The C library should go on and make the call.
+    Unwatched,
+    Answered(Returned),
+    /// The call must be made on the program's own stack, and its result given to [`children::started`].
+    StartsChild,
 }
 
 const fn kind(number: i64) -> Option<Kind> {
@@ -56,8 +75,10 @@ const fn kind(number: i64) -> Option<Kind> {
         }
         SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
         SYS_getrandom | SYS_uname | SYS_sysinfo => Kind::Machine,
-        SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Process,
-        SYS_execve | SYS_execveat | SYS_exit_group => Kind::Process,
+        SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
+        SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
+        SYS_wait4 | SYS_waitid => Kind::Wait,
+        SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_poll | SYS_ppoll => Kind::Pipe,
         SYS_connect | SYS_bind => Kind::Network,
         SYS_openat2 | SYS_io_setup | SYS_io_uring_setup => Kind::Refused,
 
@@ -90,28 +111,45 @@ const fn kind(number: i64) -> Option<Kind> {
     })
 }
 
-/// The call's result, or `None` if the C library should go on and make it.
-pub fn route(call: Syscall) -> Option<Returned> {
-    match kind(call.number)? {
+pub fn route(call: Syscall) -> Routed {
+    let Some(kind) = kind(call.number) else { return Routed::Unwatched };
+    let result = match kind {
         Kind::Deadline => time::wait(call),
+        _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
+        Kind::Start if threads::is_rank() => match children::start(call) {
+            Start::Unrecorded => None,
+            Start::Replayed(result) => Some(result),
+            Start::Live => return Routed::StartsChild,
+        },
+        Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
+        _ => answer(call, kind),
+    };
+    result.map_or(Routed::Unwatched, Routed::Answered)
+}
+
+/// The call's result, or `None` if the C library should go on and make it.
+fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
+    match kind {
+        Kind::Deadline | Kind::Start | Kind::Pipe => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         Kind::Clock => time::answer(call),
-        Kind::Identity => identity::translate(call),
+        Kind::Identity => children::address(call).or_else(|| identity::translate(call)),
         Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
         Kind::Machine => None,
-        Kind::Process => children::prepare(call),
+        Kind::Leave => children::leave(call),
+        Kind::Wait => children::wait(call),
         Kind::Network => warn_of_network(call),
         Kind::Refused => Some(failure(ENOSYS)),
         Kind::Descriptor => files::on_descriptor(call),
-        Kind::Path { at, path } => {
-            let directory = at.map_or(AT_FDCWD, |at| call.int(at));
+        Kind::Path { path, .. } => {
+            let place = kind.place(call)?;
             let Some(rest) = identity::in_own_proc(call.path(path)) else {
-                return files::on_path(call, Place { directory, argument: path });
+                return files::on_path(call, place);
             };
             let own = [b"/proc/self", rest, b"\0"].concat();
             let call = call.with(path, own.as_ptr() as usize);
-            files::on_path(call, Place { directory, argument: path }).or_else(|| Some(call.execute()))
+            files::on_path(call, place).or_else(|| Some(call.execute()))
         }
     }
 }

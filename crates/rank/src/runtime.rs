@@ -123,6 +123,7 @@ impl Runtime {
             checkpointer: Checkpointer::new(),
             outside: Outside::new(
                 setup.as_ref().map(|it| it.created),
+                link.place(),
                 setup.as_ref().is_some_and(|it| it.spans_hosts),
             ),
             milestones: Vec::new(),
@@ -164,15 +165,16 @@ impl Runtime {
         for fd in fd::ALL {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
         }
+        regrow_outside::join();
         daemon.tell(&Record::Initialized { pid: self.pid });
         let parent = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get() as u32);
         let is_in_script = parent != Some(daemon.setup().daemon);
         if std::mem::replace(&mut self.is_in_script, is_in_script) && !is_in_script {
-            let rank = daemon.setup().rank;
-            daemon.tell(&Record::Warn(format!(
-                "has been restored without the script that started it. What that script would have done \
-                 after rank {rank} ended will not be done"
-            )));
+            self.link.halt(
+                "it has been restored without the script that started it, whose remaining lines would never \
+                 run. End the script with `exec`"
+                    .into(),
+            );
         }
         regrow_snapshot::launcher_gave(daemon.setup().outputs);
         self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
@@ -223,8 +225,9 @@ impl Runtime {
     }
 
     fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+        let (has_joined, is_in_script) = (self.has_joined, self.is_in_script);
         let mut recorder =
-            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined: self.has_joined };
+            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined, is_in_script };
         action(&mut Session { outside: &mut self.outside, recorder: &mut recorder })
     }
 
@@ -264,6 +267,9 @@ impl Runtime {
 
     #[cold]
     fn checkpoint(&mut self) {
+        if regrow_outside::is_starting_child() {
+            return;
+        }
         self.session(|session| session.before_capture());
         let capture = self.engine.capture(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         let daemon = self.link.daemon().expect("a daemon asked for it");

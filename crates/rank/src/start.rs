@@ -13,7 +13,13 @@ const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
 #[unsafe(link_section = ".init_array")]
 static AT_START_UP: extern "C" fn() = {
     extern "C" fn start() {
-        let Link::Daemon(daemon) = Link::open() else { return };
+        let Link::Daemon(daemon) = Link::open() else {
+            // A script has started it with every other descriptor closed.
+            if regrow_shm::Board::inherited().is_some() {
+                regrow_outside::divert_system_calls();
+            }
+            return;
+        };
         if !daemon.setup().protected {
             return;
         }

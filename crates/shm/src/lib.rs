@@ -4,6 +4,7 @@
 //! what it reads as untrusted: a program with a wild pointer may crash itself, but not its machine.
 
 mod bell;
+mod board;
 mod daemon_end;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -16,6 +17,7 @@ mod ring;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 mod sync;
 
+pub use board::{Board, Turn};
 pub use daemon_end::{DaemonEnd, Pages};
 pub use layout::Setup;
 pub use rank_end::{Legacy, RankEnd};
@@ -36,9 +38,11 @@ pub mod fd {
     pub const STAGING: RawFd = 1002;
     /// The receipts to replay.
     pub const RECEIPTS: RawFd = 1003;
-    pub const ALL: [RawFd; 4] = [LINK, BELL, STAGING, RECEIPTS];
+    /// The [`Board`](crate::Board).
+    pub const BOARD: RawFd = 1004;
+    pub const ALL: [RawFd; 5] = [LINK, BELL, STAGING, RECEIPTS, BOARD];
     /// The checkpoint to restore, if there is one. The restored process does not have it.
-    pub const CHECKPOINT: RawFd = 1004;
+    pub const CHECKPOINT: RawFd = 1005;
 }
 
 /// The machine's own clock, which goes on while it is suspended. Both ends measure leases by it.

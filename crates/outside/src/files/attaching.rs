@@ -84,6 +84,7 @@ impl Session<'_> {
 
     #[cold]
     fn attach_all(&mut self) {
+        self.require_children();
         HOST.store(0, Relaxed);
         self.enter_directory_again();
         self.report_left_behind();

@@ -10,6 +10,7 @@ use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::fd;
 use rustix::io::FdFlags;
+use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
 
 /// The most that is written under one look at the lease.
@@ -74,7 +75,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
     }
 }
 
-fn parts<'call>(call: Syscall) -> impl Iterator<Item = &'call mut [u8]> {
+pub fn parts<'call>(call: Syscall) -> impl Iterator<Item = &'call mut [u8]> {
     (0..call.args[2].min(UIO_MAXIOV as usize)).filter_map(move |index| {
         let [address, len] = call.with(1, call.args[1] + index * size_of::<iovec>()).input(1)?;
         // SAFETY: the kernel would use these buffers.
@@ -106,6 +107,14 @@ fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option
         }
         action(session)
     })
+}
+
+pub fn close_range_but(call: Syscall, spared: RangeInclusive<RawFd>) -> Returned {
+    let (first, last) = (call.args[0] as u32, call.args[1] as u32);
+    let (below, above) = (*spared.start() as u32 - 1, *spared.end() as u32 + 1);
+    let ranges = [(first, last.min(below)), (first.max(above), last)].into_iter();
+    let close = |(first, last): (u32, u32)| call.with(0, first as usize).with(1, last as usize).execute();
+    ranges.filter(|(first, last)| first <= last).map(close).min().unwrap_or(0)
 }
 
 /// Makes `fd` a duplicate of `with`, and leaves it as likely to survive `exec` as it was.
@@ -197,10 +206,7 @@ impl Session<'_> {
                 .filter(|&fd| (first..=last).contains(&(fd as u32)))
                 .for_each(|fd| self.close(fd));
         }
-        let (below, above) = (fd::ALL[0] as u32 - 1, fd::ALL[fd::ALL.len() - 1] as u32 + 1);
-        let ranges = [(first, last.min(below)), (first.max(above), last)].into_iter();
-        let close = |(first, last): (u32, u32)| call.with(0, first as usize).with(1, last as usize).execute();
-        ranges.filter(|(first, last)| first <= last).map(close).min().unwrap_or(0)
+        close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1])
     }
 
     pub(super) fn warn_of_thread(&mut self, path: &[u8]) {

@@ -5,7 +5,7 @@
 //! | reads, or asks about a file | its answer is a receipt (`reading`) | gets that answer |
 //! | opens | what it found is a receipt (`opening`) | gets a placeholder |
 //! | writes | is synced before another rank can know of it (`writing`) | is dropped, if it had been synced |
-//! | appends, creates, renames, deletes | is announced first (`appending`, `naming`) | is skipped |
+//! | appends, creates, renames, deletes | is announced and claimed first (`appending`, `naming`, `claims`) | is skipped |
 //!
 //! When replay ends, real files take the placeholders' places (`attaching`), and what may have been
 //! lost with the machine is written again.
@@ -14,20 +14,26 @@
 
 mod appending;
 mod attaching;
+mod claims;
 mod descriptors;
 mod directory;
+mod lending;
 mod locking;
 mod mapping;
 mod naming;
 mod opening;
 mod paths;
+mod racing;
 mod reading;
 mod scratch;
 mod syncing;
 mod table;
 mod writing;
 
-pub use descriptors::{concerns_us, on_descriptor, replace_descriptor};
+pub use descriptors::{close_range_but, concerns_us, on_descriptor, parts, replace_descriptor};
+pub use lending::Lent;
+pub use naming::path_of;
+pub use opening::flags_of;
 pub use paths::{Place, on_path};
 
 use crate::syscall::Returned;
@@ -45,17 +51,19 @@ pub struct Files {
     is_detached: bool,
     pub directory: directory::Directory,
     put_off: syncing::PutOff,
+    pub claims: claims::Claims,
     own_disk: attaching::OwnDisk,
 }
 
 impl Files {
-    pub fn new(spans_hosts: bool) -> Files {
+    pub fn new(place: (u32, u32), spans_hosts: bool) -> Files {
         Files {
             table: Table::default(),
             unsettled: Unsettled::default(),
             is_detached: false,
             directory: directory::Directory::default(),
             put_off: syncing::PutOff::default(),
+            claims: claims::Claims::new(place, spans_hosts),
             own_disk: attaching::OwnDisk::new(spans_hosts),
         }
     }
@@ -67,6 +75,11 @@ impl Files {
 
     pub fn placeholders(&self) -> Vec<RawFd> {
         self.table.descriptors().filter(|&fd| self.table[fd].state != State::Scratch).collect()
+    }
+
+    /// Replay has left something out, which has to be looked at when it ends.
+    pub fn expect_attaching(&mut self) {
+        self.is_detached = true;
     }
 
     /// This process has just been restored.

@@ -1,10 +1,10 @@
 //! Calls that make, move or remove a name. Made twice, they fail the second time.
 //!
 //! So each is announced by a receipt that says whether the name existed, and is made only once that is
-//! saved. A successor that finds the announcement and no result makes the call again, and takes "it is
-//! so already" for success.
+//! saved. A successor that finds the announcement and no result looks at the name (`racing`).
 
 use super::paths::Place;
+use super::racing::Names;
 use super::reading::Asked;
 use super::show;
 use super::table::{Inode, State, Table, examine, inode_of};
@@ -16,6 +16,7 @@ use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::time::Duration;
 
 pub struct Intent<T> {
     /// How things stood when the change was announced.
@@ -30,11 +31,13 @@ pub struct Name {
     pub path: Vec<u8>,
     /// What the program is told that it is, if it exists.
     pub inode: Option<Inode>,
+    /// When it was looked up.
+    pub seen: Duration,
 }
 
 impl Table {
     pub fn look_up(&self, call: Syscall, place: Place) -> Name {
-        let mut path = call.path(place.argument);
+        let (mut path, seen) = (call.path(place.argument), super::claims::now());
         while let [rest @ .., b'/'] = path {
             path = rest;
         }
@@ -42,11 +45,11 @@ impl Table {
             path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
         let base = if place.directory < 0 { rustix::fs::CWD } else { borrow(place.directory) };
         let directory = rustix::fs::openat(base, [directory, b"."].concat(), OFlags::PATH, Mode::empty());
-        let Ok(directory) = directory else { return Name { path: path.to_vec(), inode: None } };
+        let Ok(directory) = directory else { return Name { path: path.to_vec(), inode: None, seen } };
         let prefix = path_of(directory.as_raw_fd());
         let path = [prefix.strip_suffix(b"/").unwrap_or(&prefix), b"/", last].concat();
         let status = examine(directory.as_fd(), last).ok();
-        Name { path, inode: status.map(|status| self.shown(inode_of(&status))) }
+        Name { path, inode: status.map(|status| self.shown(inode_of(&status))), seen }
     }
 }
 
@@ -87,7 +90,7 @@ impl Session<'_> {
         let Intent { before, in_doubt } =
             self.intend(asked.question, |session| session.outside.files.table.look_up(call, place));
         self.note_changed(&before.path);
-        self.make_once(call, asked, (in_doubt && before.inode.is_none()).then_some(EEXIST))
+        self.make_once(call, asked, Names { removed: None, made: Some(&before) }, in_doubt)
     }
 
     fn remove_name(&mut self, call: Syscall, place: Place, asked: Asked) -> Returned {
@@ -95,7 +98,7 @@ impl Session<'_> {
             self.intend(asked.question, |session| session.outside.files.table.look_up(call, place));
         self.note_changed(&before.path);
         let contents = self.keep_if_open(before.inode);
-        let result = self.make_once(call, asked, (in_doubt && before.inode.is_some()).then_some(ENOENT));
+        let result = self.make_once(call, asked, Names { removed: Some(&before), made: None }, in_doubt);
         if result == 0 {
             self.become_scratch(before.inode, contents);
             self.outside.files.own_disk.forget(&before.path);
@@ -115,7 +118,7 @@ impl Session<'_> {
         self.note_changed(&from.path);
         self.note_changed(&to.path);
         let replaced = self.keep_if_open(to.inode.filter(|_| from.inode != to.inode));
-        let result = self.make_once(call, asked, (in_doubt && from.inode.is_some()).then_some(ENOENT));
+        let result = self.make_once(call, asked, Names { removed: Some(&from), made: Some(&to) }, in_doubt);
         if result != 0 {
             return result;
         }
@@ -135,11 +138,10 @@ impl Session<'_> {
         result
     }
 
-    /// `already` is the error which shows that an earlier incarnation made the call.
-    fn make_once(&mut self, call: Syscall, asked: Asked, already: Option<i32>) -> Returned {
-        self.change(asked, |_| match call.execute() {
-            result if Some(result) == already.map(failure) => 0,
-            result => result,
+    fn make_once(&mut self, call: Syscall, asked: Asked, names: Names, in_doubt: bool) -> Returned {
+        self.remember(asked.question, |session| {
+            session.require(asked.fd);
+            session.change_names(names, in_doubt, |is_made| if is_made { 0 } else { call.execute() })
         })
     }
 

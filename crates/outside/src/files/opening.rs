@@ -1,8 +1,9 @@
 //! Opening a file. Replay gets a placeholder with the same number, since by then the file may be gone.
 
 use super::attaching::own_host;
-use super::naming::path_of;
+use super::naming::{Intent, path_of};
 use super::paths::Place;
+use super::racing::Names;
 use super::reading::Asked;
 use super::table::{Birth, File, Found, Inode, Kind, State, examine, inode_of};
 use super::{parent, show};
@@ -37,13 +38,8 @@ impl Session<'_> {
         if is_nameless && flags & O_EXCL == 0 {
             return failure(EOPNOTSUPP);
         }
-        let mut may_have_made_it = false;
-        if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL {
-            let intent = self.intend(asked.question, |session| {
-                session.outside.files.table.look_up(call, place).inode.is_some()
-            });
-            may_have_made_it = intent.in_doubt && !intent.before;
-        }
+        let exclusive = (flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL)
+            .then(|| self.intend(asked.question, |session| session.outside.files.table.look_up(call, place)));
         let changes_now = flags & (O_CREAT | O_TRUNC) != 0;
         if changes_now {
             self.settle();
@@ -52,17 +48,19 @@ impl Session<'_> {
         let (result, found) = self.remember(asked.question, |session| {
             session.require(asked.fd);
             session.refuse_if_left_behind(call, place, flags);
-            if changes_now {
-                session.recorder.await_lease();
-            }
-            let mut result = call.execute();
-            if may_have_made_it && result == failure(EEXIST) {
-                session.recorder.warn(format!(
-                    "failed while creating {}, and takes the file of that name for its own",
-                    show(call.path(place.argument))
-                ));
-                result = call.with(place.argument + 1, (flags & !O_EXCL) as usize).execute();
-            }
+            let result = match &exclusive {
+                Some(Intent { before, in_doubt }) => {
+                    session.change_names(Names { removed: None, made: Some(before) }, *in_doubt, |is_made| {
+                        let flags = if is_made { flags & !O_EXCL } else { flags };
+                        call.with(place.argument + 1, flags as usize).execute()
+                    })
+                }
+                None if changes_now => {
+                    session.recorder.await_lease();
+                    call.execute()
+                }
+                None => call.execute(),
+            };
             let described = (result >= 0).then(|| session.describe(result as RawFd, flags)).flatten();
             inode = Some(described.as_ref().map_or((0, 0), |&(_, inode)| inode));
             (result, described.map(|(found, _)| found))
@@ -164,8 +162,10 @@ impl Session<'_> {
     pub(crate) fn adopt_inherited_files(&mut self) {
         const MOST: RawFd = 64;
         let mut inodes = Vec::new();
+        // A script that has run again may have found other files, and chosen other arguments.
+        let arguments = std::fs::read("/proc/self/cmdline").unwrap_or_default();
         let inherited: Vec<(RawFd, Result<Found, RawFd>)> =
-            self.remember(Question::about(SYS_execve, 0), |session| {
+            self.remember(Question::new(SYS_execve, &arguments), |session| {
                 let mut inherited: Vec<(RawFd, Result<Found, RawFd>)> = Vec::new();
                 for fd in 0..MOST {
                     let Ok(flags) = rustix::fs::fcntl_getfl(borrow(fd)) else { continue };

@@ -1,15 +1,26 @@
 //! The way from a stub into Rust. To the library it must look like a `syscall` instruction, which
 //! changes no register but rax, rcx and r11.
 
-use crate::route::{self, WATCHED};
+use crate::route::{self, Routed, WATCHED};
 use crate::syscall::Syscall;
 use std::arch::naked_asm;
+use std::sync::atomic::AtomicUsize;
 
 /// The x87, SSE, AVX and AVX-512 registers, and the room that `xsave` needs for them.
 const VECTOR_STATE: u32 = 0xe7;
 const VECTOR_ROOM: usize = 3072;
 /// What `divert` uses of the program's stack, before it moves to the library's own.
 const FRAME_ROOM: usize = 1536;
+
+/// What `divert` returns, besides zero for a call that is not ours.
+const ANSWERED: u8 = 1;
+const STARTS_CHILD: u8 = 2;
+/// Marks what is no call's number, but the result of one that started a child.
+const STARTED: u32 = 40;
+
+/// Where to return to from a call that starts a child. That may get another stack, or use up this one.
+/// Children are started one at a time.
+static RETURN_ADDRESS: AtomicUsize = AtomicUsize::new(0);
 
 /// Sets the zero flag if the caller has to make the system call after all. Otherwise rax is its result.
 #[unsafe(naked)]
@@ -55,7 +66,23 @@ pub unsafe extern "C" fn entry() {
         "lea rsp, [rbp - 56]",
         "pop rax", "pop rdi", "pop rsi", "pop rdx", "pop r10", "pop r8", "pop r9",
         "pop rbp",
+        "cmp ecx, {starts_child}",
+        "je 4f",
         "test ecx, ecx",
+        "ret",
+        "4:",
+        "pop qword ptr [rip + {return_address}]",
+        "lea rsp, [rsp + 128]",
+        "syscall",
+        "lea rsp, [rsp - 128]",
+        "push qword ptr [rip + {return_address}]",
+        "test rax, rax",
+        "jz 5f",
+        "mov eax, eax",
+        "bts rax, {started}",
+        "jmp 2b",
+        "5:",
+        "test rsp, rsp",
         "ret",
         "3:",
         "xor ecx, ecx",
@@ -66,11 +93,26 @@ pub unsafe extern "C" fn entry() {
         frames = const FRAME_ROOM,
         room = const VECTOR_ROOM,
         state = const VECTOR_STATE,
+        starts_child = const STARTS_CHILD,
+        started = const STARTED,
+        return_address = sym RETURN_ADDRESS,
         divert = sym divert,
     )
 }
 
 /// If the call has been dealt with, its result replaces its number.
-extern "C" fn divert(call: &mut Syscall) -> bool {
-    route::route(*call).map(|result| call.number = result).is_some()
+extern "C" fn divert(call: &mut Syscall) -> u8 {
+    if call.number >> STARTED != 0 {
+        call.number = (call.number as i32).into();
+        crate::children::started(call.number);
+        return ANSWERED;
+    }
+    match route::route(*call) {
+        Routed::Unwatched => 0,
+        Routed::Answered(result) => {
+            call.number = result;
+            ANSWERED
+        }
+        Routed::StartsChild => STARTS_CHILD,
+    }
 }

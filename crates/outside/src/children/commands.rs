@@ -1,0 +1,53 @@
+//! A command that is run by `system`, as Fortran's `execute_command_line` does, is one change to the
+//! world with one result. If it is in doubt, the user can be told which command it was.
+
+use super::printing::{self, Diverted};
+use crate::Session;
+use crate::session::Question;
+use crate::threads::{self, Patience};
+use std::ffi::{CStr, c_char, c_int};
+
+type System = unsafe extern "C" fn(*const c_char) -> c_int;
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn system(command: *const c_char) -> c_int {
+    // SAFETY: the C library has this function, with this type, and the caller passes what it expects.
+    let run = || unsafe {
+        std::mem::transmute::<*mut libc::c_void, System>(libc::dlsym(libc::RTLD_NEXT, c"system".as_ptr()))(
+            command,
+        )
+    };
+    if command.is_null() || !threads::is_rank() {
+        return run();
+    }
+    // SAFETY: a command is a string.
+    let text = unsafe { CStr::from_ptr(command) }.to_bytes();
+    // Before `MPI_Init` this may be a script, and the command the real rank.
+    let recorded =
+        |session: &mut Session| session.recorder.has_joined().then(|| session.run_command(text, run));
+    threads::enter(Patience::Endless, recorded).flatten().unwrap_or_else(run)
+}
+
+impl Session<'_> {
+    fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {
+        let question = Question::new(libc::SYS_execve, command);
+        let in_doubt = self.intend(question, |_| ()).in_doubt;
+        let (lent, mut printed) = (self.lend_files(), None);
+        let status = self.remember(question, |session| {
+            if in_doubt {
+                session.recorder.halt(format!(
+                    "it failed while it was running the command `{}`, and how far that got cannot be known",
+                    String::from_utf8_lossy(command)
+                ));
+            }
+            let diverted = printing::divert();
+            session.recorder.await_lease();
+            let status = run();
+            printed = Some(diverted.map(|diverted| diverted.map(Diverted::end)));
+            status
+        });
+        self.take_back_files(question, (!in_doubt).then_some(&lent));
+        self.print_for_child(question, printed);
+        status
+    }
+}

@@ -1,0 +1,259 @@
+//! Other programs that a rank starts after `MPI_Init`. They belong to the world outside, so replay does not
+//! run them. It is given what the rank learnt from them: the process id, what came through a pipe (`pipes`),
+//! how the child ended, and what it printed (`printing`).
+//!
+//! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+mod commands;
+pub mod pipes;
+mod printing;
+
+use crate::Session;
+use crate::files::Lent;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall};
+use crate::threads::{self, Patience};
+use libc::*;
+use printing::Diverted;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+const START: i64 = SYS_clone;
+
+/// Held from the decision to start a child until its id is known.
+static IS_STARTING: AtomicBool = AtomicBool::new(false);
+/// How many children have not been waited for. Any thread may ask, without a lock.
+static UNREAPED: AtomicUsize = AtomicUsize::new(0);
+
+#[derive(Default)]
+pub struct Children {
+    unreaped: BTreeMap<i32, Child>,
+    starting: ([Option<Diverted>; 2], Lent),
+}
+
+struct Child {
+    /// `None` if an earlier incarnation started it.
+    printed: Option<printing::Printed>,
+    lent: Lent,
+}
+
+impl Children {
+    fn has_replayed(&self) -> bool {
+        self.unreaped.values().any(|child| child.printed.is_none())
+    }
+}
+
+/// What to do with a call that starts a process.
+pub enum Start {
+    Unrecorded,
+    Replayed(Returned),
+    /// Make it, and pass its result to [`started`].
+    Live,
+}
+
+pub fn start(call: Syscall) -> Start {
+    let flags = match call.number {
+        SYS_clone => call.args[0] as i32,
+        SYS_clone3 => call.input::<u64>(0).unwrap_or(0) as i32,
+        SYS_vfork => CLONE_VFORK,
+        _ => 0,
+    };
+    if flags & CLONE_THREAD != 0 {
+        return Start::Unrecorded;
+    }
+    loop {
+        let start = |session: &mut Session| {
+            (!IS_STARTING.load(Acquire)).then(|| session.start_child(flags & CLONE_VFORK == 0))
+        };
+        match threads::enter(Patience::Endless, start) {
+            None => return Start::Unrecorded,
+            Some(Some(start)) => return start,
+            Some(None) => rustix::thread::sched_yield(),
+        }
+    }
+}
+
+/// No checkpoint may be taken while this holds, since the rank's outputs are not its own.
+pub fn is_starting_child() -> bool {
+    IS_STARTING.load(Relaxed)
+}
+
+pub fn started(result: Returned) {
+    threads::enter(Patience::Endless, |session| {
+        let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
+        let printed = diverted.map(|diverted| diverted.map(Diverted::end));
+        session.remember(Question::about(START, 1), |_| result);
+        session.adopt_child(result, Child { printed: Some(printed), lent });
+    });
+    IS_STARTING.store(false, Release);
+}
+
+/// The system calls that end this program. The caller makes them afterwards.
+pub fn leave(call: Syscall) -> Option<Returned> {
+    // A thread must be able to end the process while another waits for a message.
+    threads::enter(Patience::Brief, |session| {
+        let unreaped: Vec<i32> = session.outside.children.unreaped.keys().copied().collect();
+        if !unreaped.is_empty() {
+            // Going live shows whether the first time got this far.
+            session.remember(Question::about(SYS_exit_group, 1), |_| ());
+            unreaped.into_iter().for_each(|pid| session.bury_child(pid));
+        }
+        session.settle();
+        session.recorder.bequeath(call.number == SYS_exit_group);
+        session.leave_files();
+        if call.number != SYS_exit_group && session.recorder.has_joined() {
+            session.become_another_program();
+        } else if session.recorder.is_in_script() {
+            session.leave_to_script();
+        }
+    });
+    None
+}
+
+/// `wait4` and `waitid`.
+pub fn wait(call: Syscall) -> Option<Returned> {
+    if UNREAPED.load(Relaxed) == 0 {
+        return None;
+    }
+    if threads::is_recorded_thread() {
+        return threads::enter(Patience::Endless, |session| session.wait_for_child(call));
+    }
+    // It must not keep the rank's other threads out of MPI while it waits.
+    let is_replayed = threads::enter(Patience::Endless, |session| session.outside.children.has_replayed())?;
+    let (kind, id) = match (call.number, call.int(0)) {
+        (SYS_waitid, kind) => (kind as u32, call.int(1)),
+        (_, pid @ 1..) => (P_PID, pid),
+        _ => (P_ALL, 0),
+    };
+    let options =
+        call.int(if call.number == SYS_waitid { 3 } else { 2 }) & (WNOHANG | WUNTRACED | WCONTINUED);
+    if !is_replayed {
+        let options = (options | WEXITED | WNOWAIT) as usize;
+        Syscall { number: SYS_waitid, args: [kind as usize, id as usize, 0, options, 0, 0] }.execute();
+    }
+    threads::enter(Patience::Endless, |session| session.wait_for_child(call))
+}
+
+/// A call that takes a process id first, and returns a number. In replay that id may be a stranger's.
+pub fn address(call: Syscall) -> Option<Returned> {
+    if UNREAPED.load(Relaxed) == 0 || !matches!(call.number, SYS_kill | SYS_getpgid | SYS_getsid) {
+        return None;
+    }
+    threads::enter(Patience::Endless, |session| {
+        let is_child = session.outside.children.unreaped.contains_key(&call.int(0).wrapping_abs());
+        is_child.then(|| session.remember(Question::about(call.number, call.args[0]), |_| call.execute()))
+    })?
+}
+
+/// Whether memory is shared with any child that this process forks. The rank's link to its daemon is not used.
+fn shares_memory() -> bool {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    maps.lines().any(|line| line.contains(" rw-s ") && !line.contains("memfd:regrow-"))
+}
+
+impl Session<'_> {
+    fn start_child(&mut self, is_a_copy: bool) -> Start {
+        if !self.recorder.has_joined() {
+            // The child is part of the script, and may even become the rank.
+            self.settle();
+            self.recorder.bequeath(false);
+            return Start::Unrecorded;
+        }
+        let unseen =
+            self.intend(Question::about(START, 0), |_| pipes::has_sockets() || is_a_copy && shares_memory());
+        if !unseen.in_doubt {
+            pipes::hand_over(false).unwrap_or_else(|| self.halt_for_child());
+            self.outside.children.starting = (printing::divert(), self.lend_files());
+            self.recorder.await_lease();
+            IS_STARTING.store(true, Relaxed);
+            return Start::Live;
+        }
+        if unseen.before {
+            self.recorder.halt(
+                "it shared memory or a socket with a child process, and what passed through that was not \
+                 recorded. Use pipes or files instead"
+                    .into(),
+            );
+        }
+        let result = self.remember(Question::about(START, 1), |session| session.halt_for_child());
+        pipes::hand_over(true);
+        self.adopt_child(result, Child { printed: None, lent: Lent::default() });
+        self.outside.files.expect_attaching();
+        Start::Replayed(result)
+    }
+
+    /// Nothing is recorded from here on, so it must happen only once.
+    fn become_another_program(&mut self) {
+        if self.intend(Question::about(SYS_execve, 1), |_| ()).in_doubt {
+            self.recorder.halt(
+                "it failed after it had called `exec`, and how far the new program got cannot be known. Run \
+                 that with `system` instead"
+                    .into(),
+            );
+        }
+        self.recorder.await_lease();
+    }
+
+    fn adopt_child(&mut self, result: Returned, child: Child) {
+        if result > 0 {
+            self.outside.children.unreaped.insert(result as i32, child);
+            UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
+        }
+    }
+
+    fn wait_for_child(&mut self, call: Syscall) -> Returned {
+        const INFO: usize = size_of::<siginfo_t>();
+        let is_wait4 = call.number == SYS_wait4;
+        let (status_at, usage_at) = if is_wait4 { (1, 3) } else { (2, 4) };
+        let mut filled = [0; INFO + size_of::<rusage>()];
+        let question = Question::about(call.number, call.args[0] as u32 as usize);
+        let result = self.remember_filling(question, &mut filled, |_, filled| {
+            let (status, usage) = (filled.as_mut_ptr() as usize, filled[INFO..].as_mut_ptr() as usize);
+            let result = call.with(status_at, status).with(usage_at, usage).execute();
+            (result, if result < 0 || result == 0 && is_wait4 { 0 } else { filled.len() })
+        });
+        if result < 0 || result == 0 && is_wait4 {
+            return result;
+        }
+        let (info, usage) = filled.split_first_chunk::<INFO>().expect("it has room");
+        let int = |at: usize| i32::from_ne_bytes(*info[at..].first_chunk().expect("it has room"));
+        call.output(usage_at, *usage.first_chunk::<{ size_of::<rusage>() }>().expect("it has room"));
+        let (pid, has_ended) = if is_wait4 {
+            call.output(status_at, int(0));
+            (result as i32, WIFEXITED(int(0)) || WIFSIGNALED(int(0)))
+        } else {
+            call.output(status_at, *info);
+            (int(16), matches!(int(8), CLD_EXITED | CLD_KILLED | CLD_DUMPED) && call.int(3) & WNOWAIT == 0)
+        };
+        if has_ended {
+            self.bury_child(pid);
+        }
+        result
+    }
+
+    fn bury_child(&mut self, pid: i32) {
+        let Some(child) = self.outside.children.unreaped.remove(&pid) else { return };
+        UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
+        let question = Question::about(SYS_wait4, pid as usize);
+        self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
+        self.print_for_child(question, child.printed);
+    }
+
+    /// Replay has ended.
+    pub(crate) fn require_children(&mut self) {
+        if self.outside.children.has_replayed() {
+            self.halt_for_child();
+        }
+    }
+
+    pub(crate) fn halt_for_child(&mut self) -> ! {
+        self.recorder.halt(
+            "it failed while a child process was running, and how far that got cannot be known. Run such \
+             programs before or after the job, or wait for them as soon as they are started"
+                .into(),
+        )
+    }
+}

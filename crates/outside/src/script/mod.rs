@@ -1,0 +1,104 @@
+//! The script around a rank: every process that starts before the rank calls `MPI_Init`, but the rank.
+//!
+//! Its processes run side by side, so one sequence of receipts cannot hold what they do, and an incarnation
+//! that starts from nothing runs them again. They are watched instead. The first time they may do anything.
+//! After that they may do whatever leaves every file as it is (`changes`), and all else halts the job
+//! before it is done.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+mod changes;
+
+use crate::Session;
+use crate::files::Place;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, failure};
+use libc::*;
+use regrow_shm::{Board, Turn, fd};
+use rustix::process::{Pid, Signal};
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+
+static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+/// The board's turn when this process began, or last saw a child end. So a filter on the rank's output
+/// goes on repeating itself after the rank has ended, while the shell passes on to what is new.
+static TURN: AtomicU8 = AtomicU8::new(Turn::First as u8);
+
+/// Watches this process, except while it is the rank.
+pub fn watch() {
+    if let Some(board) = Board::inherited() {
+        TURN.store(board.turn() as u8, Relaxed);
+        IS_WATCHED.store(true, Relaxed);
+    }
+}
+
+pub fn is_watched() -> bool {
+    IS_WATCHED.load(Relaxed)
+}
+
+fn turn() -> Turn {
+    [Turn::First, Turn::Repeated, Turn::InDoubt][usize::from(TURN.load(Relaxed))]
+}
+
+fn board() -> Board<BorrowedFd<'static>> {
+    Board(crate::syscall::borrow(fd::BOARD))
+}
+
+/// A call by a watched process. `place` is where its path is, if it has one.
+pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
+    match call.number {
+        // Python closes every descriptor before it starts a program.
+        SYS_close if call.int(0) == fd::BOARD => Some(failure(EBADF)),
+        SYS_close_range => Some(crate::files::close_range_but(call, fd::BOARD..=fd::BOARD)),
+        SYS_wait4 => Some(wait(call)),
+        _ => changes::check(call, place),
+    }
+}
+
+fn wait(call: Syscall) -> Returned {
+    let mut status = 0;
+    let result = call.with(1, &raw mut status as usize).execute();
+    if result <= 0 {
+        return result;
+    }
+    if board().rank_process() == Some(result as u32) && WIFSIGNALED(status) {
+        // The rank will be restarted, so what follows it in the script is not due yet.
+        end_incarnation();
+    }
+    TURN.store(board().turn() as u8, Relaxed);
+    call.output(1, status);
+    result
+}
+
+fn halt(reason: &str) -> ! {
+    board().complain(reason);
+    end_incarnation()
+}
+
+/// The daemon ends all the others when it sees the first process go.
+fn end_incarnation() -> ! {
+    loop {
+        if let Some(first) = board().first_process().and_then(|pid| Pid::from_raw(pid as i32)) {
+            let _ = rustix::process::kill_process(first, Signal::KILL);
+            let _ = rustix::process::kill_process(rustix::process::getpid(), Signal::KILL);
+        }
+        rustix::thread::sched_yield();
+    }
+}
+
+/// This process is the rank for good, and the children that it starts from now on are recorded.
+pub fn join() {
+    IS_WATCHED.store(false, Relaxed);
+    if let Some(board) = Board::inherited() {
+        board.set_rank_process(crate::threads::real_pid() as u32);
+    }
+}
+
+impl Session<'_> {
+    /// The rank is about to exit, and its script to go on. That is a change like any other.
+    pub(crate) fn leave_to_script(&mut self) {
+        let in_doubt = self.intend(Question::about(SYS_exit_group, 0), |_| ()).in_doubt;
+        self.recorder.await_lease();
+        board().set_turn(if in_doubt { Turn::InDoubt } else { Turn::First });
+    }
+}

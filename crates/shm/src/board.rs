@@ -1,0 +1,121 @@
+//! A small memfd through which a rank, its daemon and the script that starts it tell each other things.
+//!
+//! ```text
+//! | turn | has changed files | first process | rank's process | directory of claims | complaint |
+//! 0      4                   8               12               16                    4112
+//! ```
+//!
+//! A script is any number of processes, most of them short-lived. So they read and write it without
+//! mapping it, a word at a time.
+
+use crate::fd;
+use std::os::fd::{AsFd, BorrowedFd};
+
+const TURN: u64 = 0;
+const HAS_CHANGED_FILES: u64 = 4;
+const FIRST_PROCESS: u64 = 8;
+const RANK_PROCESS: u64 = 12;
+const CLAIMS: u64 = 16;
+const LONGEST_PATH: usize = 4096;
+const COMPLAINT: u64 = CLAIMS + LONGEST_PATH as u64;
+const LONGEST_COMPLAINT: usize = 2048;
+
+/// Whether the part of the script that runs now has been run by an earlier incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    First,
+    Repeated,
+    /// It may have been, in whole or in part.
+    InDoubt,
+}
+
+pub struct Board<F>(pub F);
+
+impl Board<BorrowedFd<'static>> {
+    /// `None` in a process that no daemon started, or that has not been handed the board.
+    pub fn inherited() -> Option<Self> {
+        let mut name = [0; 32];
+        const _: () = assert!(fd::BOARD == 1004);
+        let len = rustix::fs::readlinkat_raw(rustix::fs::CWD, c"/proc/self/fd/1004", &mut name[..]).ok()?;
+        // SAFETY: the descriptor is open, as its name shows, and the program is not allowed to close it.
+        name[..len]
+            .starts_with(b"/memfd:regrow-board")
+            .then(|| Board(unsafe { BorrowedFd::borrow_raw(fd::BOARD) }))
+    }
+}
+
+impl<F: AsFd> Board<F> {
+    pub fn turn(&self) -> Turn {
+        match self.word(TURN) {
+            0 => Turn::First,
+            1 => Turn::Repeated,
+            _ => Turn::InDoubt,
+        }
+    }
+
+    pub fn set_turn(&self, turn: Turn) {
+        self.set_word(TURN, turn as u32);
+    }
+
+    pub fn has_changed_files(&self) -> bool {
+        self.word(HAS_CHANGED_FILES) != 0
+    }
+
+    pub fn note_changed_files(&self) {
+        self.set_word(HAS_CHANGED_FILES, 1);
+    }
+
+    /// The process that the daemon started, once the daemon has said.
+    pub fn first_process(&self) -> Option<u32> {
+        Some(self.word(FIRST_PROCESS)).filter(|&pid| pid != 0)
+    }
+
+    pub fn set_first_process(&self, pid: u32) {
+        self.set_word(FIRST_PROCESS, pid);
+    }
+
+    /// The process that has called `MPI_Init`.
+    pub fn rank_process(&self) -> Option<u32> {
+        Some(self.word(RANK_PROCESS)).filter(|&pid| pid != 0)
+    }
+
+    pub fn set_rank_process(&self, pid: u32) {
+        self.set_word(RANK_PROCESS, pid);
+    }
+
+    /// Where ranks write down their changes to files.
+    pub fn claims(&self) -> Vec<u8> {
+        let mut path = vec![0; LONGEST_PATH];
+        let _ = rustix::io::pread(&self.0, &mut path[..], CLAIMS);
+        path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(LONGEST_PATH));
+        path
+    }
+
+    pub fn set_claims(&self, directory: &[u8]) {
+        let _ = rustix::io::pwrite(&self.0, &directory[..directory.len().min(LONGEST_PATH)], CLAIMS);
+    }
+
+    /// Why the job has to halt. The daemon looks once the first process has ended.
+    pub fn complaint(&self) -> Option<String> {
+        let mut text = [0; LONGEST_COMPLAINT];
+        let len = rustix::io::pread(&self.0, &mut text[..], COMPLAINT).ok().filter(|&len| len > 0)?;
+        Some(String::from_utf8_lossy(&text[..len]).trim_end_matches('\0').to_owned())
+    }
+
+    pub fn complain(&self, text: &str) {
+        // One write of the whole room, so that two complaints cannot mix.
+        let mut padded = text.as_bytes().to_vec();
+        padded.resize(LONGEST_COMPLAINT, 0);
+        let _ = rustix::io::pwrite(&self.0, &padded, COMPLAINT);
+    }
+
+    fn word(&self, at: u64) -> u32 {
+        let mut word = [0; 4];
+        let _ = rustix::io::pread(&self.0, &mut word[..], at);
+        u32::from_ne_bytes(word)
+    }
+
+    fn set_word(&self, at: u64, word: u32) {
+        let _ = rustix::io::pwrite(&self.0, &word.to_ne_bytes(), at);
+    }
+}

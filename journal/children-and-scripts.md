@@ -1,0 +1,37 @@
+# Children and scripts
+
+**Decision:** a child that a rank starts after `MPI_Init` is replayed like a file. A script around the rank runs again, and
+is watched. The code is `children` and `script` in `crates/outside`.
+
+## The problem
+
+Only `system` was recorded. Any other child ran again in replay, and so did a wrapper script before the first checkpoint.
+`tee -a` and `>>` appended twice, and `rm -f output.*` deleted what replay would not write again. After a checkpoint the rest
+of a script never ran. The job ended with code 0, and a warning.
+
+## Children
+
+| Option | Why not |
+|---|---|
+| Run it again, and halt if it changes a file | what it says may differ too (`date`, or `wc` of a file that has grown) |
+| Record the child's own calls | it runs beside the rank, so its receipts have no fixed place among the rank's |
+| **Do not run it; record its id, its pipes, its end and what it printed** | chosen: works for static programs too |
+
+The id is known only after the call, and `posix_spawn` and `vfork` start the child on another stack or use up the caller's.
+So that one call is made in the assembly of `patch/entry.rs`, which then comes back in with the result.
+
+## Scripts
+
+A shell cannot be replayed in that way: one of its children is the rank, nobody knows beforehand which, and it reaps them in a
+signal handler.
+
+| Option | Why not |
+|---|---|
+| Halt whenever a script would run again | most scripts only set variables |
+| Run it with every change suppressed | it reads files as they are now, and may silently choose other names |
+| A seccomp filter that reports changes | the rank would inherit it |
+| **Divert its C library too, and halt before any call that would change a file** | chosen |
+
+A call that changes nothing is let through, so `cp input work/` may be repeated: its truncation is left out, and each write is
+compared with what the file holds. The shell's `wait` is diverted too. Otherwise it runs the lines after a crashed program
+in the moment before the daemon ends it.

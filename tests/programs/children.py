@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+"""Starts children before and after `MPI_Init`, and prints what they said. Then it waits for a file called `stop`."""
+import ctypes
+import ctypes.util
+import os
+import subprocess
+import time
+
+ctypes.util.find_library("m")
+system = subprocess.check_output(["uname"], text=True)
+
+mpi = ctypes.CDLL("libmpi.so.12")
+mpi.MPI_Init(None, None)
+said = subprocess.run("tee -a ran; date +%N >&2", shell=True, input="once\n", capture_output=True, text=True)
+try:
+    subprocess.run(["no-such-program"])
+except FileNotFoundError:
+    print(system, said.stdout, said.stderr, "\nunder way", flush=True)
+while not os.path.exists("stop"):
+    time.sleep(0.002)
+mpi.MPI_Finalize()

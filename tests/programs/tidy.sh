@@ -1,0 +1,4 @@
+#!/bin/sh
+# Removes what an earlier job left.
+rm -f result
+exec "$@"
