@@ -9,7 +9,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
-| [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script runs again, and is watched |
+| [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |

@@ -1,7 +1,7 @@
 # Children and scripts
 
-**Decision:** a child that a rank starts after `MPI_Init` is replayed like a file. A script around the rank runs again, and
-is watched. The code is `children` and `script` in `crates/outside`.
+**Decision:** a child that a rank starts after `MPI_Init` is replayed like a file. A script around the rank is captured
+with it, and before that runs again and is watched. The code is `children` and `script` in `crates/outside`.
 
 ## The problem
 
@@ -35,3 +35,22 @@ signal handler.
 A call that changes nothing is let through, so `cp input work/` may be repeated: its truncation is left out, and each write is
 compared with what the file holds. The shell's `wait` is diverted too. Otherwise it runs the lines after a crashed program
 in the moment before the daemon ends it.
+
+## The rest of a script, after a restore
+
+| Option | Why not |
+|---|---|
+| Halt | right, and the first version (45ddc1e). But it halts for a wrapper that has nothing left to do |
+| Run the script again at the end, with the program left out | its first half would change files again, or see the finished ones |
+| Restore the whole family with the rank | process ids and pipes between them would have to come back too |
+| **Capture each ancestor in its `wait`, and restore them one by one when the rank exits** | chosen |
+
+An ancestor that has one child and is blocked in `wait` cannot move until the rank ends, so one image serves the whole job, and
+no two of them ever have to run together. The rank keeps the images in its own memory. Nothing in the daemon, the vault or
+the protocol knows of them, except that a script which has changed a file brings the first checkpoint forward.
+
+`tee` runs beside the rank, and how much it had written when the machine died cannot be known. But its work is trivial, and
+it is by far the commonest filter, so the rank does that work itself, through the same recorded writes as any other.
+
+This found an older fault: after `exec model 2>&1`, a restored rank printed its stderr to the console's stderr. The launcher's
+pipes were known by what descriptors 1 and 2 were at start-up, and are now handed down apart from those.

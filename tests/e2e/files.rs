@@ -52,6 +52,16 @@ fn a_change_that_a_rank_made_and_never_learnt_of_is_not_made_twice() {
 }
 
 #[test]
+fn a_rank_that_fails_in_a_race_does_not_take_a_rivals_change_for_its_own() {
+    let mut job = Job::run("-n 3 --machines 5 --checkpoint-every 1s", &Program::new("rivals.c", ""));
+    for (rank, change) in ["write", "create", "delete"].repeat(2).into_iter().enumerate() {
+        job.wait_for_growth("out/ticks").ambush(rank % 2, "out", change).wait_for_recovery();
+    }
+    let outcome = job.stop();
+    assert_eq!(outcome.read("out/ticks").lines().count(), 3 * outcome.rounds());
+}
+
+#[test]
 fn a_machine_that_wakes_after_it_was_replaced_changes_no_file() {
     let mut job = stdio(SIX);
     for machine in ["m0", "m3"] {

@@ -26,14 +26,49 @@ fn a_script_is_stopped_before_it_deletes_what_has_been_written_since() {
 
 #[test]
 fn a_filter_is_stopped_before_it_appends_a_second_time() {
-    let mut job = through("tee.sh", FROM_THE_START);
-    job.wait_for_growth_from("log", 0).kill_rank(0);
-    assert_eq!(job.assert_halts(&["`tee` was about to append to", "/log"]).read("log"), "under way\n");
+    let mut job = Job::run(FROM_THE_START, &Program::new("limits.c", "hold").through("filter.sh"));
+    job.wait_for_file("log").wait_for_growth_from("log", 0).kill_rank(0);
+    assert_eq!(job.assert_halts(&["`cat` was about to append to", "/log"]).read("log"), "under way\n");
 }
 
 #[test]
-fn a_script_that_is_lost_in_a_restore_halts_the_job() {
-    let mut job = through("afterwards.sh", "-n 1 --checkpoint-every 1s");
-    job.wait_for_checkpoints(1).kill_rank(0);
-    job.assert_halts(&["restored without the script"]);
+fn a_script_goes_on_where_it_was_after_a_restore() {
+    // The first checkpoint comes at once, because the script has changed a file.
+    let program = Program::new("limits.c", "hold").through("afterwards.sh");
+    let mut job = Job::run(FROM_THE_START, &program);
+    job.wait_for_checkpoints(1).wait_for_growth_from("printed", 10).kill_rank(0).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!(outcome.read("history"), "began\nended with 0\n");
+    let printed = outcome.read("final");
+    let [before, "under way", result, "python", after] = printed.lines().collect::<Vec<_>>()[..] else {
+        panic!("{printed}")
+    };
+    assert!(before == after && result.starts_with("RESULT"), "{printed}");
+}
+
+#[test]
+fn a_script_that_cannot_be_captured_is_reported_and_halts_the_job() {
+    let mut job = through("beside.sh", "-n 1 --checkpoint-every 1s");
+    job.wait_for_warning("no checkpoint can bring back").wait_for_checkpoints(1).kill_rank(0);
+    job.assert_halts(&["beside the rank", "`exec`"]);
+}
+
+fn assert_tee_logs_each_line_once(every: &str, checkpoints: u64) {
+    let options = format!("-n 5 --machines 5 --checkpoint-every {every}");
+    let mut job = through("tee.sh", &options);
+    job.wait_for_checkpoints(checkpoints).kill_machines(&["m0"]).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!(outcome.stdout.lines().count(), 2);
+    assert_eq!(outcome.read("log"), outcome.stdout);
+    assert_eq!(outcome.read("afterwards"), "ended with 0\n".repeat(5));
+}
+
+#[test]
+fn tee_logs_each_line_once_in_a_replay_from_the_start() {
+    assert_tee_logs_each_line_once("1h", 0);
+}
+
+#[test]
+fn tee_logs_each_line_once_after_a_restore() {
+    assert_tee_logs_each_line_once("1s", 1);
 }

@@ -1,4 +1,4 @@
 #!/bin/sh
-# Removes what an earlier job left.
+# Removes a result, if it finds one.
 rm -f result
 exec "$@"

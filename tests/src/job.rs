@@ -234,8 +234,13 @@ impl Job {
             output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())?;
         for rank in status.ranks.iter().filter(|rank| rank.incarnation == 0) {
             let Some(pid) = rank.pid else { continue };
-            let first = *self.first_pids.entry(rank.rank).or_insert(pid);
-            assert_eq!(pid, first, "rank {} has a new process, but no new incarnation", rank.rank);
+            let first = self.first_pids.entry(rank.rank).or_insert(pid);
+            // Until `MPI_Init`, the process that is shown may be a script that is about to start the rank.
+            let parent = |&pid: &u32| Process::find(pid)?.parent();
+            if std::iter::successors(Some(pid), parent).any(|ancestor| ancestor == *first) {
+                *first = pid;
+            }
+            assert_eq!(pid, *first, "rank {} has a new process, but no new incarnation", rank.rank);
         }
         let daemons = status.machines.iter().filter_map(|machine| machine.pid).collect::<Vec<_>>();
         for process in status.ranks.iter().filter_map(|rank| Process::find(rank.pid?)) {

@@ -31,8 +31,10 @@ use std::path::PathBuf;
 
 fn main() {
     // A rank that is being restored replaces this process's memory, so no thread or handler may exist yet.
-    if env::args_os().nth(1).is_some_and(|word| word == "__restore") {
-        regrow_node::restore();
+    match env::args_os().nth(1) {
+        Some(word) if word == "__restore" => regrow_node::restore(),
+        Some(word) if word == "__finish" => regrow_node::finish(),
+        _ => {}
     }
     std::process::exit(dispatch().unwrap_or_else(|refusal| {
         report::say(refusal);

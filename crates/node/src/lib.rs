@@ -19,6 +19,7 @@ mod log;
 mod member;
 mod platform;
 mod process;
+mod script;
 mod site;
 mod start;
 mod tenant;
@@ -26,6 +27,7 @@ mod watchdog;
 
 pub use life::run;
 pub use process::restore;
+pub use script::finish;
 pub use start::{NodeOptions, StartError};
 
 /// Ends the name of each file of spilled sender log.

@@ -16,7 +16,7 @@ use std::process::{Child, Command, Stdio};
 
 /// What the daemon starts every rank with.
 pub struct Launcher {
-    executable: PathBuf,
+    pub executable: PathBuf,
     lib: PathBuf,
     /// The limit on descriptors that the daemon had before it raised its own.
     descriptors: Rlimit,
@@ -86,7 +86,10 @@ impl Launcher {
             (files.staging.as_fd(), fd::STAGING),
             (files.receipts.as_fd(), fd::RECEIPTS),
         ];
-        inherited.extend(job.protection.then(|| (files.board.as_fd(), fd::BOARD)));
+        if job.protection {
+            inherited.push((files.board.as_fd(), fd::BOARD));
+            inherited.extend([to_stdout.as_fd(), to_stderr.as_fd()].into_iter().zip(fd::OUTPUTS));
+        }
         inherited.extend(files.checkpoint.map(|checkpoint| (checkpoint.file.file().as_fd(), fd::CHECKPOINT)));
         // A daemon with many connections may have its own descriptors at the very numbers that it hands down.
         let lift = |(file, to)| Ok((rustix::io::fcntl_dupfd_cloexec(file, fd::CHECKPOINT + 1)?, to));

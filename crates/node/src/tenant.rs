@@ -83,7 +83,6 @@ impl Tenant {
         let job = premises.job;
         let (page_size, pages) = Setup::paging(job.log_memory, job.ranks);
         let outputs = [io::pipe()?, io::pipe()?];
-        let inode = |pipe: usize| rustix::fs::fstat(&outputs[pipe].0).map(|status| status.st_ino);
         let setup = Setup {
             rank: life.rank,
             incarnation: life.incarnation,
@@ -93,7 +92,6 @@ impl Tenant {
             spans_hosts: job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
             daemon: std::process::id(),
-            outputs: [inode(0)?, inode(1)?],
             page_size,
             pages,
         };
@@ -106,7 +104,7 @@ impl Tenant {
         let mut receipts_file = private_memory("regrow-receipts")?;
         receipts_file.write_all(receipts)?;
         let board = Board(private_memory("regrow-board")?);
-        board.set_claims(premises.claims.as_os_str().as_encoded_bytes());
+        board.set_paths(premises.claims, &premises.launcher.executable);
         board.set_turn(match (life.incarnation, receipts) {
             (0, _) => Turn::First,
             (_, []) => Turn::InDoubt,
@@ -273,6 +271,8 @@ impl Tenant {
             Record::Initialized { pid } => {
                 self.enter(Phase::Initialized);
                 self.pid = pid;
+                // Until then a failure would run the script again, and that would halt the job.
+                news.events.extend(self.board.has_changed_files().then_some(RankEvent::WantsCheckpoint));
                 if let Some(process) = &mut self.process {
                     process.follow(pid, registry, token(life));
                 }

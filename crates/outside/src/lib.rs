@@ -27,7 +27,7 @@ mod threads;
 mod time;
 
 pub use children::is_starting_child;
-pub use script::join;
+pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
 pub use time::now_for_any_thread;
@@ -49,6 +49,9 @@ pub struct Outside {
     clocks: time::Clocks,
     files: files::Files,
     children: children::Children,
+    script: script::Script,
+    /// The files that the rank writes in place of `tee`.
+    logs: Vec<RawFd>,
     /// What the user has been told already.
     warned: Vec<&'static str>,
 }
@@ -61,6 +64,8 @@ impl Outside {
             clocks: time::Clocks::new(created),
             files: files::Files::new(place, spans_hosts),
             children: children::Children::default(),
+            script: script::Script::None,
+            logs: Vec::new(),
             warned: Vec::new(),
         }
     }
@@ -105,6 +110,7 @@ impl Session<'_> {
 
     /// Call before a capture, and [`Session::after_capture`] after it.
     pub fn before_capture(&mut self) {
+        self.keep_script();
         self.sync_for_checkpoint();
         time::freeze();
         threads::forget_process();

@@ -77,7 +77,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_getrandom | SYS_uname | SYS_sysinfo => Kind::Machine,
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
-        SYS_wait4 | SYS_waitid => Kind::Wait,
+        SYS_wait4 | SYS_waitid | SYS_rt_sigsuspend => Kind::Wait,
         SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_poll | SYS_ppoll => Kind::Pipe,
         SYS_connect | SYS_bind => Kind::Network,
         SYS_openat2 | SYS_io_setup | SYS_io_uring_setup => Kind::Refused,
@@ -115,6 +115,8 @@ pub fn route(call: Syscall) -> Routed {
     let Some(kind) = kind(call.number) else { return Routed::Unwatched };
     let result = match kind {
         Kind::Deadline => time::wait(call),
+        // Even a rank may yet turn out to have been waiting for the real one.
+        Kind::Wait if script::is_watched() => script::route(call, None),
         _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
         Kind::Start if threads::is_rank() => match children::start(call) {
             Start::Unrecorded => None,

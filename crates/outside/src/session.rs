@@ -25,9 +25,6 @@ pub trait Recorder {
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;
 
-    /// Whether it has, and a script goes on when it ends.
-    fn is_in_script(&self) -> bool;
-
     /// Waits until every receipt so far is saved, and no other incarnation can change a file.
     fn await_lease(&mut self);
 

@@ -50,6 +50,7 @@ impl Checkpointer {
             ignore_fds: &fd::ALL,
             placeholder_fds: &outside.placeholders(),
             forgets_directory: outside.has_changed_directory(),
+            leaves_out_children: false,
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {

@@ -26,7 +26,9 @@ regrow_snapshot::interpose_locks!();
 
 /// Joins the job, and returns this rank and the number of ranks. A program that Regrow did not start is a job of one.
 pub fn init() -> (u32, u32) {
-    with(Runtime::init)
+    let place = with(Runtime::init);
+    regrow_outside::take_over_from_tee();
+    place
 }
 
 /// Notes that the program called `MPI_Finalize`. Waits for nobody: the daemon has all that was sent.

@@ -15,7 +15,6 @@ pub struct Recorder<'a> {
     pub engine: &'a mut Engine<ProgramBuffer>,
     pub link: &'a mut Link,
     pub has_joined: bool,
-    pub is_in_script: bool,
 }
 
 impl Recorder<'_> {
@@ -55,10 +54,6 @@ impl regrow_outside::Recorder for Recorder<'_> {
 
     fn has_joined(&self) -> bool {
         self.has_joined
-    }
-
-    fn is_in_script(&self) -> bool {
-        self.is_in_script
     }
 
     fn await_lease(&mut self) {

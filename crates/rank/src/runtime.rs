@@ -56,8 +56,6 @@ pub struct Runtime {
     milestones: Vec<Record>,
     /// Whether the program has called `MPI_Init`. Before that, another process may yet become the rank.
     has_joined: bool,
-    /// A script stands between this process and its daemon.
-    is_in_script: bool,
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
@@ -128,7 +126,6 @@ impl Runtime {
             ),
             milestones: Vec::new(),
             has_joined: false,
-            is_in_script: false,
             link,
             progress: 0,
             misses_in_a_row: 0,
@@ -165,18 +162,10 @@ impl Runtime {
         for fd in fd::ALL {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
         }
-        regrow_outside::join();
-        daemon.tell(&Record::Initialized { pid: self.pid });
         let parent = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get() as u32);
-        let is_in_script = parent != Some(daemon.setup().daemon);
-        if std::mem::replace(&mut self.is_in_script, is_in_script) && !is_in_script {
-            self.link.halt(
-                "it has been restored without the script that started it, whose remaining lines would never \
-                 run. End the script with `exec`"
-                    .into(),
-            );
-        }
-        regrow_snapshot::launcher_gave(daemon.setup().outputs);
+        self.outside.join(parent != Some(daemon.setup().daemon));
+        daemon.tell(&Record::Initialized { pid: self.pid });
+        regrow_snapshot::launcher_gave(fd::OUTPUTS);
         self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
     }
 
@@ -225,9 +214,8 @@ impl Runtime {
     }
 
     fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
-        let (has_joined, is_in_script) = (self.has_joined, self.is_in_script);
         let mut recorder =
-            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined, is_in_script };
+            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined: self.has_joined };
         action(&mut Session { outside: &mut self.outside, recorder: &mut recorder })
     }
 
@@ -283,6 +271,7 @@ impl Runtime {
                 stale.discard_after_restore();
             }
             self.begin_incarnation();
+            self.session(|session| session.lose_script());
             self.join();
         }
     }

@@ -1,8 +1,8 @@
 //! A small memfd through which a rank, its daemon and the script that starts it tell each other things.
 //!
 //! ```text
-//! | turn | has changed files | first process | rank's process | directory of claims | complaint |
-//! 0      4                   8               12               16                    4112
+//! | turn | has changed files | first process | rank's process | child's status | claims | regrow | complaint |
+//! 0      4                   8               12               16               20       4116     8212
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
@@ -10,14 +10,17 @@
 
 use crate::fd;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
 
 const TURN: u64 = 0;
 const HAS_CHANGED_FILES: u64 = 4;
 const FIRST_PROCESS: u64 = 8;
 const RANK_PROCESS: u64 = 12;
-const CLAIMS: u64 = 16;
+const CHILD_STATUS: u64 = 16;
+const CLAIMS: u64 = 20;
+const REGROW: u64 = CLAIMS + LONGEST_PATH as u64;
+const COMPLAINT: u64 = REGROW + LONGEST_PATH as u64;
 const LONGEST_PATH: usize = 4096;
-const COMPLAINT: u64 = CLAIMS + LONGEST_PATH as u64;
 const LONGEST_COMPLAINT: usize = 2048;
 
 /// Whether the part of the script that runs now has been run by an earlier incarnation.
@@ -83,16 +86,30 @@ impl<F: AsFd> Board<F> {
         self.set_word(RANK_PROCESS, pid);
     }
 
-    /// Where ranks write down their changes to files.
-    pub fn claims(&self) -> Vec<u8> {
-        let mut path = vec![0; LONGEST_PATH];
-        let _ = rustix::io::pread(&self.0, &mut path[..], CLAIMS);
-        path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(LONGEST_PATH));
-        path
+    /// For a process of the script that has been restored: how its child ended, as `wait` would say.
+    pub fn child_status(&self) -> i32 {
+        self.word(CHILD_STATUS) as i32
     }
 
-    pub fn set_claims(&self, directory: &[u8]) {
-        let _ = rustix::io::pwrite(&self.0, &directory[..directory.len().min(LONGEST_PATH)], CLAIMS);
+    pub fn set_child_status(&self, status: i32) {
+        self.set_word(CHILD_STATUS, status as u32);
+    }
+
+    /// The directory in which ranks write down their changes to files.
+    pub fn claims(&self) -> Vec<u8> {
+        self.path(CLAIMS)
+    }
+
+    /// The `regrow` command.
+    pub fn regrow(&self) -> Vec<u8> {
+        self.path(REGROW)
+    }
+
+    pub fn set_paths(&self, claims: &Path, regrow: &Path) {
+        for (at, path) in [(CLAIMS, claims), (REGROW, regrow)] {
+            let bytes = path.as_os_str().as_encoded_bytes();
+            let _ = rustix::io::pwrite(&self.0, &bytes[..bytes.len().min(LONGEST_PATH)], at);
+        }
     }
 
     /// Why the job has to halt. The daemon looks once the first process has ended.
@@ -107,6 +124,13 @@ impl<F: AsFd> Board<F> {
         let mut padded = text.as_bytes().to_vec();
         padded.resize(LONGEST_COMPLAINT, 0);
         let _ = rustix::io::pwrite(&self.0, &padded, COMPLAINT);
+    }
+
+    fn path(&self, at: u64) -> Vec<u8> {
+        let mut path = vec![0; LONGEST_PATH];
+        let _ = rustix::io::pread(&self.0, &mut path[..], at);
+        path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(LONGEST_PATH));
+        path
     }
 
     fn word(&self, at: u64) -> u32 {

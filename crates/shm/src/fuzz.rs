@@ -15,7 +15,6 @@ pub fn setup() -> Setup {
         protected: true,
         spans_hosts: false,
         daemon: 0,
-        outputs: [0; 2],
         machine: String::new(),
         created: Duration::ZERO,
         page_size: 64,

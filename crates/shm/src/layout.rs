@@ -43,9 +43,8 @@ pub struct Setup {
     pub spans_hosts: bool,
     /// When the job was created, since 1970.
     pub created: std::time::Duration,
-    /// The daemon's process, and the inodes of the pipes that it gives as stdout and stderr.
+    /// The daemon's process.
     pub daemon: u32,
-    pub outputs: [u64; 2],
     /// The size of a page of the sender log, and how many there are.
     pub page_size: u32,
     pub pages: u32,

@@ -40,9 +40,13 @@ pub mod fd {
     pub const RECEIPTS: RawFd = 1003;
     /// The [`Board`](crate::Board).
     pub const BOARD: RawFd = 1004;
-    pub const ALL: [RawFd; 5] = [LINK, BELL, STAGING, RECEIPTS, BOARD];
+    /// The daemon's pipes for stdout and stderr, whatever a script has put in their places.
+    pub const OUTPUTS: [RawFd; 2] = [1005, 1006];
+    pub const ALL: [RawFd; 7] = [LINK, BELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1]];
     /// The checkpoint to restore, if there is one. The restored process does not have it.
-    pub const CHECKPOINT: RawFd = 1005;
+    pub const CHECKPOINT: RawFd = 1007;
+    /// Where a process of the script that started the rank leaves its own image.
+    pub const IMAGE: RawFd = 1008;
 }
 
 /// The machine's own clock, which goes on while it is suspended. Both ends measure leases by it.

@@ -41,14 +41,13 @@ pub fn note_streams(streams: Streams) {
     }
 }
 
-/// Says which pipes the launcher really gave as stdout and stderr, by inode, and that it gave none as
-/// stdin. A script in between may have put its own there, and those do not come back.
-pub fn launcher_gave(outputs: [u64; 2]) {
-    for [device, inode] in &STREAMS[1..] {
-        if !outputs.contains(&inode.load(Relaxed)) {
-            device.store(0, Relaxed);
-            inode.store(0, Relaxed);
-        }
+/// Says which pipes the launcher really gave as stdout and stderr, by descriptors of theirs, and that it gave
+/// none as stdin. A script in between may have swapped them, or put its own there, which do not come back.
+pub fn launcher_gave(outputs: [RawFd; 2]) {
+    for ([device, inode], output) in STREAMS[1..].iter().zip(outputs) {
+        let given = fstat(sys::borrow(output)).map_or((0, 0), |status| (status.st_dev, status.st_ino));
+        device.store(given.0, Relaxed);
+        inode.store(given.1, Relaxed);
     }
     INPUT_IS_FOREIGN.store(true, Relaxed);
 }

@@ -106,8 +106,8 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         session.leave_files();
         if call.number != SYS_exit_group && session.recorder.has_joined() {
             session.become_another_program();
-        } else if session.recorder.is_in_script() {
-            session.leave_to_script();
+        } else {
+            session.leave_to_script(call.int(0));
         }
     });
     None
@@ -115,7 +115,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
 
 /// `wait4` and `waitid`.
 pub fn wait(call: Syscall) -> Option<Returned> {
-    if UNREAPED.load(Relaxed) == 0 {
+    if UNREAPED.load(Relaxed) == 0 || call.number == SYS_rt_sigsuspend {
         return None;
     }
     if threads::is_recorded_thread() {

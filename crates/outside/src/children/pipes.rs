@@ -18,6 +18,8 @@ const LIVE: u8 = 2;
 const REPLAYED: u8 = 3;
 /// One of a pair of sockets, whose many calls are not recorded.
 const SOCKET: u8 = 4;
+/// It was a pipe to `tee`, whose work the rank has taken over.
+const COPIED: u8 = 5;
 
 /// What each descriptor is. Any thread may look, without a lock.
 static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(UNLISTED) }; 1 << 16];
@@ -39,8 +41,20 @@ fn all(wanted: u8) -> impl Iterator<Item = RawFd> {
     (0..END.load(Relaxed) as RawFd).filter(move |&fd| state(fd) == wanted)
 }
 
-pub fn is_listed(fd: RawFd) -> bool {
+fn is_listed(fd: RawFd) -> bool {
     state(fd) != UNLISTED
+}
+
+pub fn is_ranks_own(fd: RawFd) -> bool {
+    !matches!(state(fd), UNLISTED | COPIED)
+}
+
+pub fn copy_to_logs(fd: RawFd) {
+    set(fd, COPIED);
+}
+
+pub fn is_copied_to_logs(fd: RawFd) -> bool {
+    state(fd) == COPIED
 }
 
 pub fn has_sockets() -> bool {
@@ -57,7 +71,7 @@ pub fn concerns_us(call: Syscall) -> bool {
     match call.number {
         SYS_pipe | SYS_pipe2 | SYS_socketpair => true,
         _ if END.load(Relaxed) == 0 => false,
-        SYS_poll | SYS_ppoll => polled(call).any(|fd| state(fd) >= LIVE && state(fd) != SOCKET),
+        SYS_poll | SYS_ppoll => polled(call).any(|fd| matches!(state(fd), LIVE | REPLAYED)),
         SYS_dup2 | SYS_dup3 => is_listed(call.int(0)) || is_listed(call.int(1)),
         SYS_close_range => true,
         SYS_fcntl => is_listed(call.int(0)) && matches!(call.int(1), F_DUPFD | F_DUPFD_CLOEXEC),
@@ -112,6 +126,11 @@ pub fn route(call: Syscall) -> Option<Returned> {
                 let own = inode(fd);
                 all(UNUSED).filter(|&end| inode(end) == own).for_each(|end| set(end, UNLISTED));
                 None
+            }
+            COPIED if matches!(call.number, SYS_write | SYS_writev) => {
+                let bytes = files::bytes_written_by(call);
+                threads::enter(Patience::Endless, |session| session.write_for_program(fd, &bytes))?;
+                Some(bytes.len() as i64)
             }
             state @ (LIVE | REPLAYED) => exchange(call, state == REPLAYED),
             _ => None,

@@ -26,7 +26,7 @@ pub struct Diverted {
 
 pub fn divert() -> [Option<Diverted>; 2] {
     OUTPUTS.map(|fd| {
-        let original = fcntl_dupfd_cloexec(borrow(fd), ASIDE).ok().filter(|_| !pipes::is_listed(fd))?;
+        let original = fcntl_dupfd_cloexec(borrow(fd), ASIDE).ok().filter(|_| !pipes::is_ranks_own(fd))?;
         let memory = rustix::fs::memfd_create("output", MemfdFlags::CLOEXEC).ok()?;
         let memory = fcntl_dupfd_cloexec(memory, ASIDE).ok()?;
         replace_descriptor(memory.as_raw_fd(), fd);

@@ -51,7 +51,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             }
             Some(result)
         }
-        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &parts(call).collect::<Vec<_>>().concat(), at),
+        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &bytes_written_by(call), at),
         // Whoever uses these falls back on reading and writing.
         SYS_sendfile | SYS_copy_file_range | SYS_splice => Some(failure(EINVAL)),
         SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX | FIONBIO) => None,
@@ -81,6 +81,14 @@ pub fn parts<'call>(call: Syscall) -> impl Iterator<Item = &'call mut [u8]> {
         // SAFETY: the kernel would use these buffers.
         Some(unsafe { buffer(address, len) })
     })
+}
+
+pub fn bytes_written_by(call: Syscall) -> Vec<u8> {
+    match call.number {
+        // SAFETY: the kernel would read this buffer.
+        SYS_write | SYS_pwrite64 => unsafe { buffer(call.args[1], call.args[2]) }.to_vec(),
+        _ => parts(call).collect::<Vec<_>>().concat(),
+    }
 }
 
 fn read(fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Option<Returned> {

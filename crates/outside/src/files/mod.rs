@@ -30,7 +30,9 @@ mod syncing;
 mod table;
 mod writing;
 
-pub use descriptors::{close_range_but, concerns_us, on_descriptor, parts, replace_descriptor};
+pub use descriptors::{
+    bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,
+};
 pub use lending::Lent;
 pub use naming::path_of;
 pub use opening::flags_of;

@@ -4,7 +4,7 @@
 
 use super::{board, halt, turn};
 use crate::files::{Place, flags_of, path_of};
-use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
+use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::Turn;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
@@ -105,11 +105,7 @@ fn check_write(call: Syscall) {
     if turn() == Turn::First {
         return board().note_changed_files();
     }
-    let bytes = match call.number {
-        // SAFETY: the kernel would read this buffer.
-        SYS_write | SYS_pwrite64 => unsafe { buffer(call.args[1], call.args[2]) }.to_vec(),
-        _ => crate::files::parts(call).collect::<Vec<_>>().concat(),
-    };
+    let bytes = crate::files::bytes_written_by(call);
     let has_offset = !matches!(call.number, SYS_write | SYS_writev) && call.args[3] as i64 != -1;
     let at = if has_offset { call.args[3] as u64 } else { rustix::fs::tell(borrow(fd)).unwrap_or(0) };
     if rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| flags.contains(OFlags::APPEND)) {

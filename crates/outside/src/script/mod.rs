@@ -4,20 +4,31 @@
 //! that starts from nothing runs them again. They are watched instead. The first time they may do anything.
 //! After that they may do whatever leaves every file as it is (`changes`), and all else halts the job
 //! before it is done.
+//!
+//! After a checkpoint they are not run again. Those that wait for the rank are part of it (`waiting`, `keeping`).
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 mod changes;
+mod family;
+mod keeping;
+mod tee;
+mod waiting;
 
-use crate::Session;
+pub use keeping::Script;
+pub use tee::take_over_from_tee;
+
+use crate::Outside;
 use crate::files::Place;
-use crate::session::Question;
 use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
 use regrow_shm::{Board, Turn, fd};
 use rustix::process::{Pid, Signal};
-use std::os::fd::BorrowedFd;
+use std::ops::RangeInclusive;
+use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+
+const KEPT: RangeInclusive<RawFd> = fd::BOARD..=fd::OUTPUTS[1];
 
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 /// The board's turn when this process began, or last saw a child end. So a filter on the rank's output
@@ -48,26 +59,12 @@ fn board() -> Board<BorrowedFd<'static>> {
 pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
     match call.number {
         // Python closes every descriptor before it starts a program.
-        SYS_close if call.int(0) == fd::BOARD => Some(failure(EBADF)),
-        SYS_close_range => Some(crate::files::close_range_but(call, fd::BOARD..=fd::BOARD)),
-        SYS_wait4 => Some(wait(call)),
+        SYS_close if KEPT.contains(&call.int(0)) => Some(failure(EBADF)),
+        SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),
+        SYS_wait4 => Some(waiting::wait(call)),
+        SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => changes::check(call, place),
     }
-}
-
-fn wait(call: Syscall) -> Returned {
-    let mut status = 0;
-    let result = call.with(1, &raw mut status as usize).execute();
-    if result <= 0 {
-        return result;
-    }
-    if board().rank_process() == Some(result as u32) && WIFSIGNALED(status) {
-        // The rank will be restarted, so what follows it in the script is not due yet.
-        end_incarnation();
-    }
-    TURN.store(board().turn() as u8, Relaxed);
-    call.output(1, status);
-    result
 }
 
 fn halt(reason: &str) -> ! {
@@ -86,19 +83,14 @@ fn end_incarnation() -> ! {
     }
 }
 
-/// This process is the rank for good, and the children that it starts from now on are recorded.
-pub fn join() {
-    IS_WATCHED.store(false, Relaxed);
-    if let Some(board) = Board::inherited() {
+impl Outside {
+    /// This process is the rank for good, and the children that it starts from now on are recorded.
+    pub fn join(&mut self, is_in_script: bool) {
+        IS_WATCHED.store(false, Relaxed);
+        let Some(board) = Board::inherited() else { return };
         board.set_rank_process(crate::threads::real_pid() as u32);
-    }
-}
-
-impl Session<'_> {
-    /// The rank is about to exit, and its script to go on. That is a change like any other.
-    pub(crate) fn leave_to_script(&mut self) {
-        let in_doubt = self.intend(Question::about(SYS_exit_group, 0), |_| ()).in_doubt;
-        self.recorder.await_lease();
-        board().set_turn(if in_doubt { Turn::InDoubt } else { Turn::First });
+        if is_in_script {
+            self.script = Script::Running;
+        }
     }
 }

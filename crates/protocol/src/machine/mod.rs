@@ -52,6 +52,8 @@ pub enum RankEvent {
         capture: Capture,
         image_len: u64,
     },
+    /// It could not be restarted from where it began.
+    WantsCheckpoint,
     InboxHasRoom,
     Pressure(Pressure),
     Exited(Exit),
@@ -278,6 +280,7 @@ impl Machine {
             RankEvent::Appended { to, len } => host.handle_append(to, len, cx),
             RankEvent::Effect => host.handle_effect(),
             RankEvent::Captured { capture, image_len } => host.handle_capture(capture, image_len, cx),
+            RankEvent::WantsCheckpoint => host.checkpoint(cx),
             RankEvent::InboxHasRoom => host.handle_inbox_room(cx),
             RankEvent::Pressure(pressure) => host.handle_pressure(pressure, cx),
             RankEvent::Exited(exit) => host.handle_exit(exit, cx),

@@ -21,7 +21,6 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             protected: true,
             spans_hosts: false,
             daemon: 0,
-            outputs: [0; 2],
             machine: String::new(),
             created: Duration::ZERO,
             page_size: 8,

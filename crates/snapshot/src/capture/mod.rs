@@ -38,6 +38,8 @@ pub struct Options<'a> {
     pub placeholder_fds: &'a [RawFd],
     /// Come back in `/`, for the caller to enter the right working directory.
     pub forgets_directory: bool,
+    /// Come back without any children, for the caller to make up for that.
+    pub leaves_out_children: bool,
     /// Succeed even if something cannot come back. The image then holds only the names of those things.
     pub force: bool,
 }
@@ -163,7 +165,9 @@ fn write_image(
     let Workspace { sink, manifest, text, files, identities } = workspace;
     let mut writer = Writer::new(sink, manifest).doing("write to the staging memory")?;
     refuse_stragglers(&mut writer, parked, text).doing("list the threads")?;
-    refuse_children(&mut writer, parked, text).doing("list the child processes")?;
+    if !options.leaves_out_children {
+        refuse_children(&mut writer, parked, text).doing("list the child processes")?;
+    }
     if process.timers().incomplete {
         let name = format_args!("a timer on one thread's CPU clock, or more than 64 timers");
         writer.refuse(name).doing("list the timers")?;

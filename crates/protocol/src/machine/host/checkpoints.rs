@@ -91,7 +91,7 @@ impl Host {
     }
 
     /// Starts a checkpoint, unless one is under way.
-    pub(super) fn checkpoint(&mut self, cx: &mut Context<impl World>) {
+    pub fn checkpoint(&mut self, cx: &mut Context<impl World>) {
         if !cx.config.protected || cx.roster.end.is_some() || self.capturing || self.storing.is_busy() {
             return;
         }

@@ -1,0 +1,119 @@
+//! The rank's half of bringing a script back: it keeps the images that its ancestors took (`waiting`), in its own
+//! memory and so in its checkpoints. A restored rank has no ancestors. As it exits, it hands the images to
+//! `regrow __finish`, which restores each in turn.
+
+use super::waiting::{IMAGE, REFUSAL};
+use super::{board, family};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Syscall, borrow};
+use regrow_shm::{Turn, fd};
+use rustix::fs::MemfdFlags;
+use rustix::io::FdFlags;
+use std::os::fd::IntoRawFd;
+use std::time::Duration;
+
+/// An ancestor is given this long to come to its wait. One that reads the rank's output never does.
+const PATIENCE: (u32, Duration) = (1000, Duration::from_millis(10));
+
+#[derive(Default)]
+pub enum Script {
+    /// The daemon started the rank itself, or a script that became it.
+    #[default]
+    None,
+    Running,
+    /// Innermost first. The error says why there are none.
+    Kept(Result<Vec<Vec<u8>>, String>),
+    Lost(Vec<Vec<u8>>),
+}
+
+fn image_of(pid: u32) -> Result<Vec<u8>, String> {
+    let path = format!("fd/{}", fd::IMAGE);
+    let mut reason = "it does not simply wait for the rank".into();
+    for _ in 0..PATIENCE.0 {
+        let name = family::link(pid, &path);
+        let is = |kind: &str| name.starts_with(format!("/memfd:{kind}").as_bytes());
+        if is(IMAGE) {
+            return Ok(family::read(pid, &path));
+        }
+        // A child that has just ended may be all that is in the way.
+        let is_final = || {
+            family::children(pid).into_iter().filter(|&it| !family::link(it, "exe").is_empty()).count() > 1
+        };
+        if is(REFUSAL) {
+            reason = String::from_utf8_lossy(&family::read(pid, &path)).into_owned();
+            if is_final() {
+                break;
+            }
+        }
+        let _ = rustix::thread::nanosleep(&PATIENCE.1.try_into().expect("it is short"));
+    }
+    Err(format!("`{}` cannot be captured ({reason})", family::name(pid)))
+}
+
+impl Session<'_> {
+    /// Timing decides when a checkpoint is taken, so this must make no receipt.
+    pub(crate) fn keep_script(&mut self) {
+        if !matches!(self.outside.script, Script::Running) {
+            return;
+        }
+        let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        let images = match ancestors.is_empty() {
+            true => Err("it has left the rank running in the background".into()),
+            false => ancestors.into_iter().map(image_of).collect(),
+        };
+        if let Err(reason) = &images {
+            self.recorder.warn(format!(
+                "is started by a script that no checkpoint can bring back: {reason}. The job will halt if this \
+                 rank fails"
+            ));
+        }
+        self.outside.script = Script::Kept(images);
+    }
+
+    /// This process has just been restored.
+    pub fn lose_script(&mut self) {
+        self.outside.script = match std::mem::take(&mut self.outside.script) {
+            Script::Kept(Ok(images)) => Script::Lost(images),
+            Script::Kept(Err(reason)) => self.recorder.halt(format!(
+                "the script that started it cannot be brought back, so its remaining lines would never run: \
+                 {reason}. End the script with `exec`"
+            )),
+            other => other,
+        };
+    }
+
+    /// The rank is about to exit. That its script goes on is a change like any other.
+    pub(crate) fn leave_to_script(&mut self, code: i32) {
+        if matches!(self.outside.script, Script::None) {
+            return;
+        }
+        let in_doubt = self.intend(Question::about(libc::SYS_exit_group, 0), |_| ()).in_doubt;
+        self.recorder.await_lease();
+        board().set_turn(if in_doubt { Turn::InDoubt } else { Turn::First });
+        if let Script::Lost(images) = &self.outside.script {
+            board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
+            let Err(errno) = finish(images);
+            self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
+        }
+    }
+}
+
+fn finish(images: &[Vec<u8>]) -> rustix::io::Result<std::convert::Infallible> {
+    let mut words = vec![board().regrow(), b"__finish".to_vec()];
+    for image in images {
+        let (file, mut rest) = (rustix::fs::memfd_create("script", MemfdFlags::empty())?, &image[..]);
+        while !rest.is_empty() {
+            rest = &rest[rustix::io::write(&file, rest)?..];
+        }
+        words.push(file.into_raw_fd().to_string().into_bytes());
+    }
+    for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD]) {
+        rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty())?;
+    }
+    words.iter_mut().for_each(|word| word.push(0));
+    let arguments: Vec<usize> = words.iter().map(|word| word.as_ptr() as usize).chain([0]).collect();
+    let (list, empty) = (arguments.as_ptr() as usize, &raw const arguments[words.len()] as usize);
+    let failed = Syscall { number: libc::SYS_execve, args: [arguments[0], list, empty, 0, 0, 0] }.execute();
+    Err(rustix::io::Errno::from_raw_os_error(-failed as i32))
+}

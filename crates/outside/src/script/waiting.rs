@@ -1,0 +1,127 @@
+//! A process of the script that waits for the rank, or for another that does. It captures itself there, and the
+//! rank keeps the image. If the rank is restored and then ends, the image is restored too, and its wait returns.
+
+use super::{TURN, board, end_incarnation, family};
+use crate::syscall::{Returned, Syscall, borrow};
+use libc::*;
+use regrow_shm::fd;
+use regrow_snapshot::{Captured, Options, Staging};
+use rustix::fs::{FileType, MemfdFlags, OFlags, SeekFrom};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::time::Duration;
+
+/// The names of what a process leaves at [`fd::IMAGE`]: its image, or the reason why it has none.
+pub const IMAGE: &str = "regrow-script-image";
+pub const REFUSAL: &str = "regrow-script-refusal";
+
+/// A wait looks this often for the rank to have called `MPI_Init`. Most are short, so it starts at the least.
+const NAPS: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(20));
+
+/// In a restored process, the child that it had. That has ended, and it has yet to be told.
+static ENDED_CHILD: AtomicI32 = AtomicI32::new(0);
+
+pub fn wait(call: Syscall) -> Returned {
+    let mut status = 0;
+    let (call_for_us, mut nap) = (call.with(1, &raw mut status as usize), NAPS.0);
+    let result = loop {
+        let is_patient = call.int(2) & WNOHANG == 0;
+        let has_joined = is_patient && leave_image();
+        if let child @ 1.. = ENDED_CHILD.swap(0, Relaxed) {
+            status = board().child_status();
+            call.output(3, [0u8; size_of::<rusage>()]);
+            break child.into();
+        }
+        let options = call.int(2) | if has_joined { 0 } else { WNOHANG };
+        match call_for_us.with(2, options as usize).execute() {
+            0 if is_patient => drop(rustix::thread::nanosleep(&lengthen(&mut nap))),
+            result => break result,
+        }
+    };
+    if result <= 0 {
+        return result;
+    }
+    if board().rank_process() == Some(result as u32) && WIFSIGNALED(status) {
+        // The rank will be restarted, so what follows it in the script is not due yet.
+        end_incarnation();
+    }
+    TURN.store(board().turn() as u8, Relaxed);
+    call.output(1, status);
+    result
+}
+
+/// `sigsuspend`, which is how `timeout` and the shell's `wait` wait.
+pub fn suspend(call: Syscall) -> Returned {
+    let mut nap = NAPS.0;
+    while !leave_image() {
+        let nap = lengthen(&mut nap);
+        let args = [0, 0, &raw const nap as usize, call.args[0], call.args[1], 0];
+        if let failed @ ..0 = (Syscall { number: SYS_ppoll, args }).execute() {
+            return failed;
+        }
+    }
+    call.execute()
+}
+
+fn lengthen(nap: &mut Duration) -> rustix::thread::Timespec {
+    *nap = (*nap + *nap / 8).min(NAPS.1);
+    (*nap).try_into().expect("it is short")
+}
+
+/// Says whether the rank has called `MPI_Init`. Until then nobody knows which process it is.
+fn leave_image() -> bool {
+    let Some(rank) = board().rank_process() else { return false };
+    let own = crate::threads::real_pid() as u32;
+    if ENDED_CHILD.load(Relaxed) != 0 || !family::ancestors(rank).contains(&own) {
+        return true;
+    }
+    // This may be a Python that was the rank until its child took over.
+    crate::threads::close();
+    let published = match family::children(own)[..] {
+        [child] => capture(child as i32),
+        _ => refusal("it runs other programs beside the rank"),
+    };
+    if let Some(file) = published {
+        Syscall {
+            number: SYS_dup3,
+            args: [file.as_raw_fd() as usize, fd::IMAGE as usize, O_CLOEXEC as usize, 0, 0, 0],
+        }
+        .execute();
+    }
+    true
+}
+
+fn refusal(reason: &str) -> Option<OwnedFd> {
+    let file = rustix::fs::memfd_create(REFUSAL, MemfdFlags::CLOEXEC).ok()?;
+    rustix::io::write(&file, reason.as_bytes()).ok().map(|_| file)
+}
+
+/// `None` in the restored process.
+fn capture(child: i32) -> Option<OwnedFd> {
+    let file = rustix::fs::memfd_create(IMAGE, MemfdFlags::CLOEXEC).ok()?;
+    regrow_snapshot::launcher_gave(fd::OUTPUTS);
+    let options = Options { ignore_fds: &fd::ALL, leaves_out_children: true, ..Options::default() };
+    match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
+        Ok(Captured::Original { len, .. }) => rustix::fs::ftruncate(&file, len).ok().map(|()| file),
+        Err(error) => refusal(&error.to_string()),
+        Ok(Captured::Restored) => {
+            // Its descriptor did not come back.
+            std::mem::forget(file);
+            catch_up_with_outputs();
+            ENDED_CHILD.store(child, Relaxed);
+            let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::CHILD);
+            None
+        }
+    }
+}
+
+/// After `exec >log`, the shell and the rank share an offset, which the rank has since moved.
+fn catch_up_with_outputs() {
+    for file in (0..fd::ALL[0]).map(borrow) {
+        let is_output = rustix::fs::fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::WRONLY));
+        if is_output && rustix::fs::fstat(file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+        {
+            let _ = rustix::fs::seek(file, SeekFrom::End(0));
+        }
+    }
+}

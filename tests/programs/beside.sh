@@ -1,0 +1,5 @@
+#!/bin/sh
+# Runs another program beside this one.
+sleep 1h &
+"$@"
+kill $!
