@@ -2,6 +2,7 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, Args, Parser, value_parser};
+use regrow_protocol::rank::Timing;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -127,6 +128,15 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
+    /// `ahead` forecasts receipts, so that sends seldom wait for them. `after` is for measuring that gain
+    #[arg(long, value_name = "WHEN", default_value = "after",
+          value_parser = PossibleValuesParser::new(["ahead", "after", "posted", "unforced"]).map(|word| match &*word {
+              "ahead" => Timing::Ahead, "after" => Timing::After, "posted" => Timing::Posted, _ => Timing::Unforced }))]
+    pub receipts: Timing,
+    /// How far MPI_Wtime may be from the true time in a fast loop. With 0 it is exact, and a send that
+    /// follows a reading waits for the loggers
+    #[arg(long, value_name = "TIME", default_value = "10ms", value_parser = slack)]
+    pub clock_slack: Duration,
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,
@@ -140,6 +150,11 @@ pub struct JobOptions {
     /// The program and its arguments, after `--`
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<String>,
+}
+
+fn slack(text: &str) -> Result<Duration, &'static str> {
+    let slack = humantime::parse_duration(text).ok().filter(|&slack| slack <= Duration::from_secs(1));
+    slack.ok_or("it must be 0, or a time such as 10ms, and at most 1s")
 }
 
 fn duration(text: &str) -> Result<Duration, &'static str> {

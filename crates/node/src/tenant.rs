@@ -88,6 +88,8 @@ impl Tenant {
             incarnation: life.incarnation,
             ranks: job.ranks,
             protected: job.protection,
+            timing: job.receipts,
+            clock_slack: job.clock_slack,
             machine: premises.machine.to_owned(),
             spans_hosts: job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),

@@ -5,6 +5,7 @@
 //! checkpoints and recovers ranks. The library, the daemon and the simulator drive the same code.
 #![forbid(unsafe_code)]
 
+pub mod forecast;
 mod ids;
 pub mod machine;
 pub mod message;

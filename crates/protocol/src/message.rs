@@ -3,7 +3,7 @@
 //! Any message may be lost, repeated or overtaken. Each states absolute positions, so the next
 //! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
 
-use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Time};
+use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,6 +31,16 @@ pub enum Message {
         sent: Time,
         gap: bool,
     },
+
+    /// Asks incarnation `of` of the last wait's source whether that wait is in vain, and so the first too.
+    Awaited {
+        first: Wait,
+        last: Wait,
+        of: Incarnation,
+        hops: u32,
+    },
+    /// No predecessor of the rank that waits can have had what it waits for.
+    InVain(Wait),
 
     /// Asks what the vault holds, and lets it delete whatever is older than `durable`.
     Inquire {
@@ -111,6 +121,14 @@ pub struct Want {
     pub covered: Mark,
     /// Bytes were lost on the way: transmit again from `received`.
     pub rewind: bool,
+}
+
+/// A restarted rank can follow its forecasts no further without more of `source`'s stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wait {
+    pub by: Life,
+    pub source: Rank,
+    pub taken: u64,
 }
 
 /// Who is writing to a replica, and as a member of which set it is being asked.

@@ -1,5 +1,6 @@
 //! Receipts: the record of everything that timing decided for a rank, in the order it was decided.
 
+use crate::forecast::Forecast;
 use crate::{Mark, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ pub enum Receipt {
     /// Where the rank's stdout had got to. The daemon makes this receipt before it releases any
     /// output, so that replay can be checked even while no console is there to ask.
     Printed(Mark),
+    Forecast(Forecast),
 }
 
 /// How many sends a rank has begun, and a digest of their destinations and envelopes.
@@ -74,9 +76,16 @@ pub enum Outcome {
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
     Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A reading of `MPI_Wtime`, in nanoseconds.
+    Time(u64),
 }
 
 impl Receipt {
+    /// Whether it records an outcome that the program may already have acted on.
+    pub fn holds_sends(&self) -> bool {
+        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_))
+    }
+
     pub fn encode(&self, log: &mut Vec<u8>) {
         postcard::to_io(self, log).expect("a Vec accepts every write");
     }

@@ -63,7 +63,7 @@ pub fn machine_name() -> String {
 
 /// Seconds on a recorded clock that never runs backwards.
 pub fn seconds() -> f64 {
-    with(|runtime| runtime.look_outside(|session| session.job_time())).as_secs_f64()
+    with(Runtime::time).as_secs_f64()
 }
 
 /// The same clock with no receipt, for a thread that may run beside the one that calls in.

@@ -6,7 +6,7 @@ use crate::recorder::Recorder;
 use crate::turn::{Taken, Turn};
 use regrow_outside::{Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
-use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall};
+use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::{Record, fd};
 use rustix::io::FdFlags;
 use rustix::process::Signal;
@@ -19,6 +19,9 @@ const UNMATCHED_LIMIT: usize = 8 << 20;
 
 /// A rank that has missed this many polls in a row offers its core at each further one.
 const EAGER_POLLS: u32 = 16;
+
+/// How long `Waitany` and `Waitsome` wait for the outcome that was forecast, once they could have another.
+const HOLD_OUT: Duration = Duration::from_millis(2);
 
 /// How long a diverted call that may go unrecorded waits for another thread to leave MPI.
 const BRIEF: Duration = Duration::from_millis(1);
@@ -59,6 +62,7 @@ pub struct Runtime {
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
+    clock_slack: Duration,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -116,8 +120,11 @@ impl Runtime {
     fn start() -> Runtime {
         let mut link = Link::open();
         let setup = link.daemon().map(|daemon| daemon.setup().clone());
+        let timing =
+            setup.as_ref().filter(|setup| setup.protected).map_or(Timing::After, |setup| setup.timing);
         let mut runtime = Runtime {
-            engine: Engine::new(link.place().1, UNMATCHED_LIMIT),
+            engine: Engine::new(link.place().1, UNMATCHED_LIMIT).with_timing(timing),
+            clock_slack: setup.as_ref().map_or(Duration::ZERO, |setup| setup.clock_slack),
             checkpointer: Checkpointer::new(),
             outside: Outside::new(
                 setup.as_ref().map(|it| it.created),
@@ -197,7 +204,18 @@ impl Runtime {
     }
 
     pub fn ask(&mut self, query: Query) -> Answer {
-        let answer = self.call(|engine, link| engine.poll_query(link, query));
+        let answer = self.call(|engine, link| {
+            let mut deadline = None;
+            loop {
+                match engine.poll_query(link, query) {
+                    Err(Stall::Pending) if engine.is_holding_out() => {}
+                    answer => return answer,
+                }
+                if !link.wait_for_mail(*deadline.get_or_insert_with(|| regrow_shm::clock() + HOLD_OUT)) {
+                    engine.stop_holding_out();
+                }
+            }
+        });
         let missed = answer == Answer::Missed && !self.engine.is_replaying();
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
         if self.misses_in_a_row > EAGER_POLLS {
@@ -205,6 +223,19 @@ impl Runtime {
             rustix::thread::sched_yield();
         }
         answer
+    }
+
+    /// `MPI_Wtime`.
+    pub fn time(&mut self) -> Duration {
+        // How often one of several threads reads the clock may depend on timing, and forecasts count readings.
+        let slack = if regrow_outside::has_had_threads() { 0 } else { self.clock_slack.as_nanos() as u64 };
+        self.engine.begin_glance();
+        let now = || regrow_outside::job_time().as_nanos() as u64;
+        let time = Duration::from_nanos(self.drive(|engine, link| engine.poll_time(link, now(), slack)));
+        if self.engine.is_retracing() {
+            regrow_outside::reach_job_time(time);
+        }
+        time
     }
 
     /// A checkpoint can be taken before a session, and never inside one.

@@ -13,6 +13,8 @@ pub fn setup() -> Setup {
         incarnation: 0,
         ranks: 4,
         protected: true,
+        timing: Default::default(),
+        clock_slack: Default::default(),
         spans_hosts: false,
         daemon: 0,
         machine: String::new(),

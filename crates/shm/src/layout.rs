@@ -11,6 +11,7 @@
 use crate::bell::Bell;
 use crate::ring::{Positions, Ring};
 use crate::sync::{AtomicU32, AtomicU64};
+use regrow_protocol::rank::Timing;
 use regrow_protocol::{Incarnation, Rank};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,9 @@ pub struct Setup {
     pub incarnation: Incarnation,
     pub ranks: u32,
     pub protected: bool,
+    pub timing: Timing,
+    /// How far `MPI_Wtime` may be from the true time.
+    pub clock_slack: std::time::Duration,
     pub machine: String,
     /// Whether the job's machines are different computers, with different disks.
     pub spans_hosts: bool,

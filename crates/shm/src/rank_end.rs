@@ -142,6 +142,11 @@ impl RankEnd {
         });
     }
 
+    /// Waits for the inbox to have something, and says whether it has by `deadline`.
+    pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
+        self.wait_at_most(deadline, |end| end.inbox.refresh())
+    }
+
     pub fn is_capture_wanted(&self) -> bool {
         self.header().from_daemon.captures_wanted.load(Acquire) != self.captures
     }
@@ -170,20 +175,28 @@ impl RankEnd {
         self.header().from_rank.progress.store(progress, Relaxed);
     }
 
-    fn wait_until(&mut self, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
+    fn wait_until(&mut self, is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        self.wait_at_most(Duration::MAX, is_ready);
+    }
+
+    fn wait_at_most(&mut self, deadline: Duration, mut is_ready: impl FnMut(&mut RankEnd) -> bool) -> bool {
         self.wake_daemon();
         let start = crate::clock();
         while !is_ready(self) {
-            if crate::clock() < start + SPIN {
+            let now = crate::clock();
+            if now >= deadline {
+                return false;
+            } else if now < start + SPIN {
                 rustix::thread::sched_yield();
                 continue;
             }
             self.header().rank_bell.doze();
             if !is_ready(self) {
-                sync::sleep_while(&self.header().rank_bell.0, ASLEEP);
+                sync::sleep_while(&self.header().rank_bell.0, ASLEEP, deadline - now);
             }
             self.header().rank_bell.rise();
         }
+        true
     }
 
     fn header(&self) -> &Header {
@@ -231,7 +244,7 @@ impl Port for RankEnd {
     }
 
     fn report(&mut self, report: Report) {
-        if let Report::Receipt(_) = report {
+        if let Report::Receipt(_) | Report::Foreseen { .. } = report {
             if !self.setup.protected {
                 return;
             }

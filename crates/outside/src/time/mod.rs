@@ -9,7 +9,7 @@ mod timeline;
 
 pub use deadlines::wait;
 pub use readings::Clocks;
-pub use timeline::{freeze, now_for_any_thread, thaw};
+pub use timeline::{freeze, now, now_for_any_thread, reach, thaw};
 
 use crate::Session;
 use crate::session::Question;

@@ -70,11 +70,6 @@ impl Clocks {
 }
 
 impl Session<'_> {
-    /// The time since the job was created.
-    pub fn job_time(&mut self) -> Duration {
-        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
-    }
-
     /// The caller will add `zero`, and then drop what is finer than `grain`.
     pub(super) fn read_clock(&mut self, source: Source, zero: Duration, grain: Duration) -> Duration {
         let clocks = &mut self.outside.clocks;

@@ -144,6 +144,10 @@ impl Incoming {
         self.handle_inbox_room(cx);
     }
 
+    pub fn received_from(&self, source: Rank) -> Mark {
+        self.streams.get(&source).map_or(Mark::START, |stream| stream.received)
+    }
+
     pub fn received(&self) -> Vec<(Rank, Mark)> {
         self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
     }

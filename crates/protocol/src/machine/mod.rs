@@ -6,6 +6,7 @@
 
 mod host;
 mod incoming;
+mod inquest;
 mod manifest;
 mod outgoing;
 mod recovery;
@@ -254,6 +255,9 @@ impl Machine {
             },
             Message::Payload { .. } => return,
             Message::Want(ref want) => want.of.rank,
+            Message::Awaited { last, .. } if cx.roster.placement(last.by.rank).is_some() => last.source,
+            Message::Awaited { .. } => return,
+            Message::InVain(wait) => wait.by.rank,
             Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.life.rank,
             Message::Sealed { by, .. } | Message::Excerpt { by, .. } => by.rank,
         };

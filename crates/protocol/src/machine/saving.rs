@@ -39,6 +39,11 @@ pub struct Saving {
     log: VecDeque<u8>,
     /// Zero until even the inherited receipts are saved again, under this incarnation.
     saved: u64,
+    /// How far receipts must be saved before what the rank sends next may leave.
+    needed: u64,
+    /// Where each forecast ends that is not yet needed, and how many came before those.
+    forecasts: VecDeque<u64>,
+    forecasts_passed: u64,
     loggers: Vec<Logger>,
     scratch: Vec<u8>,
 }
@@ -48,6 +53,9 @@ impl Saving {
         Saving {
             writer: Writer { life, set: 0 },
             span: ReceiptSpan { base, inherited: base + inherited.len() as u64 },
+            needed: base + inherited.len() as u64,
+            forecasts: VecDeque::new(),
+            forecasts_passed: 0,
             log: inherited.into(),
             saved: if life.incarnation == 0 { base } else { 0 },
             loggers: Vec::new(),
@@ -87,6 +95,30 @@ impl Saving {
         self.scratch.clear();
         receipt.encode(&mut self.scratch);
         self.log.extend(&self.scratch);
+        if receipt.holds_sends() {
+            self.need_all();
+        } else if let Receipt::Forecast(_) = receipt {
+            self.forecasts.push_back(self.end());
+        }
+    }
+
+    pub fn needed(&self) -> u64 {
+        self.needed
+    }
+
+    /// The rank may have acted on any forecast so far.
+    pub fn need_all(&mut self) {
+        self.needed = self.end();
+        self.forecasts_passed += self.forecasts.drain(..).len() as u64;
+    }
+
+    /// The rank has acted on one of this incarnation's first `count` forecasts.
+    pub fn need_forecasts(&mut self, count: u64) {
+        while self.forecasts_passed < count
+            && let Some(end) = self.forecasts.pop_front()
+        {
+            (self.needed, self.forecasts_passed) = (end, self.forecasts_passed + 1);
+        }
     }
 
     pub fn trim(&mut self, checkpoint: &DurableCheckpoint) {

@@ -67,6 +67,13 @@ impl SenderLog {
         true
     }
 
+    /// Ships no more to the predecessors of `receiver`, and says where its stream ends.
+    pub fn fence(&mut self, receiver: Life, cx: &mut Context<impl World>) -> u64 {
+        let stream = self.stream(Destination::Rank(receiver.rank));
+        stream.receiver_is(receiver.incarnation, cx);
+        stream.tail().end
+    }
+
     pub fn ship(&mut self, cx: &mut Context<impl World>) {
         for to in self.stirred.drain(..) {
             self.streams.get_mut(&to).expect("a stirred stream exists").ship(cx);

@@ -31,6 +31,7 @@ pub trait World {
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool;
 
     /// Puts a piece of a stream in a rank's inbox. After a refusal, report `RankEvent::InboxHasRoom`.
+    /// An empty piece answers [`Report::Awaiting`](crate::rank::Report::Awaiting).
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool;
 
     /// Starts a rank, with the receipts that it must replay. With a checkpoint, which has been

@@ -6,11 +6,13 @@
 
 mod engine;
 mod envelope;
+mod foresight;
 mod mailbox;
 mod requests;
 mod script;
 
 pub use engine::{Engine, Sending};
+pub use foresight::Timing;
 
 use crate::receipt::{Call, Outcome, Receipt};
 use crate::{Mark, Rank};
@@ -101,14 +103,27 @@ pub enum Stall {
 /// What a rank tells its daemon, in order with what it appends to the sender log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Report {
-    /// Everything appended after this is held until it is saved.
+    /// If it [holds sends](Receipt::holds_sends), all that is appended after it is held until it is saved.
     Receipt(Receipt),
+    /// Outcomes have fitted their forecasts, and this many were deliveries. All that is appended after
+    /// this is held until the incarnation's first `forecasts` forecasts are saved.
+    Foreseen {
+        forecasts: u64,
+        deliveries: u64,
+    },
+    /// A restarted rank cannot follow a forecast without more than it has `taken` from `source`. If no
+    /// predecessor can have had more, the daemon says so with an empty piece of that stream.
+    Awaiting {
+        source: Rank,
+        taken: u64,
+    },
     /// Enough of this source's messages lie unmatched. Repeated whenever one of them is used.
     Throttle(Rank),
     Unthrottle(Rank),
-    /// Replay is over.
+    /// Every receipt has been replayed. Forecasts may remain to be followed.
     CaughtUp,
-    /// A restarted rank needs a receipt that it did not inherit. So it has sent again all that ever left it.
+    /// A restarted rank has come to a point that no predecessor can have passed with its receipts saved.
+    /// So it has sent again all that ever left it.
     NewGround,
 }
 

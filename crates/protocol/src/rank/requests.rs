@@ -1,6 +1,19 @@
 //! The receives and synchronous sends that are in progress.
 
+use super::foresight::Serial;
 use super::{Pattern, Request, Status};
+use crate::Rank;
+
+/// The message that a forecast gives to a receive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Expected {
+    pub source: Rank,
+    /// `None` for whichever the receive's pattern forces.
+    pub sequence: Option<u64>,
+    pub serial: Serial,
+    /// It was forecast for this receive alone.
+    pub is_guess: bool,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum State<B> {
@@ -8,6 +21,7 @@ pub enum State<B> {
     Posted {
         number: u64,
         pattern: Pattern,
+        expected: Option<Expected>,
         buffer: B,
     },
     /// A receive whose message is still arriving.
@@ -74,15 +88,26 @@ impl<B> Requests<B> {
         }
     }
 
-    pub fn is_filling(&self, request: Request) -> bool {
-        matches!(self.get(request), State::Filling { .. })
-    }
-
     /// The number and pattern of a receive that has no message yet.
     pub fn posted(&self, request: Request) -> Option<(u64, Pattern)> {
         match *self.get(request) {
             State::Posted { number, pattern, .. } => Some((number, pattern)),
             _ => None,
+        }
+    }
+
+    pub fn expected(&self, request: Request) -> Option<Expected> {
+        if let State::Posted { expected, .. } = *self.get(request) { expected } else { None }
+    }
+
+    /// Gives each receive from number `first` on that has no message yet a new forecast.
+    pub fn expect_from(&mut self, first: u64, forecast: impl Fn(u64) -> Option<Expected>) {
+        for slot in &mut self.slots {
+            if let State::Posted { number, expected, .. } = &mut slot.state
+                && *number >= first
+            {
+                *expected = forecast(*number);
+            }
         }
     }
 

@@ -41,9 +41,10 @@ impl Script {
         self.scout = self.scout.max(self.head);
         loop {
             match self.at(self.scout)? {
-                (Receipt::Delivery { .. } | Receipt::Sent(_) | Receipt::Printed(_), next) => {
-                    self.scout = next
-                }
+                (
+                    Receipt::Delivery { .. } | Receipt::Sent(_) | Receipt::Printed(_) | Receipt::Forecast(_),
+                    next,
+                ) => self.scout = next,
                 (Receipt::Missed { through }, next) if through < call => self.scout = next,
                 (Receipt::Decided { call: made, .. }, next) if made < call && is_glance(made) => {
                     self.scout = next

@@ -19,6 +19,8 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             incarnation: 0,
             ranks: 1,
             protected: true,
+            timing: Default::default(),
+            clock_slack: Default::default(),
             spans_hosts: false,
             daemon: 0,
             machine: String::new(),

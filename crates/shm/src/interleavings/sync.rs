@@ -64,7 +64,7 @@ impl Mapping {
     }
 }
 
-pub fn sleep_while(word: &AtomicU32, value: u32) {
+pub fn sleep_while(word: &AtomicU32, value: u32, _most: std::time::Duration) {
     let queue = KERNEL.futex.0.lock().unwrap();
     if word.load(Relaxed) == value {
         drop(KERNEL.futex.1.wait(queue));

@@ -6,6 +6,7 @@
 mod checkpoints;
 
 use super::incoming::Incoming;
+use super::inquest::Inquest;
 use super::recovery::Inheritance;
 use super::saving::Saving;
 use super::sender_log::{DivergedAt, SenderLog};
@@ -73,6 +74,7 @@ pub struct Host {
     replaying: bool,
     /// It is a restarted rank that has gone past all that its predecessors released.
     on_new_ground: bool,
+    inquest: Inquest,
     capturing: bool,
     /// The multiple of the checkpoint interval in which the latest checkpoint was asked for.
     period: u128,
@@ -122,6 +124,7 @@ impl Host {
             unsettled: false,
             replaying: life.incarnation > 0,
             on_new_ground: false,
+            inquest: Inquest::default(),
             capturing: false,
             period: checkpoints::period(cx),
             deliveries,
@@ -168,7 +171,7 @@ impl Host {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.held.is_empty() || self.effect.is_some()
+        !self.held.is_empty() || self.effect.is_some() || self.saving.unsaved() > 0
     }
 
     pub fn has_output(&self) -> bool {
@@ -216,6 +219,19 @@ impl Host {
                 let checked = self.log.handle_want(peer, want, cx);
                 self.halt_if(checked.err(), cx);
             }
+            (&Message::Awaited { first, last, of, hops }, _) if of <= self.life.incarnation => {
+                let is_retracing =
+                    self.life.incarnation > 0 && !self.on_new_ground && self.stage == Stage::Running;
+                if self.stage != Stage::Halted && self.log.fence(last.by, cx) <= last.taken {
+                    self.inquest.answer(first, hops, is_retracing, cx);
+                }
+            }
+            (&Message::InVain(wait), _) if self.inquest.is_about(wait) && !self.on_new_ground => {
+                let received = self.incoming.received_from(wait.source);
+                if received.position == wait.taken {
+                    cx.world.deliver(self.life.rank, wait.source, &[], received);
+                }
+            }
             (&Message::Saved { writer, end, sent, gap }, Peer::Machine(from)) => {
                 self.saving.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
             }
@@ -229,14 +245,16 @@ impl Host {
     pub fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
         match report {
             Report::Receipt(receipt) => {
-                self.deliveries += u64::from(matches!(receipt, Receipt::Delivery { .. }));
                 if cx.config.protected {
                     self.saving.append(&receipt);
-                    // Receipts in a row share one place in the queue.
-                    self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
-                    self.hold(Held::Deliveries(self.deliveries));
                 }
+                self.count_deliveries(matches!(receipt, Receipt::Delivery { .. }).into(), cx);
             }
+            Report::Foreseen { forecasts, deliveries } => {
+                self.saving.need_forecasts(forecasts);
+                self.count_deliveries(deliveries, cx);
+            }
+            Report::Awaiting { source, taken } => self.inquest.begin(self.life, source, taken, cx.now),
             Report::Throttle(source) => self.incoming.throttle(source, true, cx),
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
             Report::CaughtUp => self.caught_up(cx),
@@ -320,6 +338,9 @@ impl Host {
         if self.stage == Stage::Halted {
             return;
         }
+        if self.stage == Stage::Running && !self.on_new_ground {
+            self.inquest.tick(|source| self.incoming.received_from(source).position, cx);
+        }
         self.log.remind(cx);
         self.tick_checkpoints(cx);
     }
@@ -337,7 +358,20 @@ impl Host {
     }
 
     fn hold(&mut self, held: Held) {
-        self.held.push_back((self.saving.end(), held));
+        // Only before a message does the rank say which forecasts it has acted on.
+        if !matches!(held, Held::Bytes { to: Destination::Rank(_), .. } | Held::Deliveries(_)) {
+            self.saving.need_all();
+        }
+        self.held.push_back((self.saving.needed(), held));
+    }
+
+    fn count_deliveries(&mut self, count: u64, cx: &Context<impl World>) {
+        self.deliveries = self.deliveries.saturating_add(count);
+        if cx.config.protected {
+            // Receipts in a row share one place in the queue.
+            self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
+            self.hold(Held::Deliveries(self.deliveries));
+        }
     }
 
     fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {

@@ -1,12 +1,15 @@
 //! Matching: turns the streams from other ranks into messages, and pairs them with receives.
 //!
-//! While the rank runs live, a message takes the first receive that accepts it, and each match makes
-//! a receipt. During replay nothing is matched except by [`Mailbox::replay_delivery`].
+//! While the rank runs live, a message takes the first receive that accepts it, and each match that
+//! was not forecast makes a receipt. After a restart nothing is matched except as [`retrace`] does it.
+
+mod retrace;
+
+pub use retrace::Hitch;
 
 use super::envelope::{self, Envelope, Header};
-use super::requests::{Requests, State};
+use super::requests::{Expected, Requests, State};
 use super::{Buffer, Pattern, Request, Stall, Status};
-use crate::receipt::Receipt;
 use crate::{Mark, ORIGIN, Rank};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -60,26 +63,30 @@ pub struct Mailbox<B> {
     /// Receives from any source, in the order of posting.
     wildcards: VecDeque<Request>,
     with_unmatched: BTreeSet<Rank>,
-    next_receive: u64,
+    pub next_receive: u64,
     arrivals: i64,
     pub requests: Requests<B>,
     pub live: bool,
     pub unmatched_bytes: usize,
     pub deliveries: u64,
-    /// Receipts for the engine to pass on.
-    pub receipts: Vec<Receipt>,
+    /// For the engine to record, and to learn from.
+    pub matches: Vec<Match>,
     /// Synchronous sends that have been matched here, and not yet acknowledged.
     pub owed: Vec<(Rank, u64)>,
     /// The source of the latest unmatched message that found its receive.
     pub drawn_from: Option<Rank>,
 }
 
-/// Why the next receipt cannot be replayed yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Missing {
-    /// The program has yet to post a receive, or to make a send.
-    Call,
-    Message,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Match {
+    pub receive: u64,
+    pub source: Rank,
+    pub sequence: u64,
+    pub context: u64,
+    pub expected: Option<Expected>,
+    /// Whether that forecast is its receipt.
+    pub is_foreseen: bool,
+    pub is_replayed: bool,
 }
 
 impl<B: Buffer> Mailbox<B> {
@@ -94,7 +101,7 @@ impl<B: Buffer> Mailbox<B> {
             live: true,
             unmatched_bytes: 0,
             deliveries: 0,
-            receipts: Vec::new(),
+            matches: Vec::new(),
             owed: Vec::new(),
             drawn_from: None,
         }
@@ -123,8 +130,15 @@ impl<B: Buffer> Mailbox<B> {
         Some(request)
     }
 
-    pub fn post(&mut self, pattern: Pattern, buffer: B) -> Request {
-        let request = self.requests.insert(State::Posted { number: self.next_receive, pattern, buffer });
+    /// The sequence number that a receive would most likely get from `source`, unless its message is here.
+    pub fn guess(&self, source: Rank, pattern: Pattern) -> Option<u64> {
+        let Some(peer) = &self.peers[source as usize] else { return Some(ORIGIN) };
+        self.find(pattern).is_none().then(|| peer.next_arriving + peer.posted.len() as u64)
+    }
+
+    pub fn post(&mut self, pattern: Pattern, expected: Option<Expected>, buffer: B) -> Request {
+        let number = self.next_receive;
+        let request = self.requests.insert(State::Posted { number, pattern, expected, buffer });
         self.next_receive += 1;
         match self.live.then(|| self.find(pattern)).flatten() {
             Some((source, index)) => self.match_unmatched(request, source, index),
@@ -133,12 +147,12 @@ impl<B: Buffer> Mailbox<B> {
         request
     }
 
-    /// Cancels a receive, unless it has been matched.
-    pub fn cancel(&mut self, request: Request) -> bool {
-        let Some((_, pattern)) = self.requests.posted(request) else { return false };
+    /// Cancels a receive and returns its number, unless it has been matched.
+    pub fn cancel(&mut self, request: Request) -> Option<u64> {
+        let (number, pattern) = self.requests.posted(request)?;
         self.unqueue(request, pattern);
         self.requests.complete(request, Status { cancelled: true, ..Status::default() }, None);
-        true
+        Some(number)
     }
 
     /// The source and sequence number of the message that a receive would match now.
@@ -172,50 +186,12 @@ impl<B: Buffer> Mailbox<B> {
         self.peers.len() as Rank
     }
 
-    pub fn has_arrived(&self, source: Rank, sequence: u64) -> bool {
+    pub fn taken_from(&self, source: Rank) -> u64 {
+        self.peers[source as usize].as_ref().map_or(ORIGIN, |peer| peer.taken.position)
+    }
+
+    fn has_arrived(&self, source: Rank, sequence: u64) -> bool {
         self.peers[source as usize].as_ref().is_some_and(|peer| sequence < peer.next_arriving)
-    }
-
-    pub fn replay_delivery(
-        &mut self,
-        source: Rank,
-        sequence: u64,
-        receive: u64,
-    ) -> Result<Option<Missing>, Stall> {
-        if receive >= self.next_receive {
-            return Ok(Some(Missing::Call));
-        }
-        if !self.has_arrived(source, sequence) {
-            return Ok(Some(Missing::Message));
-        }
-        let peer = peer(&mut self.peers, source);
-        let numbered = |queue: &VecDeque<Request>| {
-            let number = |&request: &Request| self.requests.posted(request).map(|(number, _)| number);
-            let request = queue[queue.binary_search_by_key(&Some(receive), number).ok()?];
-            Some((request, self.requests.posted(request)?.1))
-        };
-        let posted = numbered(&peer.posted).or_else(|| numbered(&self.wildcards));
-        let index = peer.unmatched.binary_search_by_key(&sequence, |message| message.sequence);
-        match (posted, index) {
-            (Some((request, pattern)), Ok(index)) if accepts(pattern, peer.unmatched[index].envelope) => {
-                self.unqueue(request, pattern);
-                self.match_unmatched(request, source, index);
-                Ok(None)
-            }
-            _ => Err(Stall::Diverged("a receive does not fit the message that it got the first time")),
-        }
-    }
-
-    /// Ends replay: receives that the receipts left without a message may now take any.
-    pub fn go_live(&mut self) {
-        self.live = true;
-        for request in self.requests.all_posted() {
-            let (_, pattern) = self.requests.posted(request).expect("only this loop matches it");
-            if let Some((source, index)) = self.find(pattern) {
-                self.unqueue(request, pattern);
-                self.match_unmatched(request, source, index);
-            }
-        }
     }
 
     /// Takes in the next bytes of a stream, which end at `end`.
@@ -346,13 +322,25 @@ impl<B: Buffer> Mailbox<B> {
 
     /// The one place where a message and a receive are paired.
     fn bind(&mut self, request: Request, source: Rank, sequence: u64, envelope: Envelope, so_far: &[u8]) {
-        let State::Posted { number, mut buffer, .. } = self.requests.take(request) else { unreachable!() };
+        let State::Posted { number, expected, mut buffer, .. } = self.requests.take(request) else {
+            unreachable!()
+        };
         buffer.write(0, so_far);
         *self.requests.get_mut(request) = State::Filling { status: status(source, envelope), buffer };
         self.deliveries += 1;
-        if self.live {
-            self.receipts.push(Receipt::Delivery { source, sequence, receive: number });
-        }
+        // The order of acknowledgements comes from that of their deliveries' receipts.
+        let is_foreseen = !envelope.synchronous
+            && expected.is_some_and(|it| it.source == source && it.sequence.is_none_or(|it| it == sequence));
+        let (context, is_replayed) = (envelope.context, !self.live);
+        self.matches.push(Match {
+            receive: number,
+            source,
+            sequence,
+            context,
+            expected,
+            is_foreseen,
+            is_replayed,
+        });
         if envelope.synchronous {
             self.owed.push((source, sequence));
         }

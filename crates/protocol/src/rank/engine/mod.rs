@@ -1,0 +1,261 @@
+//! Sends, waits and polls: each decides and records while live, and retraces its steps after a restart.
+
+mod readings;
+mod recording;
+mod retracing;
+mod waits;
+
+use super::envelope::{self, Envelope, Header};
+use super::foresight::{Choices, Clock, Cycles, Timing};
+use super::mailbox::Mailbox;
+use super::script::Script;
+use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
+use crate::receipt::{Call, GLANCE_BITS, Receipt, Tally, is_glance};
+use crate::{ORIGIN, Rank};
+use recording::Reliance;
+use retracing::{Missing, Retracing};
+use std::collections::{BTreeSet, VecDeque};
+
+/// How many outcomes must have followed a pattern before it is forecast.
+const EVIDENCE: u32 = 8;
+
+/// The most pieces that one poll takes from the inbox, so that a flood cannot keep it from returning.
+const PIECES_PER_POLL: usize = 256;
+
+const OTHER_CALLS: Stall = Stall::Diverged("it made other calls than it did the first time");
+
+/// A message on its way into the sender log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Sending {
+    to: Rank,
+    header: [u8; envelope::SIZE],
+    appended: usize,
+    /// Completes when a synchronous send has been matched.
+    pub request: Option<Request>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Engine<B> {
+    mailbox: Mailbox<B>,
+    script: Script,
+    /// Set from a restart until [`Report::NewGround`].
+    retracing: Option<Retracing>,
+    timing: Timing,
+    evidence: u32,
+    cycles: Cycles,
+    choices: Choices,
+    clock: Clock,
+    reliance: Reliance,
+    call: Call,
+    /// The latest missed poll that has no receipt yet.
+    missed: Option<Call>,
+    /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
+    told_of_miss: Call,
+    sends: Tally,
+    /// Whether a send has begun since the last receipt.
+    has_sent: bool,
+    /// Acknowledgements that have their receipt, and go into the log before anything else.
+    acknowledgements: VecDeque<Sending>,
+    throttled: BTreeSet<Rank>,
+    unmatched_limit: usize,
+}
+
+impl<B: Buffer> Engine<B> {
+    /// Beyond `unmatched_limit` bytes of unmatched messages, sources that nobody awaits are throttled.
+    pub fn new(ranks: u32, unmatched_limit: usize) -> Self {
+        Engine {
+            mailbox: Mailbox::new(ranks),
+            script: Script::default(),
+            retracing: None,
+            timing: Timing::After,
+            evidence: EVIDENCE,
+            cycles: Cycles::new(),
+            choices: Choices::new(),
+            clock: Clock::new(),
+            reliance: Reliance::default(),
+            call: ORIGIN,
+            missed: None,
+            told_of_miss: 0,
+            sends: Tally::default(),
+            has_sent: false,
+            acknowledgements: VecDeque::new(),
+            throttled: BTreeSet::new(),
+            unmatched_limit,
+        }
+    }
+
+    pub fn with_timing(self, timing: Timing) -> Self {
+        Engine { timing, ..self }
+    }
+
+    /// Forecasts on less evidence than is wise, so that a short test has many that go wrong.
+    pub fn with_evidence(self, evidence: u32) -> Self {
+        Engine { evidence, ..self }
+    }
+
+    /// Prepares for a checkpoint. The engine must be captured before it is used again.
+    pub fn capture(&mut self, port: &mut impl Port) -> Result<Capture, Stall> {
+        // What is taken now, its sender may free.
+        self.drain(port, 16 * PIECES_PER_POLL)?;
+        self.replay(port)?;
+        self.record_misses(port);
+        self.report_reliance(port);
+        Ok(Capture {
+            taken: self.mailbox.taken(),
+            unreplayed: self.script.remaining() as u64,
+            deliveries: self.mailbox.deliveries,
+        })
+    }
+
+    pub fn start_send(&mut self, address: Address, len: usize, synchronous: bool) -> Sending {
+        let Address { to, context, tag } = address;
+        self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
+        (self.has_sent, self.clock.has_sent) = (true, true);
+        self.choices.note_send();
+        let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode();
+        Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
+    }
+
+    /// Appends the message. No other call may be made until this one has finished.
+    pub fn poll_send(
+        &mut self,
+        port: &mut impl Port,
+        sending: &mut Sending,
+        payload: &[u8],
+    ) -> Result<(), Stall> {
+        if self.is_replaying() && self.script.contradicts(self.sends) {
+            return Err(Stall::Diverged("it made other sends than it did the first time"));
+        }
+        self.record_misses(port);
+        self.report_reliance(port);
+        if sending.append(port, payload) { self.replay(port).map(drop) } else { self.await_room(port) }
+    }
+
+    pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {
+        let expected = self.expect(port, pattern);
+        let request = self.mailbox.post(pattern, expected, buffer);
+        self.report_matches(port);
+        request
+    }
+
+    pub fn forget(&mut self, request: Request) {
+        self.mailbox.requests.forget(request);
+    }
+
+    /// Starts a call to one of the `poll_` methods below, which is then repeated until it finishes.
+    pub fn begin(&mut self) {
+        self.call = (self.call | GLANCE_BITS) + 1;
+    }
+
+    /// Starts a call to `poll_recall` that replay may leave out, or add. One that it adds misses.
+    pub fn begin_glance(&mut self) {
+        self.call += 1;
+    }
+
+    /// For an engine in another process to go on from, before any message has been sent or received:
+    /// the latest call, and how many bytes of receipts are still to be replayed.
+    pub fn bookmark(&mut self, port: &mut impl Port) -> (Call, u64) {
+        self.record_misses(port);
+        (self.call, self.script.remaining() as u64)
+    }
+
+    pub fn skip_to(&mut self, call: Call) {
+        self.call = call;
+    }
+
+    /// The rank's last word to others: sends the acknowledgements that it still owes.
+    pub fn poll_finish(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        self.poll_read(port, || None)?;
+        self.report_reliance(port);
+        Ok(())
+    }
+
+    /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
+    fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
+        let missing = self.replay(port)?;
+        if self.mailbox.live && !self.mailbox.owed.is_empty() && !is_glance(self.call) {
+            // An acknowledgement takes a place among the program's sends, so its moment needs a receipt.
+            self.record(port, Receipt::Acknowledged { call: self.call });
+            self.queue_acknowledgements();
+        }
+        while let Some(sending) = self.acknowledgements.front_mut() {
+            if !sending.append(port, &[]) {
+                self.await_room(port)?;
+            }
+            self.acknowledgements.pop_front();
+        }
+        Ok(missing)
+    }
+
+    fn queue_acknowledgements(&mut self) {
+        self.acknowledgements.extend(self.mailbox.owed.drain(..).map(|(to, sequence)| Sending {
+            to,
+            header: Header::Acknowledgement(sequence).encode(),
+            appended: 0,
+            request: None,
+        }));
+    }
+
+    /// The sender log is full. The ranks that could relieve it may be waiting for this one to take theirs.
+    fn await_room(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        self.drain(port, PIECES_PER_POLL)?;
+        self.replay(port)?;
+        Err(Stall::Pending)
+    }
+
+    fn drain(&mut self, port: &mut impl Port, pieces: usize) -> Result<(), Stall> {
+        for _ in 0..pieces {
+            match self.take_or_stall(port, None) {
+                Err(Stall::Pending) => break,
+                taken => taken?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes one piece from the inbox. Taking no more than is needed leaves the rest with its sender.
+    fn take_or_stall(&mut self, port: &mut impl Port, probe: Option<Pattern>) -> Result<(), Stall> {
+        let mailbox = &mut self.mailbox;
+        let ingest = |source, bytes: &[u8], end| {
+            mailbox.ingest(source, bytes, end).map(|()| (source, bytes.is_empty()))
+        };
+        let Some(taken) = port.take(ingest) else {
+            for source in std::mem::take(&mut self.throttled) {
+                if self.mailbox.unmatched_bytes < self.unmatched_limit / 2 || self.awaits(source, probe) {
+                    port.report(Report::Unthrottle(source));
+                } else {
+                    self.throttled.insert(source);
+                }
+            }
+            return Err(Stall::Pending);
+        };
+        let (source, is_verdict) = taken?;
+        if is_verdict && let Some(retracing) = &mut self.retracing {
+            retracing.exhausted = Some((source, self.mailbox.taken_from(source)));
+        }
+        self.report_matches(port);
+        if self.mailbox.unmatched_bytes > self.unmatched_limit
+            && !self.awaits(source, probe)
+            && self.throttled.insert(source)
+        {
+            port.report(Report::Throttle(source));
+        }
+        Ok(())
+    }
+
+    fn awaits(&self, source: Rank, probe: Option<Pattern>) -> bool {
+        self.retracing.as_ref().is_some_and(|retracing| retracing.needs == Some(source))
+            || probe.is_some_and(|pattern| pattern.source.is_none_or(|probed| probed == source))
+            || self.mailbox.awaits(source)
+    }
+}
+
+impl Sending {
+    /// Appends what there is room for, and says whether that was all.
+    fn append(&mut self, port: &mut impl Port, payload: &[u8]) -> bool {
+        let in_header = self.appended.min(envelope::SIZE);
+        self.appended +=
+            port.append(self.to, [&self.header[in_header..], &payload[self.appended - in_header..]]);
+        self.appended == envelope::SIZE + payload.len()
+    }
+}

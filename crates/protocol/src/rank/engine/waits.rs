@@ -1,0 +1,259 @@
+//! Waiting for requests, asking about them, and cancelling them.
+
+use super::retracing::{Missing, Recorded};
+use super::{Engine, OTHER_CALLS, PIECES_PER_POLL};
+use crate::rank::foresight::Timing;
+use crate::rank::{Answer, Buffer, HowMany, Port, Query, Request, Stall, Status};
+use crate::receipt::{Outcome, Receipt};
+
+/// The most requests that one answer names, which bounds the size of a receipt.
+const MOST_INDICES: usize = 4096;
+
+impl<B: Buffer> Engine<B> {
+    /// Waits for a request, and uses it up.
+    pub fn poll_wait(
+        &mut self,
+        port: &mut impl Port,
+        request: Request,
+    ) -> Result<(Status, Option<B>), Stall> {
+        let is_send = self.mailbox.requests.is_send(request);
+        loop {
+            let missing = self.progress(port)?;
+            if is_send && self.is_retracing() && !self.is_replaying() {
+                self.break_new_ground(port);
+                continue;
+            }
+            let bound = match self.script.next_bound(self.call) {
+                Some(Receipt::Decided { call, .. }) if call <= self.call => return Err(OTHER_CALLS),
+                Some(Receipt::Acknowledged { call }) => call <= self.call,
+                // Its receipt is still to be made, which only a live rank can do.
+                None => is_send && self.is_replaying(),
+                _ => false,
+            };
+            if !bound && let Some((status, buffer)) = self.mailbox.requests.collect(request) {
+                if is_send {
+                    self.pass_synchronous_send(port)?;
+                }
+                self.choices.note_wait();
+                return Ok((status, buffer));
+            }
+            if self.is_retracing() && missing != Some(Missing::Message) {
+                if bound {
+                    return Err(OTHER_CALLS);
+                } else if self.mailbox.requests.posted(request).is_some() {
+                    self.follow_forecasts(port, &[request])?;
+                    continue;
+                }
+            }
+            self.take_or_stall(port, None)?;
+        }
+    }
+
+    /// Answers a query, without using up its requests.
+    pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
+        let in_order = self.in_order(query);
+        let answer = match self.retrace_query(port, query, in_order)? {
+            Some(answer) => answer,
+            None => self.decide_query(port, query, in_order)?,
+        };
+        if in_order.is_some() {
+            self.choices.made(query.requests.len());
+            if self.timing != Timing::After
+                && let Some(forecast) = self.choices.propose(self.evidence)
+            {
+                self.forecast(port, forecast);
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Whether the pending query could be answered now, though not as forecast. Its driver must then
+    /// call `stop_holding_out` soon, since the forecast outcome may never come.
+    pub fn is_holding_out(&self) -> bool {
+        self.choices.is_holding_out
+    }
+
+    pub fn stop_holding_out(&mut self) {
+        self.choices.give_up();
+    }
+
+    /// Cancels a receive, unless it has been matched. Either way it must still be waited for.
+    pub fn poll_cancel(&mut self, port: &mut impl Port, request: Request) -> Result<(), Stall> {
+        // One that came too late had its message, which no other receive may get on new ground.
+        if self.is_retracing() && !self.has_correction(port)? && self.is_replaying() {
+            self.follow_forecasts(port, &[request])?;
+        }
+        let recorded = self.recorded(port)?;
+        let is_wanted = matches!(recorded, Recorded::Nothing | Recorded::Decided(Outcome::Cancelled));
+        let cancelled = if is_wanted { self.mailbox.cancel(request) } else { None };
+        cancelled.into_iter().for_each(|receive| self.cycles.note_cancelled(receive));
+        match (recorded, cancelled) {
+            (Recorded::Missed, _) => {}
+            (Recorded::Decided(_), Some(_)) => self.pop_and_replay(port)?,
+            (Recorded::Decided(_), None) => return Err(OTHER_CALLS),
+            (Recorded::Nothing, Some(_)) => self.note(port, Some(Outcome::Cancelled)),
+            (Recorded::Nothing, None) => self.miss(port),
+        }
+        Ok(())
+    }
+
+    /// If the query is a choice that can be forecast, the requests that it then returns.
+    fn in_order<'a>(&self, query: Query<'a>) -> Option<&'a [Request]> {
+        let chosen = match query.how_many {
+            _ if !query.blocking || query.probe.is_some() => return None,
+            HowMany::One => query.requests.get(..1)?,
+            HowMany::Several if (1..=MOST_INDICES).contains(&query.requests.len()) => query.requests,
+            HowMany::Several | HowMany::All => return None,
+        };
+        chosen.iter().all(|&request| !self.mailbox.requests.is_send(request)).then_some(chosen)
+    }
+
+    /// What a predecessor was told, or may have been. `None` on new ground.
+    fn retrace_query(
+        &mut self,
+        port: &mut impl Port,
+        query: Query,
+        in_order: Option<&[Request]>,
+    ) -> Result<Option<Answer>, Stall> {
+        if let Some(chosen) = in_order.filter(|_| self.is_retracing())
+            && !self.has_correction(port)?
+            && self.choices.forecast().is_some()
+        {
+            self.follow_forecasts(port, chosen)?;
+            if self.is_retracing() {
+                return self.repeat_answer(port, query, &first(chosen.len(), query.how_many)).map(Some);
+            }
+        }
+        match self.recorded(port)? {
+            Recorded::Missed if query.blocking => Err(OTHER_CALLS),
+            Recorded::Missed => Ok(Some(Answer::Missed)),
+            Recorded::Decided(outcome) => {
+                let answer = self.repeat_answer(port, query, &outcome)?;
+                self.pop_and_replay(port)?;
+                Ok(Some(answer))
+            }
+            Recorded::Nothing => Ok(None),
+        }
+    }
+
+    fn repeat_answer(
+        &mut self,
+        port: &mut impl Port,
+        query: Query,
+        outcome: &Outcome,
+    ) -> Result<Answer, Stall> {
+        let named = named(query, outcome)?;
+        self.follow_forecasts(port, &named)?;
+        loop {
+            let is_here = match *outcome {
+                Outcome::Probed { source, sequence } => {
+                    let cleared = self.mailbox.clear_way(source, sequence, u64::MAX);
+                    self.report_matches(port);
+                    self.need(cleared)?
+                }
+                _ => named.iter().all(|&request| self.mailbox.requests.is_complete(request)),
+            };
+            if is_here {
+                return self.answer(outcome).ok_or(OTHER_CALLS);
+            }
+            self.take_or_stall(port, None)?;
+        }
+    }
+
+    fn decide_query(
+        &mut self,
+        port: &mut impl Port,
+        query: Query,
+        in_order: Option<&[Request]>,
+    ) -> Result<Answer, Stall> {
+        let forecast = in_order.and_then(|chosen| Some((chosen, self.choices.forecast()?)));
+        let may_hold_out = forecast.is_some() && self.choices.is_worth_waiting(self.evidence);
+        let mut pieces = 0;
+        loop {
+            if let Some((chosen, serial)) = forecast
+                && chosen.iter().all(|&request| self.mailbox.requests.is_complete(request))
+            {
+                self.reliance.rely_on(serial);
+                return Ok(self.answer(&first(chosen.len(), query.how_many)).expect("it probes nothing"));
+            }
+            if !(may_hold_out && self.choices.is_holding_out)
+                && let Some(outcome) = self.decide(query)
+            {
+                if !may_hold_out {
+                    let answer = self.answer(&outcome).expect("it was decided by what is here");
+                    self.note(port, Some(outcome));
+                    return Ok(answer);
+                }
+                self.choices.is_holding_out = true;
+            }
+            pieces += 1;
+            match self.take_or_stall(port, query.probe) {
+                Ok(()) if query.blocking || pieces < PIECES_PER_POLL => self.progress(port)?,
+                Ok(()) | Err(Stall::Pending) if !query.blocking => {
+                    self.miss(port);
+                    return Ok(Answer::Missed);
+                }
+                stall => return stall.map(|()| unreachable!("a blocking query goes on")),
+            };
+        }
+    }
+
+    /// The outcome that what has arrived allows, if any.
+    fn decide(&mut self, query: Query) -> Option<Outcome> {
+        if let Some((source, sequence)) = query.probe.and_then(|pattern| self.mailbox.probe(pattern)) {
+            return Some(Outcome::Probed { source, sequence });
+        }
+        let requests = &self.mailbox.requests;
+        let mut complete =
+            (0..).zip(query.requests).filter(|&(_, &r)| requests.is_complete(r)).map(|(i, _)| i);
+        match query.how_many {
+            HowMany::One => complete.next().map(Outcome::One),
+            HowMany::Several => {
+                let indices: Vec<u32> = complete.take(MOST_INDICES).collect();
+                (!indices.is_empty()).then_some(Outcome::Several(indices))
+            }
+            HowMany::All => (complete.count() == query.requests.len()).then_some(Outcome::All),
+        }
+    }
+
+    /// The answer that an outcome stands for.
+    fn answer(&mut self, outcome: &Outcome) -> Option<Answer> {
+        match outcome {
+            &Outcome::Probed { source, sequence } => {
+                self.mailbox.probed(source, sequence).map(Answer::Probed)
+            }
+            &Outcome::One(index) => Some(Answer::One(index)),
+            Outcome::Several(indices) => Some(Answer::Several(indices.clone())),
+            Outcome::All => Some(Answer::All),
+            _ => None,
+        }
+    }
+
+    /// Timing decided nothing here. But without a receipt, a replay that has diverged and waits for an
+    /// acknowledgement that will never come would look just like a faithful one.
+    fn pass_synchronous_send(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        self.told_of_miss = self.call;
+        if self.is_retracing() {
+            return self.replay(port).map(drop);
+        }
+        self.record(port, Receipt::Missed { through: self.call });
+        Ok(())
+    }
+}
+
+/// The outcome that names a query's first `count` requests.
+fn first(count: usize, how_many: HowMany) -> Outcome {
+    if how_many == HowMany::One { Outcome::One(0) } else { Outcome::Several((0..count as u32).collect()) }
+}
+
+/// The requests that were complete, if the outcome can be one of this query.
+fn named(query: Query, outcome: &Outcome) -> Result<Vec<Request>, Stall> {
+    let request = |&index: &u32| query.requests.get(index as usize).copied().ok_or(OTHER_CALLS);
+    match (outcome, query.how_many) {
+        (Outcome::Probed { .. }, _) if query.probe.is_some() => Ok(Vec::new()),
+        (Outcome::One(index), HowMany::One) => Ok(vec![request(index)?]),
+        (Outcome::Several(indices), HowMany::Several) => indices.iter().map(request).collect(),
+        (Outcome::All, HowMany::All) => Ok(query.requests.to_vec()),
+        _ => Err(OTHER_CALLS),
+    }
+}

@@ -1,0 +1,55 @@
+//! The forecasts that are in force, and the guesswork that makes new ones.
+//!
+//! Replay uses only the [`Plan`]s, which it rebuilds from the receipts. So the guesswork need not be
+//! repeatable, and can cost time but never a right answer.
+
+mod choices;
+mod clock;
+mod cycles;
+
+pub use choices::Choices;
+pub use clock::{Clock, Reading};
+pub use cycles::Cycles;
+
+use crate::forecast::Forecast;
+use std::collections::VecDeque;
+
+/// Counts the forecasts that a rank has written, from 1. An inherited one is 0, or has an old number.
+pub type Serial = u64;
+
+/// When a rank writes its receipts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum Timing {
+    /// After what they record, so that the next send always waits for a logger.
+    After,
+    /// As each receive is posted.
+    Posted,
+    /// Many steps ahead where the program repeats itself, and otherwise as each receive is posted.
+    #[default]
+    Ahead,
+    /// Not at all where the program forces the match.
+    Unforced,
+}
+
+/// The forecasts of one kind that have not been used up, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Plan(VecDeque<(Serial, Forecast)>);
+
+impl Plan {
+    pub fn insert(&mut self, serial: Serial, forecast: Forecast) {
+        while self.0.pop_back_if(|(_, later)| later.first >= forecast.first).is_some() {}
+        self.0.push_back((serial, forecast));
+    }
+
+    /// The forecast that covers `index`. No smaller index may be asked for afterwards.
+    pub fn at(&mut self, index: u64) -> Option<(Serial, &Forecast)> {
+        while self.0.get(1).is_some_and(|(_, next)| next.first <= index) {
+            self.0.pop_front();
+        }
+        self.0.front().filter(|(_, forecast)| forecast.covers(index)).map(|(serial, it)| (*serial, it))
+    }
+
+    pub fn end(&self) -> u64 {
+        self.0.back().map_or(0, |(_, forecast)| forecast.end())
+    }
+}
