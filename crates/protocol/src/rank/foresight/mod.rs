@@ -29,6 +29,9 @@ pub enum Timing {
     Ahead,
     /// Not at all where the program forces the match.
     Unforced,
+    /// After what they record, but carried by the next sends instead of holding them. Only for measuring:
+    /// recovery does not collect what was carried, so a failure may halt the job.
+    Causal,
 }
 
 /// The forecasts of one kind that have not been used up, in order.
