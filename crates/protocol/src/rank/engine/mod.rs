@@ -133,9 +133,7 @@ impl<B: Buffer> Engine<B> {
 
     pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {
         let expected = self.expect(port, pattern);
-        let request = self.mailbox.post(pattern, expected, buffer);
-        self.report_matches(port);
-        request
+        self.mailbox.post(pattern, expected, buffer)
     }
 
     pub fn forget(&mut self, request: Request) {
@@ -173,7 +171,11 @@ impl<B: Buffer> Engine<B> {
     /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
     fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
         let missing = self.replay(port)?;
-        if self.mailbox.live && !self.mailbox.owed.is_empty() && !is_glance(self.call) {
+        let is_due = self.retracing.is_none() && !is_glance(self.call);
+        if is_due {
+            self.match_deferred(port);
+        }
+        if is_due && !self.mailbox.owed.is_empty() {
             // An acknowledgement takes a place among the program's sends, so its moment needs a receipt.
             self.record(port, Receipt::Acknowledged { call: self.call });
             self.queue_acknowledgements();
@@ -185,6 +187,11 @@ impl<B: Buffer> Engine<B> {
             self.acknowledgements.pop_front();
         }
         Ok(missing)
+    }
+
+    fn match_deferred(&mut self, port: &mut impl Port) {
+        self.mailbox.match_deferred();
+        self.report_matches(port);
     }
 
     fn queue_acknowledgements(&mut self) {
@@ -215,6 +222,7 @@ impl<B: Buffer> Engine<B> {
 
     /// Takes one piece from the inbox. Taking no more than is needed leaves the rest with its sender.
     fn take_or_stall(&mut self, port: &mut impl Port, probe: Option<Pattern>) -> Result<(), Stall> {
+        self.match_deferred(port);
         let mailbox = &mut self.mailbox;
         let ingest = |source, bytes: &[u8], end| {
             mailbox.ingest(source, bytes, end).map(|()| (source, bytes.is_empty()))

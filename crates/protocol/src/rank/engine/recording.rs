@@ -88,9 +88,8 @@ impl<B: Buffer> Engine<B> {
         {
             return planned;
         }
-        if self.cycles.is_worth_guessing(receive)
-            && let Some(sequence) = self.mailbox.guess(source, pattern)
-        {
+        if self.cycles.is_worth_guessing(receive) {
+            let sequence = self.mailbox.guess(source, pattern);
             self.cycles.doubt(receive);
             self.forecast(port, Forecast::delivery(receive, source, sequence));
             return self.planned(receive).map(|expected| Expected { is_guess: true, ..expected });

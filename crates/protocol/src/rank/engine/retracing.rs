@@ -47,7 +47,7 @@ impl<B: Buffer> Engine<B> {
     /// Starts a later incarnation, from a checkpoint or from nothing, with the receipts that follow it.
     pub fn resume(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
         self.script = Script::new(receipts);
-        self.mailbox.live = false;
+        self.mailbox.start_retracing();
         self.retracing = Some(Retracing::default());
         self.throttled.clear();
         self.reliance.restart();

@@ -133,7 +133,7 @@ impl Cycles {
 
     /// Whether to forecast this receive as it is posted. A wrong guess doubles its receipts.
     pub fn is_worth_guessing(&self, receive: u64) -> bool {
-        self.credit > 0 || receive % 61 == 0
+        self.credit > 0 || receive.is_multiple_of(61)
     }
 
     pub fn note_guess(&mut self, has_fitted: bool) {

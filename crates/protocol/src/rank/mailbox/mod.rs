@@ -62,11 +62,13 @@ pub struct Mailbox<B> {
     peers: Vec<Option<Box<Peer>>>,
     /// Receives from any source, in the order of posting.
     wildcards: VecDeque<Request>,
+    /// Those of either kind that an unmatched message may be for, likewise.
+    deferred: VecDeque<Request>,
     with_unmatched: BTreeSet<Rank>,
     pub next_receive: u64,
     arrivals: i64,
     pub requests: Requests<B>,
-    pub live: bool,
+    live: bool,
     pub unmatched_bytes: usize,
     pub deliveries: u64,
     /// For the engine to record, and to learn from.
@@ -94,6 +96,7 @@ impl<B: Buffer> Mailbox<B> {
         Mailbox {
             peers: vec![None; ranks as usize],
             wildcards: VecDeque::new(),
+            deferred: VecDeque::new(),
             with_unmatched: BTreeSet::new(),
             next_receive: ORIGIN,
             arrivals: 0,
@@ -130,21 +133,36 @@ impl<B: Buffer> Mailbox<B> {
         Some(request)
     }
 
-    /// The sequence number that a receive would most likely get from `source`, unless its message is here.
-    pub fn guess(&self, source: Rank, pattern: Pattern) -> Option<u64> {
-        let Some(peer) = &self.peers[source as usize] else { return Some(ORIGIN) };
-        self.find(pattern).is_none().then(|| peer.next_arriving + peer.posted.len() as u64)
+    /// The sequence number that a receive would most likely get from `source`.
+    pub fn guess(&self, source: Rank, pattern: Pattern) -> u64 {
+        let Some(peer) = &self.peers[source as usize] else { return ORIGIN };
+        let first =
+            self.find(pattern).map_or(peer.next_arriving, |(_, index)| peer.unmatched[index].sequence);
+        first + peer.posted.len() as u64
     }
 
+    /// Even a message that is here already is not matched yet. Programs post their receives and then
+    /// send, and those sends would be held for its receipt.
     pub fn post(&mut self, pattern: Pattern, expected: Option<Expected>, buffer: B) -> Request {
         let number = self.next_receive;
         let request = self.requests.insert(State::Posted { number, pattern, expected, buffer });
         self.next_receive += 1;
-        match self.live.then(|| self.find(pattern)).flatten() {
-            Some((source, index)) => self.match_unmatched(request, source, index),
-            None => self.queue(pattern).push_back(request),
+        self.queue(pattern).push_back(request);
+        if self.live && self.find(pattern).is_some() {
+            self.deferred.push_back(request);
         }
         request
+    }
+
+    /// Makes the matches that were put off. Must come before anything is taken in, or looked at.
+    pub fn match_deferred(&mut self) {
+        while let Some(request) = self.deferred.pop_front() {
+            let (_, pattern) = self.requests.posted(request).expect("only this loop matches it");
+            if let Some((source, index)) = self.find(pattern) {
+                self.unqueue(request, pattern);
+                self.match_unmatched(request, source, index);
+            }
+        }
     }
 
     /// Cancels a receive and returns its number, unless it has been matched.

@@ -64,16 +64,16 @@ impl<B: Buffer> Mailbox<B> {
         Ok(())
     }
 
+    pub fn start_retracing(&mut self) {
+        self.live = false;
+        self.deferred.clear();
+    }
+
     /// From now on, receives that are without a message may take any.
     pub fn go_live(&mut self) {
         self.live = true;
-        for request in self.requests.all_posted() {
-            let (_, pattern) = self.requests.posted(request).expect("only this loop matches it");
-            if let Some((source, index)) = self.find(pattern) {
-                self.unqueue(request, pattern);
-                self.match_unmatched(request, source, index);
-            }
-        }
+        self.deferred = self.requests.all_posted().into();
+        self.match_deferred();
     }
 
     /// The source and sequence number that are forecast for a receive, once that is here, and its own number.
