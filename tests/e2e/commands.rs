@@ -71,9 +71,13 @@ fn status_and_events_tell_the_story_during_the_job_and_after_it() {
     assert_eq!(during.machine("m4").unwrap().rack.as_deref(), Some("r2"));
     assert!(during.ranks.iter().all(|rank| rank.deliveries > 0 && rank.receipts_saved > 0), "{during:?}");
     assert!(during.ranks.iter().any(|rank| rank.log_bytes > 0), "{during:?}");
+    assert!(during.ranks.iter().all(|rank| rank.payload_bytes > 0 && rank.pauses.total_us > 0), "{during:?}");
     job.kill_machines(&["m4"]);
 
     let outcome = job.finish();
+    let sent = &outcome.status.machine("m0").unwrap().sent;
+    assert!(![sent.payloads, sent.receipts, sent.notices, sent.images].contains(&0), "{sent:?}");
+    assert!(outcome.status.ranks[8].restored_deliveries > 0, "{:?}", outcome.status);
     assert_eq!(outcome.status.machine("m4").unwrap().state, "lost");
     assert!(outcome.status.ranks.iter().all(|rank| rank.checkpoints > 0), "{:?}", outcome.status);
     assert!(outcome.regrow("status job").contains("finished"));
@@ -97,4 +101,6 @@ fn without_protection_the_answer_is_the_same_and_nothing_is_checkpointed() {
     let outcome = Job::run("-n 10 --machines 5 --protection off", &halo).finish();
     outcome.assert_same_as(&halo.mpich_answer(10));
     assert!(outcome.status.ranks.iter().all(|rank| rank.checkpoints == 0), "{:?}", outcome.status);
+    let sent = &outcome.status.machine("m0").unwrap().sent;
+    assert!(sent.payloads > 0 && [sent.receipts, sent.images, sent.tails] == [0; 3], "{sent:?}");
 }

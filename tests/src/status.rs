@@ -18,6 +18,16 @@ pub struct Machine {
     pub pid: Option<u32>,
     pub state: String,
     pub address: std::net::SocketAddr,
+    pub sent: Sent,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Sent {
+    pub payloads: u64,
+    pub receipts: u64,
+    pub notices: u64,
+    pub images: u64,
+    pub tails: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -31,7 +41,17 @@ pub struct Rank {
     pub deliveries: u64,
     pub receipts_saved: u64,
     pub spilled_bytes: u64,
+    pub restored_deliveries: u64,
+    pub payload_bytes: u64,
+    pub pauses: Pauses,
     pub exit: Option<i32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Pauses {
+    pub count: u64,
+    pub total_us: u64,
+    pub longest_us: u64,
 }
 
 impl Status {

@@ -6,7 +6,7 @@ use crate::survey::Survey;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use regrow_control::JobState;
-use regrow_job::{Description, JobDir};
+use regrow_job::{Description, JobDir, Pauses, Sent};
 use regrow_protocol::roster::End;
 use regrow_protocol::{Incarnation, Life, Rank};
 use serde::Serialize;
@@ -31,6 +31,7 @@ struct MachineStatus<'a> {
     pid: Option<u32>,
     state: &'static str,
     address: SocketAddr,
+    sent: Sent,
 }
 
 /// The counters are 0 while the rank's machine is silent.
@@ -45,6 +46,9 @@ struct RankStatus<'a> {
     spilled_bytes: u64,
     deliveries: u64,
     receipts_saved: u64,
+    restored_deliveries: u64,
+    payload_bytes: u64,
+    pauses: Pauses,
     recovering: bool,
     exit: Option<i32>,
 }
@@ -82,20 +86,24 @@ fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<Machine
             false => "up",
         };
         let (name, rack) = (host.name.as_str(), host.rack.as_str());
-        by_name.insert(name, MachineStatus { name, rack, pid: None, state, address: host.address });
+        by_name.insert(
+            name,
+            MachineStatus { name, rack, pid: None, state, address: host.address, sent: Sent::default() },
+        );
     }
     let (lost, live): (Vec<_>, Vec<_>) = view.roster.machines.iter().partition(|(_, machine)| machine.lost);
     for (id, machine) in lost.into_iter().chain(live) {
-        let is_silent = survey.end.is_none() && !survey.answered.contains(id);
+        let is_silent = survey.end.is_none() && !survey.answered.contains_key(id);
         let state = match is_silent || view.suspects.contains(id) {
             _ if machine.lost => "lost",
             true => "suspect",
             false => "up",
         };
         let (name, rack) = (machine.name.as_str(), machine.rack.as_str());
+        let sent = survey.answered.get(id).or(survey.left.get(name)).copied().unwrap_or_default();
         by_name.insert(
             name,
-            MachineStatus { name, rack, pid: Some(machine.pid), state, address: machine.address },
+            MachineStatus { name, rack, pid: Some(machine.pid), state, address: machine.address, sent },
         );
     }
     let founders: Vec<_> =
@@ -119,6 +127,9 @@ fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             spilled_bytes: report.spilled_bytes,
             deliveries: report.deliveries,
             receipts_saved: report.receipts_saved,
+            restored_deliveries: report.restored_deliveries,
+            payload_bytes: report.payload_bytes,
+            pauses: report.pauses,
             recovering: placement.recovering,
             exit: placement.exit,
         }

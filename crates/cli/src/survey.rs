@@ -3,10 +3,10 @@
 use crate::client::Client;
 use crate::report::Result;
 use regrow_control::{JobState, View};
-use regrow_job::{JobDir, RankReport, Reply, Request};
+use regrow_job::{JobDir, RankReport, Reply, Request, Sent};
 use regrow_protocol::roster::End;
 use regrow_protocol::{Life, MachineId};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -21,7 +21,10 @@ pub struct Survey {
     pub view: View,
     pub end: Option<End>,
     pub reports: HashMap<Life, RankReport>,
-    pub answered: HashSet<MachineId>,
+    /// What each machine that answered has sent.
+    pub answered: HashMap<MachineId, Sent>,
+    /// The same for those that have left, by name.
+    pub left: BTreeMap<String, Sent>,
     /// Addresses that could not be reached, and whether that is because nothing listens there.
     pub failed: HashMap<SocketAddr, bool>,
 }
@@ -49,6 +52,7 @@ impl Survey {
         if let Some(farewell) = farewell.take_if(|farewell| farewell.committed || !has_quorum) {
             let is_newest = farewell.view.roster.version >= survey.view.roster.version;
             survey.add_reports(farewell.ranks);
+            survey.left = farewell.sent;
             if is_newest {
                 survey.view = farewell.view;
             }
@@ -81,7 +85,7 @@ impl Survey {
             let mut hung_up = Vec::new();
             for failure in client.mesh.drain_failures() {
                 self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
-                hung_up.extend(failure.peer.filter(|peer| !self.answered.contains(peer)));
+                hung_up.extend(failure.peer.filter(|peer| !self.answered.contains_key(peer)));
             }
             for machine in hung_up.iter().filter_map(|peer| self.view.roster.machines.get(peer)) {
                 self.failed.insert(machine.address, true);
@@ -92,8 +96,8 @@ impl Survey {
             }
             client.wait(left.min(Duration::from_millis(20)));
             client.mesh.receive(|_, machine, frame| {
-                let Some((ranks, version)) = Reply::skim_status(frame) else { return };
-                self.answered.insert(machine);
+                let Some((ranks, sent, version)) = Reply::skim_status(frame) else { return };
+                self.answered.insert(machine, sent);
                 self.add_reports(ranks);
                 if (version, true) > freshness(&self.view)
                     && let Some((Reply::Status { view, .. }, _)) = Reply::decode(frame)
@@ -119,7 +123,8 @@ impl Survey {
             return self.answered.len() + self.failed.len() >= asked;
         }
         let mut awaited = machines.iter().filter(|(_, machine)| !(machine.lost && self.view.has_quorum));
-        awaited.all(|(id, machine)| self.answered.contains(id) || self.failed.contains_key(&machine.address))
+        awaited
+            .all(|(id, machine)| self.answered.contains_key(id) || self.failed.contains_key(&machine.address))
     }
 
     fn add_reports(&mut self, reports: Vec<RankReport>) {

@@ -49,15 +49,19 @@ pub fn client(bytes: &[u8]) {
         message(rest);
     }
     let skimmed = Reply::skim_status(bytes);
-    if let Some((Reply::Status { ranks, view }, _)) = Reply::decode(bytes) {
-        assert_eq!(skimmed, Some((ranks, view.roster.version)));
+    if let Some((Reply::Status { ranks, sent, view }, _)) = Reply::decode(bytes) {
+        assert_eq!(skimmed, Some((ranks, sent, view.roster.version)));
     }
 }
 
 pub fn client_samples() -> Vec<Vec<u8>> {
     vec![
         encode(&Request::Propose(Proposal::Halt { life: LIFE, reason: "ebb".into() })),
-        encode(&Reply::Status { ranks: vec![RankReport::default()], view: View::default() }),
+        encode(&Reply::Status {
+            ranks: vec![RankReport::default()],
+            sent: Default::default(),
+            view: View::default(),
+        }),
     ]
 }
 

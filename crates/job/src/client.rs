@@ -3,6 +3,7 @@
 //! A frame is one encoded [`Request`] or [`Reply`]. After `Output` comes an encoded
 //! [`Message`], and then that message's body.
 
+use crate::{Pauses, Sent};
 use regrow_control::View;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
@@ -27,6 +28,7 @@ pub enum Reply {
     /// A daemon reports only its own ranks.
     Status {
         ranks: Vec<RankReport>,
+        sent: Sent,
         view: View,
     },
     View(View),
@@ -49,6 +51,11 @@ pub struct RankReport {
     pub spilled_bytes: u64,
     pub deliveries: u64,
     pub receipts_saved: u64,
+    /// How many of `deliveries` were in the checkpoint that this incarnation started from.
+    pub restored_deliveries: u64,
+    /// What this incarnation has sent to ranks, envelopes included.
+    pub payload_bytes: u64,
+    pub pauses: Pauses,
 }
 
 impl Request {
@@ -86,17 +93,17 @@ impl Reply {
         postcard::take_from_bytes(frame).ok()
     }
 
-    /// The ranks and the roster's version from a [`Reply::Status`], without decoding its view.
+    /// The counters and the roster's version from a [`Reply::Status`], without decoding its view.
     ///
     /// A view is as large as the job, and all machines send much the same one.
-    pub fn skim_status(frame: &[u8]) -> Option<(Vec<RankReport>, u64)> {
+    pub fn skim_status(frame: &[u8]) -> Option<(Vec<RankReport>, Sent, u64)> {
         /// How a status starts: a view begins with its roster, and that with its version.
         #[derive(Deserialize)]
         enum Start {
-            Status { ranks: Vec<RankReport>, version: u64 },
+            Status { ranks: Vec<RankReport>, sent: Sent, version: u64 },
         }
-        let (Start::Status { ranks, version }, _) = postcard::take_from_bytes(frame).ok()?;
-        Some((ranks, version))
+        let (Start::Status { ranks, sent, version }, _) = postcard::take_from_bytes(frame).ok()?;
+        Some((ranks, sent, version))
     }
 }
 
@@ -109,9 +116,13 @@ mod tests {
     fn skimming_finds_what_decoding_would() {
         let view = View { roster: Roster { version: 777, ..Roster::default() }.into(), ..View::default() };
         let ranks = vec![RankReport { rank: 5, deliveries: 9, ..RankReport::default() }];
+        let sent = Sent { tails: 3, ..Sent::default() };
         let (mut status, mut other) = (Vec::new(), Vec::new());
-        Reply::Status { ranks: ranks.clone(), view: view.clone() }.encode(&mut status);
+        Reply::Status { ranks: ranks.clone(), sent, view: view.clone() }.encode(&mut status);
         Reply::View(view).encode(&mut other);
-        assert_eq!([Reply::skim_status(&status), Reply::skim_status(&other)], [Some((ranks, 777)), None]);
+        assert_eq!(
+            [Reply::skim_status(&status), Reply::skim_status(&other)],
+            [Some((ranks, sent, 777)), None]
+        );
     }
 }

@@ -3,11 +3,12 @@
 //! A view grows with the job, and nearly all daemons leave with the same one. It is therefore kept
 //! apart, once for each roster version, and a daemon's own file holds only its own ranks.
 
-use crate::{JobDir, RankReport, files};
+use crate::{JobDir, RankReport, Sent, files};
 use regrow_control::View;
 use regrow_protocol::roster::End;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
@@ -21,6 +22,8 @@ pub struct Farewell {
     pub view: View,
     /// Its own ranks.
     pub ranks: Vec<RankReport>,
+    /// What it has sent, under its name.
+    pub sent: BTreeMap<String, Sent>,
     pub end: End,
     /// Whether the consensus group decided `end`. If not, this daemon gave up by itself, and the
     /// job may be going on without it.
@@ -32,6 +35,7 @@ pub struct Farewell {
 struct Note {
     machine: String,
     ranks: Vec<RankReport>,
+    sent: BTreeMap<String, Sent>,
     end: End,
     committed: bool,
     version: u64,
@@ -51,10 +55,11 @@ impl Note {
 impl JobDir {
     /// Writes the farewell atomically. It is synced when this returns.
     pub fn say_farewell(&self, farewell: &Farewell) -> io::Result<()> {
-        let Farewell { machine, view, ranks, end, committed } = farewell;
+        let Farewell { machine, view, ranks, sent, end, committed } = farewell;
         let note = Note {
             machine: machine.clone(),
             ranks: ranks.clone(),
+            sent: sent.clone(),
             end: end.clone(),
             committed: *committed,
             version: view.roster.version,
@@ -68,7 +73,7 @@ impl JobDir {
         files::publish(&self.path().join(NOTES), &name, &encode(&note))
     }
 
-    /// The farewell that knows best, a committed one before any other, with every daemon's `ranks`.
+    /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `sent`.
     pub fn last_farewell(&self) -> Option<Farewell> {
         let directory = self.path().join(NOTES);
         let mut notes: Vec<Note> =
@@ -81,6 +86,7 @@ impl JobDir {
             machine: best.machine.clone(),
             view,
             ranks: notes.iter().flat_map(|note| note.ranks.iter().cloned()).collect(),
+            sent: notes.iter().flat_map(|note| note.sent.clone()).collect(),
             end: best.end.clone(),
             committed: best.committed,
         })

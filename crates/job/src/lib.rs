@@ -18,6 +18,7 @@
 #![forbid(unsafe_code)]
 
 mod client;
+mod costs;
 mod description;
 mod directory;
 mod error;
@@ -26,6 +27,7 @@ mod files;
 mod left_output;
 
 pub use client::{RankReport, Reply, Request};
+pub use costs::{Pauses, Sent};
 pub use description::{Description, FORMAT, is_machine_name};
 pub use directory::JobDir;
 pub use error::Error;

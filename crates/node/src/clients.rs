@@ -32,7 +32,8 @@ impl Clients {
             let Some((request, rest)) = Request::decode(frame) else { return };
             match request {
                 Request::Status => {
-                    let status = Reply::Status { view: view.clone(), ranks: reports(machine, site) };
+                    let status =
+                        Reply::Status { view: view.clone(), ranks: reports(machine, site), sent: site.sent };
                     clients.reply(client, |frame| status.encode(frame));
                 }
                 Request::Watch => {

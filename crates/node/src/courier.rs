@@ -291,6 +291,9 @@ pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
             spilled_bytes,
             deliveries: status.deliveries,
             receipts_saved: status.receipts_saved,
+            restored_deliveries: tenant.restored_deliveries,
+            payload_bytes: tenant.payload_bytes,
+            pauses: tenant.pauses,
         })
     };
     machine.statuses().filter_map(report).collect()

@@ -116,7 +116,9 @@ fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
         tracing::warn!("{}", end.report);
     }
     let ranks = reports(&courier.machine, site);
-    let farewell = Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, end, committed };
+    let sent = [(site.name.clone(), site.sent)].into();
+    let farewell =
+        Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, sent, end, committed };
     if let Err(error) = site.job.say_farewell(&farewell) {
         tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
     }

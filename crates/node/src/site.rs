@@ -5,12 +5,12 @@ use crate::member::Member;
 use crate::process::Launcher;
 use crate::tenant::{Premises, Tenant};
 use mio::Registry;
-use regrow_job::{JobDir, Reply};
+use regrow_job::{JobDir, Reply, Sent};
 use regrow_protocol::machine::{Manifest, Peer, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
-use regrow_vault::{Place, Vault};
+use regrow_vault::{Place, Source, Vault};
 use regrow_wire::Mesh;
 use std::collections::BTreeMap;
 use std::io;
@@ -41,6 +41,7 @@ pub struct Site {
     pub tenants: BTreeMap<Rank, Tenant>,
     pub fetched: BTreeMap<Rank, Fetched>,
     pub console: Option<MachineId>,
+    pub sent: Sent,
     /// Frames from this machine to itself, each after its length.
     pub loopback: Vec<u8>,
 }
@@ -112,6 +113,11 @@ impl Surroundings<'_> {
                 site.loopback[start - 4..start].copy_from_slice(&len.to_le_bytes());
             }
             Peer::Machine(machine) => {
+                let fill = |frame: &mut Vec<u8>| {
+                    let start = frame.len();
+                    fill(frame);
+                    site.sent.count(message, frame.len() - start);
+                };
                 match site.roster.machines.get(&machine) {
                     Some(known) => !known.lost && self.peers.send(machine, known.address, fill),
                     None => self.peers.reply(machine, fill),
@@ -231,6 +237,7 @@ impl World for Surroundings<'_> {
             manifest.bytes()
         );
         if let Some(tenant) = self.tenant(id.rank) {
+            tenant.image_len = manifest.image_len;
             tenant.pinned = Some(Pinned::new(manifest, &tenant.staging, &tenant.log));
         }
     }
@@ -244,9 +251,15 @@ impl World for Surroundings<'_> {
     }
 
     fn deposit(&mut self, id: CheckpointId, to: MachineId) {
-        let pinned = self.tenant(id.rank).and_then(|tenant| tenant.pinned.clone());
-        if let (Some(pinned), Some(place)) = (pinned, self.site.place(to)) {
-            self.site.vault.deposit(id, pinned, place);
+        let site = &mut *self.site;
+        if let Some(Tenant { pinned: Some(pinned), image_len, .. }) = site.tenants.get(&id.rank)
+            && let Some(place) = site.place(to)
+        {
+            if place != Place::Here {
+                site.sent.images += image_len;
+                site.sent.tails += pinned.len().saturating_sub(*image_len);
+            }
+            site.vault.deposit(id, pinned.clone(), place);
         }
     }
 

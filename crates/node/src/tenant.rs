@@ -6,7 +6,7 @@ use crate::checkpoint::{Fetched, Pinned};
 use crate::log::{LargeFile, Log, Spiller};
 use crate::process::{Death, Inherited, Launcher, Process};
 use mio::{Registry, Token};
-use regrow_job::Description;
+use regrow_job::{Description, Pauses};
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
@@ -57,6 +57,11 @@ pub struct Tenant {
     pub life: Life,
     pub link: DaemonEnd,
     pub log: Log,
+    pub restored_deliveries: u64,
+    pub payload_bytes: u64,
+    pub pauses: Pauses,
+    /// Of the latest checkpoint that was pinned.
+    pub image_len: u64,
     pub staging: Arc<LargeFile>,
     pub pinned: Option<Arc<Pinned>>,
     /// Something has happened to the process or its pipes, which has not been looked at.
@@ -130,6 +135,10 @@ impl Tenant {
             life,
             link,
             log,
+            restored_deliveries: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.deliveries),
+            payload_bytes: 0,
+            pauses: Pauses::default(),
+            image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
             pinned: checkpoint.map(Fetched::pin),
             stirred: false,
@@ -253,10 +262,12 @@ impl Tenant {
             Record::Appended { to, .. } if to >= self.ranks => return Err(Corrupt),
             Record::Appended { to, span } => {
                 self.log.appended(to, span)?;
+                self.payload_bytes += u64::from(span.len);
                 news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
             }
             Record::Report(report) => news.events.push(RankEvent::Report(report)),
             Record::Paused => {}
+            Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }
                 if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
             {

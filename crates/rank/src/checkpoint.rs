@@ -53,9 +53,11 @@ impl Checkpointer {
             leaves_out_children: false,
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };
+        let began = clock();
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
                 daemon.tell(&Record::Captured { capture, image_len: len });
+                daemon.tell(&Record::Resumed { after: clock() - began });
                 if !unrestorable.is_empty() && unrestorable != self.reported {
                     daemon.tell(&Record::Warn(format!(
                         "holds what no checkpoint can bring back: {}. The job will halt if this rank fails",

@@ -3,6 +3,7 @@
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::{Mark, Rank};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// From a rank to its daemon.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,10 @@ pub enum Record {
     Unfit(String),
     /// The rank cannot go on to a right answer anywhere.
     Halt(String),
+    /// The program goes on, having stood still for a capture.
+    Resumed {
+        after: Duration,
+    },
 }
 
 /// Some bytes of one page of the sender log.

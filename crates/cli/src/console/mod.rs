@@ -165,7 +165,14 @@ impl Console {
         if last.is_none_or(|last| committed && !last.committed) {
             let (machine, view) = ("console".to_owned(), self.view().clone());
             // Only a later `regrow status` misses it, and says that no machine answers.
-            let _ = self.job.say_farewell(&Farewell { machine, view, ranks: Vec::new(), end, committed });
+            let _ = self.job.say_farewell(&Farewell {
+                machine,
+                view,
+                ranks: Vec::new(),
+                sent: [].into(),
+                end,
+                committed,
+            });
         }
         code
     }

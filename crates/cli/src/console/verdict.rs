@@ -160,7 +160,14 @@ mod tests {
 
     fn farewell(version: u64, code: i32, committed: bool) -> Farewell {
         let end = End { code, halted: !committed, report: String::new() };
-        Farewell { machine: "m1".into(), view: view(version, false), ranks: vec![], end, committed }
+        Farewell {
+            machine: "m1".into(),
+            view: view(version, false),
+            ranks: vec![],
+            sent: [].into(),
+            end,
+            committed,
+        }
     }
 
     fn code(verdict: &mut Verdict, now: u64, all_gone: bool) -> Option<i32> {
