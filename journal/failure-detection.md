@@ -31,6 +31,20 @@ Each row removes one part.
 
 SWIM alone is as quick on average, but has a tail past the 5 s target.
 
+## Opening the inquest sooner
+
+Of the 3.6 s above, 0.6 s passed before any inquest began: a watcher sent three pings a beat apart, and reported at the beat
+after that. Now it asks again on the very next tick, and reports after three ticks. That is still three lost pings, an idle
+job sends no more than before, and the inquest keeps its whole 3 s. The other tables here are from before this change.
+
+| Simulated, 400 seeds | Least | Median | Most | Lost by a pause of 3.1 s | By one of 2.5 s, with 15% loss | By 30% loss |
+|---|---|---|---|---|---|---|
+| Pings a beat apart | 3.31 s | 3.61 s | 3.80 s | 0 | 0 | 0 |
+| Pings a tick apart | 3.21 s | 3.37 s | 3.51 s | 0 | 0 | 0 |
+
+Counting the watcher's silence towards the 3 s would save 0.3 s more. It was not built: one bad link would then shorten the
+timeout of the machine behind it.
+
 ## At size
 
 Simulated: four ranks a machine, links of 0.2 to 1.2 ms, no CPU time, one seed, sampled every 5 ms.

@@ -12,8 +12,13 @@ pub const FAILURE: u64 = 30;
 pub const BEAT: u64 = 2;
 /// Between the probes of SWIM.
 pub const PROBE: u64 = 4;
-/// A watcher reports a machine that has not answered for this long.
-pub const REPORT: u64 = 5;
+/// A watcher reports a machine that has not answered for this long, although it was asked on each tick.
+/// The failure timeout starts only then, so this adds to every stall.
+pub const REPORT: u64 = 3;
+/// Between a voter's looks at what gossip suspects.
+pub const RUMOUR: u64 = 5;
+/// The most between the hellos of a machine that has not joined.
+pub const HELLO: u64 = 5;
 /// An inquest this old makes a suspect, which `regrow status` shows and the rules avoid.
 pub const SUSPECT: u64 = 10;
 /// A machine whose port refuses connections has this long to answer by some other path.

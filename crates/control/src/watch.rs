@@ -37,7 +37,19 @@ impl Watch {
         self.unanswered.retain(|&machine, _| is_watched(machine));
     }
 
+    /// The machines that have just missed a ping. They are asked again without waiting for the next beat.
+    pub fn late(&self, tick: u64) -> impl Iterator<Item = MachineId> {
+        self.unanswered_for(tick, |age| age == 1)
+    }
+
+    /// The machines to report: as soon as they are due, and then once a beat.
     pub fn silent(&self, tick: u64) -> impl Iterator<Item = MachineId> {
-        self.unanswered.iter().filter(move |&(_, asked)| asked + pace::REPORT <= tick).map(|(&id, _)| id)
+        self.unanswered_for(tick, |age| {
+            age >= pace::REPORT && (age - pace::REPORT).is_multiple_of(pace::BEAT)
+        })
+    }
+
+    fn unanswered_for(&self, tick: u64, fits: fn(u64) -> bool) -> impl Iterator<Item = MachineId> {
+        self.unanswered.iter().filter(move |&(_, asked)| fits(tick - asked)).map(|(&id, _)| id)
     }
 }

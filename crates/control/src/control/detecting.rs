@@ -39,8 +39,11 @@ impl Control {
         let mut silent = self.swim.tick();
         if self.tick.is_multiple_of(pace::BEAT) {
             self.send_heartbeats();
-            silent.extend(self.watch.silent(self.tick));
         }
+        for machine in self.watch.late(self.tick).collect::<Vec<_>>() {
+            self.probe(machine, false);
+        }
+        silent.extend(self.watch.silent(self.tick));
         silent.retain(|machine| !self.ledger().suspects().contains(machine));
         self.report(silent, false);
 
@@ -51,7 +54,7 @@ impl Control {
             self.probe(probe.machine, probe.knock);
             self.probe_through_others(probe.machine);
         }
-        if self.tick.is_multiple_of(pace::REPORT) {
+        if self.tick.is_multiple_of(pace::RUMOUR) {
             // Gossip gets here when a report cannot, and a new voter has missed the earlier reports.
             let rumoured: Vec<MachineId> = self.seem_silent().into_iter().collect();
             self.take_report(&rumoured, false);

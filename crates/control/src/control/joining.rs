@@ -25,7 +25,7 @@ impl Control {
 
     pub(super) fn tick_joining(&mut self) {
         self.founding.iter_mut().for_each(|founding| founding.tick());
-        let period = (self.config.founders.len().div_ceil(HELLOS_PER_TICK) as u64).min(pace::REPORT);
+        let period = (self.config.founders.len().div_ceil(HELLOS_PER_TICK) as u64).min(pace::HELLO);
         if self.tick.is_multiple_of(period) {
             self.say_hello();
         }
