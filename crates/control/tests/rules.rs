@@ -374,3 +374,21 @@ fn a_bad_link_between_machines_that_are_both_needed_halts_the_job_after_the_wait
     assert_eq!(job.bad_link([0, 1], Urgency::Overdue).0.state(), JobState::Running);
     job.bad_link([0, 1], Urgency::Expired).assert_halted(&["m0 and m1", "TCP"]);
 }
+
+#[test]
+fn a_round_is_committed_only_if_no_rank_or_replica_has_changed_since_it_opened() {
+    let commit = |job: &Job| Command::Propose(Proposal::Commit { round: job.0.roster().round });
+    let mut job = Job::on(8);
+    let first = commit(&job);
+    assert_eq!(job.decide(first).0.roster().committed, 1);
+
+    let before_a_crash = commit(&job);
+    assert!(job.crash(0, 9, 0).0.is_void(&before_a_crash));
+    let before_a_loss = commit(&job);
+    assert!(job.silence([5]).0.is_void(&before_a_loss));
+    assert_eq!(job.0.roster().committed, 1);
+
+    let before_a_catching_up = commit(&job);
+    job.propose(0, |life| Proposal::CaughtUp { life });
+    assert_eq!(job.decide(before_a_catching_up).0.roster().committed, 4);
+}

@@ -163,6 +163,10 @@ impl World for Alone {
         self.vault.insert(id, manifest.clone());
     }
 
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        self.pin(id, manifest);
+    }
+
     fn deposit(&mut self, id: CheckpointId, _: MachineId) {
         self.answers.push_back(Answer::Arrived(id));
     }

@@ -35,6 +35,14 @@ pub enum Bug {
     TrimEarly,
     /// A checkpoint leaves out the sender log's tail.
     LeaveTheTailOut,
+    /// Recovery uses a provisional checkpoint whose round was never committed.
+    TrustProvisional,
+    /// Recovery passes over a provisional checkpoint whose round was committed.
+    ForgetCommit,
+    /// A machine that has merely heard of a round counts as ready for its commit.
+    CommitEarly,
+    /// A checkpoint that falls back keeps the tails that it had for its round.
+    FallBackWithShortTails,
 }
 
 impl Bug {
@@ -53,6 +61,9 @@ impl Bug {
             }
             (Bug::TrustPartialCopy, Message::Receipts { span, .. }) => span.inherited = span.base,
             (Bug::TrimEarly, Message::Want(want)) => want.covered = want.received,
+            (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
+            (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
+            (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
             // A receiver says what has arrived only when it is asked.
             (Bug::TrimEarly, &mut Message::Payload { from, to, at }) => {
                 let offer =

@@ -44,6 +44,16 @@ catalogue! {
     BOTH_LOST_WHILE_TRIMMING =
         Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Crash(1), Crash(0)]).calm(1).replicas(2, 2);
     THREE_REPLICAS = Scenario::new(&[&[Choose, Choose]], &[Die(HomeOf(0)), Die(HomeOf(0))]).replicas(3, 5);
+    /// The sender leaves out what the receiver has captured, and both crash, before or after the commit.
+    ROUND =
+        Scenario::new(&[&[Choose, Send, Checkpoint], &[Choose, Receive, Checkpoint]], &[Crash(1), Crash(0)])
+            .calm(2).replicas(1, 2).in_rounds();
+    /// The sender stops waiting for the notice or the commit, which may come all the same.
+    IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(0)], ..ROUND };
+    /// Each leaves out what the other has captured.
+    CYCLE =
+        Scenario::new(&[&[Send, Receive, Checkpoint], &[Send, Receive, Checkpoint]], &[Crash(0)])
+            .calm(2).replicas(1, 2).in_rounds();
 
     // These take up to a few minutes each.
     LARGE_RECEIPTS = Scenario::new(&[&[Choose, Choose]], &[Move(0), Move(0), Replace(HomeOf(0))]);
@@ -60,6 +70,11 @@ catalogue! {
     LARGE_BOTH_CHECKPOINT =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive, Checkpoint]], &[Crash(1), Crash(0)])
             .calm(2).replicas(2, 2);
+    LARGE_ROUND = ROUND.replicas(2, 2);
+    LARGE_CYCLE = Scenario { faults: &[Crash(1), Crash(0)], ..CYCLE };
+    LARGE_IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(1), Crash(0)], ..ROUND };
+    LARGE_ROUND_ON_NEW_SET = Scenario { faults: &[Die(Bystander), Crash(0)], ..ROUND }.replicas(2, 3);
+    LARGE_ROUND_WITH_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..ROUND }.replicas(2, 3);
     LARGE_BOTH_MACHINES_LOST =
         Scenario::new(&[&[Choose, Send], &[Receive]], &[Die(HomeOf(1)), Die(HomeOf(0))])
         .calm(2)

@@ -7,7 +7,7 @@ use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEven
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Proposal, Roster};
-use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{Basis, CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -63,13 +63,15 @@ struct Surroundings<'a> {
 }
 
 impl Node {
-    pub fn new(me: MachineId, k: usize) -> Node {
+    pub fn new(me: MachineId, scenario: &Scenario) -> Node {
         let never = Duration::from_secs(1 << 30);
         // A receipt takes four bytes, so a log of two is copied in two batches that split one.
-        let limits = Limits { batch: 6, receipts_per_checkpoint: 0, ..Limits::default() };
+        let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, ..Limits::default() };
+        limits.between_rounds = if scenario.in_rounds { Duration::ZERO } else { never };
+        (limits.short_tails, limits.busy_receiver) = (0, 0);
         let config = Config {
             me,
-            replicas: k,
+            replicas: scenario.k,
             protected: true,
             checkpoint_every: never,
             wait_for_machines: never,
@@ -133,7 +135,7 @@ impl Node {
         if scenario.bug == Some(Bug::RetireOnStaleRoster)
             && !sets.any(|set| set.members.contains(&self.site.me))
         {
-            *self = Node::new(self.site.me, scenario.k);
+            *self = Node::new(self.site.me, scenario);
         }
         let world = &mut Surroundings { site: &mut self.site, output, bug: scenario.bug };
         self.machine.handle_roster(roster.clone(), self.now, world);
@@ -270,6 +272,13 @@ impl World for Surroundings<'_> {
         self.site.pinned.insert(id.rank, checkpoint);
     }
 
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        if self.bug != Some(Bug::FallBackWithShortTails) || id.basis != Basis::SelfContained {
+            self.site.pinned.get_mut(&id.rank).expect("what is repinned was pinned").manifest =
+                manifest.clone();
+        }
+    }
+
     fn unpin(&mut self, rank: Rank) {
         let checkpoint = self.site.pinned.remove(&rank).expect("what is unpinned was pinned");
         let life = self.process(rank).life;
@@ -296,7 +305,7 @@ impl World for Surroundings<'_> {
 
     fn propose(&mut self, proposal: Proposal) {
         // The others only inform the user.
-        if let Proposal::Settled { .. } | Proposal::Halt { .. } = proposal {
+        if let Proposal::Settled { .. } | Proposal::Commit { .. } | Proposal::Halt { .. } = proposal {
             self.output.proposals.push(proposal);
         }
     }

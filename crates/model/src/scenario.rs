@@ -36,6 +36,8 @@ pub enum Fault {
     Replace(Victim),
     /// Any one copy of a checkpoint rots. Its vault finds out when it next reads it.
     Damage,
+    /// The rank's machine stops waiting for whatever it waits for, such as a notice or a commit.
+    Impatience(Rank),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +56,8 @@ pub struct Scenario {
     pub mishaps: u8,
     /// Whether machines that have no rank hear of rosters, and so retire their replicas.
     pub bystanders_learn: bool,
+    /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
+    pub in_rounds: bool,
     /// The faults exceed k-1, so the job may halt. It still may not go on from the wrong state.
     pub may_halt: bool,
     pub bug: Option<Bug>,
@@ -69,6 +73,7 @@ impl Scenario {
             faults,
             mishaps: 0,
             bystanders_learn: false,
+            in_rounds: false,
             may_halt: false,
             bug: None,
         }
@@ -88,6 +93,10 @@ impl Scenario {
 
     pub const fn bystanders_learn(self) -> Scenario {
         Scenario { bystanders_learn: true, ..self }
+    }
+
+    pub const fn in_rounds(self) -> Scenario {
+        Scenario { in_rounds: true, ..self }
     }
 
     pub const fn may_halt(self) -> Scenario {

@@ -79,7 +79,7 @@ impl Search {
 
     fn tell(&self, action: Action) -> String {
         match action {
-            Action::Local { machine, input } | Action::Rot { machine, input } => {
+            Action::Local { machine, input } | Action::Befall { machine, input } => {
                 match &self.steps.inputs[input] {
                     Input::Roster(roster) => format!("{:?} learns {:?}", machine_id(machine), roster.ranks),
                     input => format!("{:?}: {input:?}", machine_id(machine)),

@@ -47,7 +47,8 @@ pub enum Action {
         command: Id,
         kills: Option<usize>,
     },
-    Rot {
+    /// The scenario's next fault, if that is something that happens on one machine.
+    Befall {
         machine: usize,
         input: Id,
     },
@@ -77,7 +78,7 @@ impl System {
         };
         let (_, roster) = steps.consensus[system.consensus].rosters[0];
         for machine in 0..steps.scenario.machines {
-            system.nodes[machine] = Some(steps.nodes.id(Node::new(machine_id(machine), steps.scenario.k)));
+            system.nodes[machine] = Some(steps.nodes.id(Node::new(machine_id(machine), &steps.scenario)));
         }
         for machine in 0..steps.scenario.machines {
             system.apply(Action::Local { machine, input: roster }, steps)?;
@@ -146,10 +147,14 @@ impl System {
             Fault::Move(rank) => Proposal::Unfit { life: life(rank), reason: String::new() },
             Fault::Die(victim) => return self.add_losses(victim, true, actions, steps),
             Fault::Replace(victim) => return self.add_losses(victim, false, actions, steps),
+            Fault::Impatience(rank) => {
+                let machine = index_of(self.roster(steps).ranks[rank as usize].machine);
+                return actions.push(Action::Befall { machine, input: steps.inputs.id(Input::Timeout) });
+            }
             Fault::Damage => {
                 for (machine, node) in self.live() {
                     for &id in steps.nodes[node].site.vault.keys() {
-                        actions.push(Action::Rot { machine, input: steps.inputs.id(Input::Rot(id)) });
+                        actions.push(Action::Befall { machine, input: steps.inputs.id(Input::Rot(id)) });
                     }
                 }
                 return;
@@ -195,7 +200,7 @@ impl System {
                 self.consensus = steps.decide(self.consensus, command);
                 kills.into_iter().for_each(|machine| self.nodes[machine] = None);
             }
-            Action::Rot { machine, input } => {
+            Action::Befall { machine, input } => {
                 self.faults += 1;
                 self.feed(machine, input, true, steps)?;
             }

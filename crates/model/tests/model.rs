@@ -38,6 +38,9 @@ holds! {
     a_senders_checkpoint_feeds_a_receiver_lost_with_it: BOTH_LOST;
     sender_and_receiver_may_be_lost_while_trimming: BOTH_LOST_WHILE_TRIMMING;
     three_replicas_survive_two_losses: THREE_REPLICAS;
+    a_round_counts_for_both_ranks_or_for_neither: ROUND;
+    a_rank_may_fall_back_from_a_round_that_is_committed: IMPATIENT_ROUND;
+    checkpoints_may_depend_on_each_other: CYCLE;
 }
 
 caught! {
@@ -55,5 +58,9 @@ caught! {
     retiring_on_a_stale_roster_is_caught: STALE_ROSTERS, RetireOnStaleRoster breaks SavedIsKept;
     trimming_early_is_caught: RECEIVER_LOST.calm(0), TrimEarly breaks FreedIsNotNeeded;
     leaving_the_tail_out_is_caught: BOTH_LOST, LeaveTheTailOut breaks FreedIsNotNeeded;
+    trusting_an_uncommitted_checkpoint_is_caught: ROUND, TrustProvisional breaks FreedIsNotNeeded;
+    forgetting_a_commit_is_caught: ROUND, ForgetCommit breaks DurableIsKept;
+    committing_early_is_caught: ROUND, CommitEarly breaks FreedIsNotNeeded;
+    falling_back_with_short_tails_is_caught: ROUND, FallBackWithShortTails breaks FreedIsNotNeeded;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
 }

@@ -6,7 +6,7 @@
 
 use crate::log::{Extents, LargeFile, Log, Page, Place};
 use regrow_protocol::Destination;
-use regrow_protocol::machine::Manifest;
+use regrow_protocol::machine::{Manifest, Tail};
 use regrow_vault::Source;
 use std::fs::File;
 use std::io;
@@ -20,7 +20,15 @@ const MAX_MANIFEST: u64 = 64 << 20;
 /// A checkpoint that is being deposited.
 pub struct Pinned {
     bytes: Extents,
+    /// `None` for one that was fetched.
+    capture: Option<Arc<Capture>>,
     revoked: AtomicBool,
+}
+
+/// A rank's image, and the whole tails that its log had then.
+struct Capture {
+    staging: Arc<LargeFile>,
+    tails: Vec<Extents>,
 }
 
 /// A checkpoint that has been fetched from a vault.
@@ -32,6 +40,25 @@ pub struct Fetched {
 
 impl Pinned {
     pub fn new(manifest: &Manifest, staging: &Arc<LargeFile>, log: &Log) -> Arc<Pinned> {
+        let share = |tail: &Tail| {
+            let mut extents = Extents::starting_at(tail.base.position);
+            if tail.bytes() > 0 {
+                let stream = log.stream(tail.stream).expect("a tail is in the log");
+                extents.extend(stream, tail.base.position..tail.end);
+            }
+            extents
+        };
+        let tails = manifest.tails.iter().map(share).collect();
+        Pinned::lay_out(manifest, Arc::new(Capture { staging: staging.clone(), tails }))
+    }
+
+    /// The same capture, with the parts of its whole tails that `manifest` names.
+    pub fn with_tails_of(&self, manifest: &Manifest) -> Arc<Pinned> {
+        Pinned::lay_out(manifest, self.capture.clone().expect("what was fetched is stored again as it is"))
+    }
+
+    fn lay_out(manifest: &Manifest, capture: Arc<Capture>) -> Arc<Pinned> {
+        let staging = &capture.staging;
         let encoded = postcard::to_stdvec(manifest).expect("a Vec accepts every write");
         let mut head = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
         head.resize(head.len().next_multiple_of(ALIGNMENT), 0);
@@ -40,11 +67,10 @@ impl Pinned {
         let head_len = head.len() as u64;
         bytes.push(&Page::new(Place::Heap(head)), 0, head_len);
         bytes.push(&Page::new(Place::File(staging.clone())), 0, manifest.image_len);
-        for tail in manifest.tails.iter().filter(|tail| tail.base.position < tail.end) {
-            bytes
-                .extend(log.stream(tail.stream).expect("a tail is in the log"), tail.base.position..tail.end);
+        for (tail, whole) in manifest.tails.iter().zip(&capture.tails) {
+            bytes.extend(whole, tail.base.position..tail.end);
         }
-        Arc::new(Pinned { bytes, revoked: AtomicBool::new(false) })
+        Arc::new(Pinned { bytes, capture: Some(capture), revoked: AtomicBool::new(false) })
     }
 
     /// Call before the staging memory is used again. A deposit that is still reading it then fails.
@@ -104,6 +130,6 @@ impl Fetched {
     pub fn pin(&self) -> Arc<Pinned> {
         let mut bytes = Extents::starting_at(0);
         bytes.push(&Page::new(Place::File(self.file.clone())), 0, self.image_offset + self.manifest.bytes());
-        Arc::new(Pinned { bytes, revoked: AtomicBool::new(false) })
+        Arc::new(Pinned { bytes, capture: None, revoked: AtomicBool::new(false) })
     }
 }

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-/// Counts from the job's creation, so that checkpoints fall due together on all machines.
+/// Counts from the job's creation.
 #[derive(Clone, Copy)]
 pub struct Clock {
     /// The machine's clock, and the job's age, when the daemon started.
@@ -240,6 +240,15 @@ impl World for Surroundings<'_> {
             tenant.image_len = manifest.image_len;
             tenant.pinned = Some(Pinned::new(manifest, &tenant.staging, &tenant.log));
         }
+    }
+
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        tracing::debug!("stores its capture as {id:?}: {} bytes in all", manifest.bytes());
+        if let Some(pinned) = self.tenant(id.rank).and_then(|tenant| tenant.pinned.as_mut()) {
+            pinned.revoke();
+            *pinned = pinned.with_tails_of(manifest);
+        }
+        self.site.vault.cancel(id.rank);
     }
 
     fn unpin(&mut self, rank: Rank) {

@@ -10,6 +10,9 @@ pub type Rank = u32;
 /// How many times a rank has been restarted.
 pub type Incarnation = u32;
 
+/// Numbers the rounds of checkpoints, from 1.
+pub type Round = u64;
+
 /// A reading of one process's monotonic clock. Readings of different machines are never compared.
 pub type Time = Duration;
 
@@ -73,4 +76,14 @@ pub struct CheckpointId {
     pub incarnation: Incarnation,
     /// Counts from 1, across incarnations.
     pub number: u64,
+    pub basis: Basis,
+}
+
+/// What a checkpoint depends on. One capture may be stored in both forms, and the second is then the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Basis {
+    /// Its tails leave out what receivers captured in this round. It counts only if that is committed.
+    Provisional(Round),
+    /// Its tails leave out only what durable checkpoints contain.
+    SelfContained,
 }

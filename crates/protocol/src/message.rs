@@ -3,7 +3,8 @@
 //! Any message may be lost, repeated or overtaken. Each states absolute positions, so the next
 //! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
 
-use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Time};
+use crate::roster::Committed;
+use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Round, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,9 +58,30 @@ pub enum Message {
         to: MachineId,
     },
 
+    /// The round has been called. If `ready`, this machine and all below it in the tree await its commit.
+    Round {
+        round: Round,
+        ready: bool,
+    },
+    /// From a receiver: what its capture in this round has taken of a sender's stream. It frees nothing.
+    /// A receiver that is absent from the round gives the stream's start.
+    Taken {
+        by: Rank,
+        of: Rank,
+        round: Round,
+        mark: Mark,
+    },
+    /// From a sender that has not had a [`Message::Taken`].
+    AskTaken {
+        by: Rank,
+        of: Rank,
+        round: Round,
+    },
+
     /// Makes a logger and vault refuse all earlier incarnations, and then say what they hold.
     Seal {
         by: Life,
+        committed: Committed,
     },
     Sealed {
         by: Life,

@@ -3,7 +3,7 @@
 //! The data path only reads the roster, and may skip versions. It asks for changes with a
 //! [`Proposal`]. The rules that turn proposals into the next roster are in `regrow-control`.
 
-use crate::{Incarnation, Life, MachineId, Rank};
+use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -16,6 +16,11 @@ pub struct Roster {
     pub machines: BTreeMap<MachineId, Machine>,
     /// Indexed by rank. Empty until the job has started.
     pub ranks: Vec<Placement>,
+    /// The round of checkpoints that is open. It ends with its commit, or is given up when any rank
+    /// gets a new replica set, as each new incarnation does.
+    pub round: Round,
+    /// The latest round that was committed, or 0.
+    pub committed: Round,
     pub end: Option<End>,
 }
 
@@ -62,6 +67,27 @@ impl ReplicaSet {
     }
 }
 
+/// Which of a rank's checkpoints recovery may use.
+///
+/// This also admits provisional checkpoints of rounds that were given up before `round`. But no
+/// round is committed until each of those is behind a durable one, which recovery will prefer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Committed {
+    pub round: Round,
+    /// The oldest incarnation that still has a replica set. A later one has stored again all that
+    /// counts of those before it.
+    pub since: Incarnation,
+}
+
+impl Committed {
+    pub fn admits(self, id: CheckpointId) -> bool {
+        match id.basis {
+            Basis::Provisional(round) => round <= self.round && id.incarnation >= self.since,
+            Basis::SelfContained => true,
+        }
+    }
+}
+
 /// How the job ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct End {
@@ -85,6 +111,8 @@ pub enum Proposal {
     CaughtUp { life: Life },
     /// All that the rank needs is on k members of the set with this version. Forget older sets.
     Settled { life: Life, set: u64 },
+    /// Every capture that was announced in this round is on k vaults. Void once the round has ended.
+    Commit { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
     Exited { life: Life, code: i32 },
     /// The rank called `MPI_Abort`. End the job with `code`.
@@ -120,6 +148,11 @@ impl Roster {
     /// Whether a later incarnation has been decided.
     pub fn has_replaced(&self, life: Life) -> bool {
         self.placement(life.rank).is_some_and(|placement| placement.incarnation > life.incarnation)
+    }
+
+    pub fn committed_for(&self, rank: Rank) -> Committed {
+        let oldest = self.placement(rank).and_then(|placement| placement.sets.first());
+        Committed { round: self.committed, since: oldest.map_or(0, |set| set.writer) }
     }
 
     pub fn is_lost(&self, machine: MachineId) -> bool {

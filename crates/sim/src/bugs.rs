@@ -20,6 +20,14 @@ pub enum Bug {
     TrimEarly,
     /// A checkpoint leaves out the tail of the sender log.
     LeaveTailOut,
+    /// Recovery uses a provisional checkpoint whose round was never committed.
+    TrustProvisional,
+    /// Recovery passes over a provisional checkpoint whose round was committed.
+    ForgetCommit,
+    /// A machine that has merely heard of a round counts as ready for its commit.
+    CommitEarly,
+    /// A checkpoint that falls back keeps the tails that it had for its round.
+    FallBackWithShortTails,
     /// A restarted rank decides afresh what its receipts had decided.
     IgnoreReceipts,
     /// Output is released without a receipt for the missed poll before it.
@@ -50,7 +58,12 @@ impl Bug {
         match self {
             Bug::ReleaseEarly => Promise::SavedFirst,
             Bug::SkipSeal | Bug::WipedReplica => Promise::SavedForGood,
-            Bug::TrimEarly | Bug::LeaveTailOut => Promise::FreedAfterDurable,
+            Bug::TrimEarly
+            | Bug::LeaveTailOut
+            | Bug::TrustProvisional
+            | Bug::ForgetCommit
+            | Bug::CommitEarly
+            | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
             Bug::IgnoreReceipts | Bug::ForgetMisses => Promise::OneHistory,
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour => Promise::SurvivorsGoOn,
@@ -78,6 +91,9 @@ impl Bug {
             (Bug::TrimEarly, Message::Want(want)) if matches!(want.by, Destination::Rank(_)) => {
                 want.covered = want.received;
             }
+            (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
+            (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
+            (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
             (Bug::CryWolf, Message::Want(want)) => want.received.digest ^= 1,
             (Bug::NeverRewind, Message::Want(want)) => want.rewind = false,
             (Bug::IgnoreWindows, Message::Want(want)) => want.limit += 1 << 30,

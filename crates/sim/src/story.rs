@@ -69,6 +69,12 @@ impl Story {
         self.process(rank).map_or(0, |process| process.program.record.steps)
     }
 
+    /// How many durable checkpoints `regrow status` would show.
+    pub fn checkpoints_of(&self, rank: Rank) -> u64 {
+        let mut statuses = self.0.daemons[node(self.machine_of(rank))].machine.statuses();
+        statuses.find(|status| status.life.rank == rank).map_or(0, |status| status.checkpoints)
+    }
+
     pub fn can_lose(&self) -> usize {
         self.0.budget()
     }

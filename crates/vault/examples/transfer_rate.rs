@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p regrow-vault --example transfer_rate -- DIRECTORY
 
-use regrow_protocol::CheckpointId;
+use regrow_protocol::{Basis, CheckpointId};
 use regrow_vault::{Event, Place, Source, Vault};
 use regrow_wire::{Credentials, Key, Listener};
 use std::error::Error;
@@ -46,7 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (listener, adopter) = (Listener::bind("127.0.0.1:0".parse()?)?, far.clone());
         let there = Place::There(credentials.me, listener.local_addr());
         let _serving = listener.serve(credentials, move |connection| adopter.adopt(connection))?;
-        let id = |rank| CheckpointId { rank, incarnation: 0, number: 1 };
+        let id = |rank| CheckpointId { rank, incarnation: 0, number: 1, basis: Basis::SelfContained };
 
         let start = Instant::now();
         (0..AT_ONCE).for_each(|rank| near.deposit(id(rank), Arc::new(Ones), there));

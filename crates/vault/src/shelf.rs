@@ -6,7 +6,7 @@
 
 use crate::Failure;
 use crate::block::{BLOCK, Block, Blocks};
-use regrow_protocol::CheckpointId;
+use regrow_protocol::{Basis, CheckpointId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -47,7 +47,7 @@ impl Shelf {
         if shelf.sweep()? == 0 {
             shelf.directory.set_permissions(Permissions::from_mode(0o700))?;
         }
-        shelf.create(CheckpointId { rank: 0, incarnation: 0, number: 0 })?;
+        shelf.create(CheckpointId { rank: 0, incarnation: 0, number: 0, basis: Basis::SelfContained })?;
         Ok(shelf)
     }
 
@@ -84,7 +84,7 @@ impl Shelf {
         if self.is_closed() {
             return Err(io::Error::other("the vault has closed"));
         }
-        let CheckpointId { rank, incarnation, number } = id;
+        let CheckpointId { rank, incarnation, number, .. } = id;
         let serial = self.serial.fetch_add(1, SeqCst);
         let path = self.path.join(format!("{PREFIX}{rank}-{incarnation}-{number}-{serial}.{PARTIAL}"));
         let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;

@@ -36,7 +36,13 @@ fn view(job: &JobDir, end: Option<End>) -> View {
     let machine = Machine { name: "m0".into(), rack: "r0".into(), address, pid: 7, platform: 0, lost: false };
     let placement = Placement { machine: ME, incarnation: 0, sets: vec![], recovering: false, exit: None };
     let (version, state) = if end.is_some() { (2, JobState::Finished) } else { (1, JobState::Running) };
-    let roster = Roster { version, machines: [(ME, machine)].into(), ranks: vec![placement], end };
+    let roster = Roster {
+        version,
+        machines: [(ME, machine)].into(),
+        ranks: vec![placement],
+        end,
+        ..Roster::default()
+    };
     View { roster: roster.into(), state, has_quorum: true, standing: Standing::Member, ..View::default() }
 }
 

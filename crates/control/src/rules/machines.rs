@@ -185,14 +185,19 @@ impl Ledger {
     }
 
     /// Gives a new set to each rank whose last is not its incarnation's, or not its machine's.
+    ///
+    /// That gives up the open round. Recovery may already have passed over a provisional checkpoint,
+    /// and repair copies only durable ones.
     pub(super) fn append_sets(&mut self) {
         let roster = Arc::make_mut(&mut self.roster);
+        let next_round = roster.round + 1;
         for rank in &mut roster.ranks {
             let members = &self.partners[&rank.machine];
             if !rank.sets.last().is_some_and(|set| set.writer == rank.incarnation && set.members == *members)
             {
                 let members = members.clone();
                 rank.sets.push(ReplicaSet { version: roster.version, writer: rank.incarnation, members });
+                roster.round = next_round;
             }
         }
     }

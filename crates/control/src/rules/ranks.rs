@@ -43,6 +43,7 @@ impl Ledger {
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
+            Proposal::Commit { round } => *round == self.roster.round,
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { life, .. }
             | Proposal::Unfit { life, .. }
@@ -86,6 +87,10 @@ impl Ledger {
             }
             Proposal::Settled { life, set } => {
                 self.revise().ranks[life.rank as usize].sets.retain(|kept| kept.version >= set);
+            }
+            Proposal::Commit { round } => {
+                let roster = self.revise();
+                (roster.committed, roster.round) = (round, round + 1);
             }
             Proposal::Exited { life, code } => {
                 self.caught_up(life);

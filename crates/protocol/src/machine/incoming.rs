@@ -152,6 +152,15 @@ impl Incoming {
         self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
     }
 
+    /// The bytes that the rank has been given, and that its senders must keep until its next checkpoint.
+    pub fn uncovered(&self) -> u64 {
+        self.streams.values().map(|stream| stream.delivered - stream.covered.position).sum()
+    }
+
+    pub fn is_uncovered(&self, source: Rank, mark: Mark) -> bool {
+        self.streams.get(&source).is_some_and(|stream| mark.position > stream.covered.position)
+    }
+
     /// Whether the rank has been given all of this, and it includes all that senders may have freed.
     pub fn could_have_taken(&self, taken: &[(Rank, Mark)]) -> bool {
         let mut taken = taken.iter().peekable();

@@ -35,9 +35,15 @@ pub enum Exit {
     Abort(i32),
 }
 
+impl Tail {
+    pub fn bytes(&self) -> u64 {
+        self.end - self.base.position
+    }
+}
+
 impl Manifest {
     /// The size of the image and the tails.
     pub fn bytes(&self) -> u64 {
-        self.image_len + self.tails.iter().map(|tail| tail.end - tail.base.position).sum::<u64>()
+        self.image_len + self.tails.iter().map(Tail::bytes).sum::<u64>()
     }
 }

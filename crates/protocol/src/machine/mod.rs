@@ -11,6 +11,7 @@ mod manifest;
 mod outgoing;
 mod recovery;
 mod replica;
+mod rounds;
 mod saving;
 mod sender_log;
 mod storing;
@@ -26,6 +27,7 @@ use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
 use host::Host;
 use recovery::{Answer, Inheritance, Progress, Recovery};
 use replica::{Batch, Replica};
+use rounds::{Opening, Rounds};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -124,6 +126,7 @@ pub struct Machine {
     roster: Arc<Roster>,
     tenants: BTreeMap<Rank, (Life, Tenant)>,
     replicas: BTreeMap<Rank, Replica>,
+    rounds: Rounds,
 }
 
 /// Borrows a machine's settings as a [`Context`], leaving its other fields free.
@@ -135,7 +138,8 @@ macro_rules! context {
 
 impl Machine {
     pub fn new(config: Config) -> Machine {
-        Machine { config, roster: Arc::default(), tenants: BTreeMap::new(), replicas: BTreeMap::new() }
+        let (tenants, replicas) = (BTreeMap::new(), BTreeMap::new());
+        Machine { config, roster: Arc::default(), tenants, replicas, rounds: Rounds::default() }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -183,6 +187,7 @@ impl Machine {
         for (rank, _) in self.tenants.extract_if(.., |_, (life, _)| cx.roster.has_replaced(*life)) {
             cx.world.stop(rank);
         }
+        self.rounds.handle_roster(cx);
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
         for (rank, placement) in
             (0..).zip(&cx.roster.ranks).filter(|(_, placement)| placement.machine == cx.config.me)
@@ -236,8 +241,8 @@ impl Machine {
                     .or_default()
                     .handle_inquiry(peer, writer, durable, cx);
             }
-            Message::Seal { by } => {
-                return self.replicas.entry(by.rank).or_default().handle_seal(peer, by, cx);
+            Message::Seal { by, committed } => {
+                return self.replicas.entry(by.rank).or_default().handle_seal(peer, by, committed, cx);
             }
             Message::Read { by, writer, at } => {
                 return self.replicas.entry(by.rank).or_default().handle_read(peer, by, writer, at, cx);
@@ -247,6 +252,19 @@ impl Machine {
                     cx.world.forward(checkpoint, to);
                 }
                 return;
+            }
+            Message::Round { round, ready } => {
+                self.rounds.hear_call(round);
+                if let (Peer::Machine(child), true) = (peer, ready) {
+                    self.rounds.hear_ready(child, round);
+                }
+                return;
+            }
+            // These may overtake the call, and the rank must have decided whether to join before it answers.
+            Message::Taken { of, round, .. } | Message::AskTaken { of, round, .. } => {
+                self.rounds.hear_call(round);
+                begin_round(&mut self.rounds, &mut self.tenants, cx);
+                of
             }
             Message::Payload { to: Destination::Rank(rank), .. } => rank,
             Message::Offer(ref offer) => match offer.to {
@@ -284,7 +302,7 @@ impl Machine {
             RankEvent::Appended { to, len } => host.handle_append(to, len, cx),
             RankEvent::Effect => host.handle_effect(),
             RankEvent::Captured { capture, image_len } => host.handle_capture(capture, image_len, cx),
-            RankEvent::WantsCheckpoint => host.checkpoint(cx),
+            RankEvent::WantsCheckpoint => host.checkpoint_alone(cx),
             RankEvent::InboxHasRoom => host.handle_inbox_room(cx),
             RankEvent::Pressure(pressure) => host.handle_pressure(pressure, cx),
             RankEvent::Exited(exit) => host.handle_exit(exit, cx),
@@ -337,18 +355,52 @@ impl Machine {
                 host.flush(cx);
             }
         }
+        self.advance_round(now, world);
     }
 
     /// Does what time alone brings on: reminders, retries and checkpoints.
     pub fn tick(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
+        self.rounds.remind(cx);
+        self.advance_round(now, world);
+    }
+
+    /// Starts the checkpoints that are needed, in a round where that can be done, and reports on the round.
+    fn advance_round(&mut self, now: Time, world: &mut impl World) {
+        let cx = context!(self, now, world);
+        let is_needed = hosts_mut(&mut self.tenants).any(|host| host.is_in_need(cx));
+        if is_needed && self.rounds.opening(cx) == Opening::Uncalled {
+            self.rounds.hear_call(cx.roster.round);
+        }
+        begin_round(&mut self.rounds, &mut self.tenants, cx);
+        for host in hosts_mut(&mut self.tenants).filter(|_| is_needed) {
+            if host.is_in_need(cx) {
+                host.meet_need(self.rounds.opening(cx), cx);
+            }
+        }
+        let is_ready = |(_, tenant): &(Life, Tenant)| match tenant {
+            Tenant::Hosted(host) => host.is_ready(&self.roster),
+            Tenant::Recovering(_) | Tenant::Abandoned => false,
+        };
+        self.rounds.report(|| self.tenants.values().all(is_ready), cx);
     }
 
     fn hosts(&self) -> impl Iterator<Item = &Host> {
         self.tenants
             .values()
             .filter_map(|(_, tenant)| if let Tenant::Hosted(host) = tenant { Some(&**host) } else { None })
+    }
+}
+
+/// Begins the round on this machine, if it has been called.
+fn begin_round(
+    rounds: &mut Rounds,
+    tenants: &mut BTreeMap<Rank, (Life, Tenant)>,
+    cx: &mut Context<impl World>,
+) {
+    if rounds.begin(cx) {
+        hosts_mut(tenants).for_each(|host| host.handle_call(cx));
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Outgoing {
     /// What an earlier incarnation delivered, and replay has still to match.
     expected: Option<Mark>,
     checked: Mark,
+    /// The latest mark from the receiver that is known to be a mark of this incarnation's stream too.
+    landmark: Mark,
     /// The limit that the receiver has been told is too low.
     starved_at: u64,
     offered: Option<Time>,
@@ -66,6 +68,7 @@ impl Outgoing {
             accounted: base,
             expected: None,
             checked: tail.base,
+            landmark: tail.base,
             starved_at: 0,
             offered: None,
             reminder: FIRST_REMINDER,
@@ -74,6 +77,30 @@ impl Outgoing {
 
     pub fn tail(&self) -> Tail {
         Tail { stream: self.to, base: self.base, end: self.written }
+    }
+
+    /// A mark in the log that is close to its end, unless the receiver is far behind.
+    pub fn landmark(&self) -> Mark {
+        later(self.base, self.landmark)
+    }
+
+    /// What is left of an earlier `tail`, which had this `landmark`, if the receiver keeps up to `taken`.
+    pub fn shorten(&self, tail: Tail, landmark: Mark, taken: Mark, cx: &mut Context<impl World>) -> Tail {
+        // A later replay will start from the receiver's digest, which must not hide a difference so far.
+        if self.is_behind() || !(tail.base.position..=self.accounted).contains(&taken.position) {
+            return tail;
+        }
+        let start = later(self.base, landmark);
+        let base = match tail.end.checked_sub(start.position) {
+            _ if taken.position <= tail.end => taken,
+            // The receiver captured later, and nobody knows the digest at the tail's end. Reading a
+            // whole log for it would hold up the daemon.
+            Some(rest) if rest <= cx.config.limits.windows => {
+                cx.world.digest(self.from.rank, self.to, start, tail.end)
+            }
+            _ => landmark,
+        };
+        Tail { base, ..tail }
     }
 
     /// The bytes in the log.
@@ -159,7 +186,11 @@ impl Outgoing {
         if want.covered.position > self.covered.position {
             self.covered = want.covered;
         }
-        self.check_and_trim(cx)
+        self.check_and_trim(cx)?;
+        if !self.is_behind() && received <= self.written {
+            self.landmark = later(self.landmark, want.received);
+        }
+        Ok(())
     }
 
     /// Notes the receiver's incarnation in the roster, and starts afresh if that is a new one.
@@ -252,4 +283,8 @@ impl Outgoing {
         }
         Ok(())
     }
+}
+
+fn later(a: Mark, b: Mark) -> Mark {
+    if b.position > a.position { b } else { a }
 }

@@ -3,12 +3,15 @@
 //! Any k members of a replica set may have acknowledged something. So recovery needs answers from
 //! all but k-1 members of every set, and takes the greatest that any of them has. A member that
 //! cannot deliver what it claimed counts as one that never answered.
+//!
+//! Members leave out provisional checkpoints whose round was not committed. That is settled for good:
+//! the restart gave up the open round, and no later one is committed while a rank is being recovered.
 
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, ReceiptLog};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
-use crate::{CheckpointId, Incarnation, Life, MachineId, ORIGIN, Time};
+use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, ORIGIN, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -155,9 +158,10 @@ impl Recovery {
             self.sets.iter().flat_map(|set| set.members.iter().copied()).collect();
         members.sort();
         members.dedup();
+        let seal = Message::Seal { by: self.life, committed: cx.roster.committed_for(self.life.rank) };
         for member in members {
             if !self.answers.contains_key(&member) && !cx.roster.is_lost(member) {
-                cx.world.send(Peer::Machine(member), &Message::Seal { by: self.life }, &[]);
+                cx.world.send(Peer::Machine(member), &seal, &[]);
             }
         }
     }
@@ -212,8 +216,9 @@ impl Recovery {
         if !(base..=base + receipts.len() as u64).contains(&start) {
             return Progress::Hopeless("its saved receipts do not continue its checkpoint".to_string());
         }
-        // No checkpoint is taken before the one before it is durable.
-        let before = checkpoint.as_ref().map_or(0, |(id, _)| id.number - 1);
+        // No checkpoint is taken before the one before it is durable, and a committed one is durable itself.
+        let before =
+            checkpoint.as_ref().map_or(0, |(id, _)| id.number - u64::from(id.basis == Basis::SelfContained));
         let durable = self
             .answers
             .values()

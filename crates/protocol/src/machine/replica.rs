@@ -5,6 +5,7 @@
 
 use super::{Context, Peer, World};
 use crate::message::{Message, ReceiptLog, ReceiptSpan, Writer};
+use crate::roster::Committed;
 use crate::{CheckpointId, Incarnation, Life, Rank, Time};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -114,13 +115,13 @@ impl Replica {
         self.checkpoints.get(&id) == Some(&Copy::Intact)
     }
 
-    pub fn handle_seal(&mut self, peer: Peer, by: Life, cx: &mut Context<impl World>) {
+    pub fn handle_seal(&mut self, peer: Peer, by: Life, committed: Committed, cx: &mut Context<impl World>) {
         if !self.admits(by, cx) {
             return;
         }
         let best = self.logs.iter().rfind(|(_, log)| log.supersedes());
         let receipts = best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.span.base });
-        let checkpoint = self.checkpoints.keys().next_back().copied();
+        let checkpoint = self.checkpoints.keys().copied().rfind(|&id| committed.admits(id));
         cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint, durable: self.durable }, &[]);
     }
 

@@ -38,6 +38,15 @@ impl SenderLog {
         self.streams.values().map(Outgoing::tail).collect()
     }
 
+    /// One for each of [`tails`](Self::tails).
+    pub fn landmarks(&self) -> Vec<Mark> {
+        self.streams.values().map(Outgoing::landmark).collect()
+    }
+
+    pub fn shorten(&self, tail: Tail, landmark: Mark, taken: Mark, cx: &mut Context<impl World>) -> Tail {
+        self.streams[&tail.stream].shorten(tail, landmark, taken, cx)
+    }
+
     pub fn received_backlog(&self) -> u64 {
         self.streams.range(..Destination::Stdout).map(|(_, stream)| stream.received_backlog()).sum()
     }

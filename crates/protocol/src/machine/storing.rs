@@ -3,7 +3,7 @@
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, Writer};
 use crate::roster::ReplicaSet;
-use crate::{CheckpointId, Life, MachineId, Mark, Rank, Time};
+use crate::{Basis, CheckpointId, Life, MachineId, Mark, Rank, Round, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,8 @@ const RETRY: Duration = Duration::from_secs(1);
 /// How long a vault that was slow or failed stays at the back of the queue.
 const DISGRACE: Duration = Duration::from_secs(60);
 
-/// Proof that a checkpoint is written and synced on k machines. Only [`Storing`] can make one.
+/// Proof that a checkpoint is written and synced on k machines, and that its round is committed if it
+/// is provisional. Only [`Storing`] can make one.
 pub struct DurableCheckpoint(Arc<Manifest>);
 
 impl DurableCheckpoint {
@@ -39,6 +40,10 @@ enum Stage {
     Depositing {
         since: Time,
     },
+    /// It is provisional, and on k vaults.
+    Uncommitted {
+        since: Time,
+    },
     Durable,
 }
 
@@ -52,6 +57,10 @@ struct Attempt {
 struct Latest {
     id: CheckpointId,
     manifest: Arc<Manifest>,
+    /// The same capture with its whole tails, while it is provisional.
+    whole: Option<Arc<Manifest>>,
+    /// It has been provisional, and is now stored with its whole tails.
+    has_fallen_back: bool,
     stage: Stage,
     /// The members of the current set that have it.
     holders: BTreeSet<MachineId>,
@@ -68,9 +77,11 @@ pub struct Storing {
     durable: Option<CheckpointId>,
     /// How many of its predecessors' checkpoints became durable.
     inherited: u64,
+    /// The number of the latest checkpoint that has been on k vaults, in either form.
+    stored: u64,
     inquired: Option<Time>,
     turn: usize,
-    /// How long the deposit took that made the last checkpoint durable. Time lost on silent vaults is
+    /// How long the deposit took that gave the last checkpoint its k-th copy. Time lost on silent vaults is
     /// left out, or each wait for one would lengthen the next.
     took: Option<Duration>,
     disgraced: BTreeMap<MachineId, Time>,
@@ -86,6 +97,7 @@ impl Storing {
             latest: None,
             durable: None,
             inherited,
+            stored: 0,
             inquired: None,
             turn: 0,
             took: None,
@@ -106,6 +118,25 @@ impl Storing {
     /// Whether a checkpoint is pinned, so that no other can be taken.
     pub fn is_busy(&self) -> bool {
         self.latest.as_ref().is_some_and(|latest| latest.stage != Stage::Durable)
+    }
+
+    pub fn has_stored(&self, number: u64) -> bool {
+        self.stored >= number
+    }
+
+    /// Since when its checkpoint has lacked nothing but the commit.
+    pub fn uncommitted_since(&self) -> Option<Time> {
+        if let Stage::Uncommitted { since } = self.latest.as_ref()?.stage { Some(since) } else { None }
+    }
+
+    /// Whether vaults may hold a provisional checkpoint that no durable one has superseded yet.
+    pub fn is_falling_back(&self) -> bool {
+        self.is_busy() && self.latest.as_ref().is_some_and(|latest| latest.has_fallen_back)
+    }
+
+    /// How long the latest deposit took.
+    pub fn took(&self) -> Duration {
+        self.took.unwrap_or_default()
     }
 
     pub fn is_settled(&self, k: usize) -> bool {
@@ -133,6 +164,7 @@ impl Storing {
             rank,
             incarnation,
             number: self.latest.as_ref().map_or(0, |latest| latest.id.number) + 1,
+            basis: Basis::SelfContained,
         }
     }
 
@@ -142,11 +174,46 @@ impl Storing {
         self.latest = Some(Latest {
             id,
             manifest: Arc::new(manifest),
+            whole: None,
+            has_fallen_back: false,
             stage: Stage::Held,
             holders: BTreeSet::new(),
             answered: self.members.iter().copied().collect(),
             attempts: BTreeMap::new(),
         });
+    }
+
+    /// Makes the checkpoint that is held a provisional one, with the tails of `short`.
+    pub fn shorten(&mut self, round: Round, short: Manifest, cx: &mut Context<impl World>) {
+        let latest = self.latest.as_mut().filter(|latest| latest.stage == Stage::Held).expect("one is held");
+        latest.id.basis = Basis::Provisional(round);
+        latest.whole = Some(std::mem::replace(&mut latest.manifest, Arc::new(short)));
+        cx.world.repin(latest.id, &latest.manifest);
+    }
+
+    /// Stores a provisional checkpoint again with its whole tails. Its round may still be committed,
+    /// so the provisional copies stay where they are until this is durable.
+    pub fn fall_back(&mut self, cx: &mut Context<impl World>) {
+        let Some(latest) = &mut self.latest else { return };
+        let Some(whole) = latest.whole.take() else { return };
+        (latest.id.basis, latest.manifest, latest.has_fallen_back) = (Basis::SelfContained, whole, true);
+        latest.holders.clear();
+        latest.attempts.clear();
+        cx.world.repin(latest.id, &latest.manifest);
+        if latest.stage != Stage::Held {
+            // The next tick deposits it, to the set that the rank has by then.
+            (latest.stage, self.inquired) = (Stage::Depositing { since: cx.now }, None);
+        }
+    }
+
+    /// The round has ended. A checkpoint that waited for that is now durable, or falls back.
+    pub fn end_round(&mut self, cx: &mut Context<impl World>) -> Option<DurableCheckpoint> {
+        let latest = self.latest.as_ref()?;
+        if latest.id.basis == Basis::Provisional(cx.roster.committed) && self.uncommitted_since().is_some() {
+            return Some(self.conclude(cx));
+        }
+        self.fall_back(cx);
+        None
     }
 
     pub fn release(&mut self, cx: &mut Context<impl World>) {
@@ -189,13 +256,10 @@ impl Storing {
         }
         self.disgraced.extend(latest.attempts.keys().map(|&slow| (slow, cx.now)));
         latest.attempts.clear();
-        latest.stage = Stage::Durable;
-        let proof = DurableCheckpoint(latest.manifest.clone());
+        latest.stage = Stage::Uncommitted { since: cx.now };
         let took = cx.now - attempt.map_or(since, |attempt| attempt.at);
-        (self.durable, self.took, self.trouble) = (Some(latest.id), Some(took), None);
-        cx.world.unpin(writer.life.rank);
-        self.inquire(cx);
-        Some(proof)
+        (self.stored, self.took, self.trouble) = (latest.id.number, Some(took), None);
+        (latest.id.basis == Basis::SelfContained).then(|| self.conclude(cx))
     }
 
     pub fn handle_failure(
@@ -225,6 +289,18 @@ impl Storing {
         if missing > 0 {
             self.make_copies(missing, cx);
         }
+    }
+
+    fn conclude(&mut self, cx: &mut Context<impl World>) -> DurableCheckpoint {
+        let latest = self.latest.as_mut().expect("a checkpoint has been stored");
+        // Copies that were being replaced are abandoned with the pin.
+        latest.attempts.clear();
+        (latest.stage, latest.whole) = (Stage::Durable, None);
+        (self.durable, self.trouble) = (Some(latest.id), None);
+        let proof = DurableCheckpoint(latest.manifest.clone());
+        cx.world.unpin(latest.id.rank);
+        self.inquire(cx);
+        proof
     }
 
     fn inquire(&mut self, cx: &mut Context<impl World>) {

@@ -52,6 +52,10 @@ pub trait World {
     /// Keeps the latest capture, and the tails that `manifest` names, even if they are freed.
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest);
 
+    /// Gives the pinned capture another id, and tails that are parts of those that it was first pinned
+    /// with. Deposits under its earlier id are abandoned.
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest);
+
     /// Lets go of the rank's pinned checkpoint, and abandons its deposits.
     fn unpin(&mut self, rank: Rank);
 
@@ -79,13 +83,13 @@ pub struct Config {
     pub replicas: usize,
     /// Without protection nothing is saved or stored, and a payload is freed once it has arrived.
     pub protected: bool,
-    /// Checkpoints fall due at multiples of this. Machines whose clocks share a zero pause together.
+    /// A rank's checkpoint falls due this long after its last, and then calls a round.
     pub checkpoint_every: Duration,
     pub wait_for_machines: Duration,
     pub limits: Limits,
 }
 
-/// Sizes in bytes. The simulator shrinks them, to reach every bound with little data.
+/// Sizes are in bytes. The simulator shrinks them, to reach every bound with little data.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Limits {
     /// The largest body of a payload frame, and so the largest piece in an inbox.
@@ -102,6 +106,12 @@ pub struct Limits {
     pub unsaved: u64,
     /// Receipts since the last checkpoint that bring on the next.
     pub receipts_per_checkpoint: u64,
+    /// Tails that add up to no more than this are not worth waiting for a notice or a commit.
+    pub short_tails: u64,
+    /// A rank for which senders keep this much joins every round, however recent its last checkpoint.
+    pub busy_receiver: u64,
+    /// The least time from one round to the next. Ranks that need a checkpoint sooner take it alone.
+    pub between_rounds: Duration,
 }
 
 impl Default for Limits {
@@ -114,6 +124,9 @@ impl Default for Limits {
             receipts_in_flight: 2 << 20,
             unsaved: 4 << 20,
             receipts_per_checkpoint: 32 << 20,
+            short_tails: 64 << 10,
+            busy_receiver: 16 << 20,
+            between_rounds: Duration::from_millis(250),
         }
     }
 }

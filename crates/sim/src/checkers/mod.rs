@@ -125,6 +125,11 @@ pub enum Fact<'a> {
         id: CheckpointId,
         taken: Option<&'a [u64]>,
     },
+    /// The capture that is pinned has been given another id.
+    Repinned {
+        id: CheckpointId,
+        taken: &'a [u64],
+    },
     Deposited(CheckpointId),
     Stored {
         vault: MachineId,

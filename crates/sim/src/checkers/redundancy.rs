@@ -5,7 +5,7 @@
 //! a rank lets go of an old replica set only once k members of the new one have all that it needs.
 
 use super::{Common, Fact, Survey, Verdict, ensure};
-use regrow_protocol::{CheckpointId, Life, MachineId, ORIGIN, Rank};
+use regrow_protocol::{Basis, CheckpointId, Life, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ impl Redundancy {
             Fact::Pinned { id, .. } => {
                 // The one before is the latest that has to be durable by now.
                 let life = Life { rank: id.rank, incarnation: id.incarnation };
+                // A provisional checkpoint of that number will do, and is the lesser.
+                let id = CheckpointId { basis: Basis::Provisional(0), ..id };
                 let before = CheckpointId { number: id.number - 1, ..id };
                 self.checkpoints.entry(life).and_modify(|least| *least = before).or_insert(id);
             }

@@ -13,6 +13,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+#[derive(Clone)]
 pub struct Checkpoint {
     pub manifest: Manifest,
     pub program: Program,
@@ -55,9 +56,23 @@ pub enum Copy {
 pub struct Vault {
     pub copies: BTreeMap<CheckpointId, Copy>,
     pub pinned: BTreeMap<Rank, (CheckpointId, Rc<Checkpoint>)>,
+    /// What is pinned, with the tails that it first had.
+    pub captured: BTreeMap<Rank, Checkpoint>,
     pub fetched: BTreeMap<Rank, Rc<Checkpoint>>,
     pub is_full: bool,
     pub is_slow: bool,
+}
+
+impl Checkpoint {
+    /// Keeps only the parts of its tails that `manifest` names.
+    pub fn shorten(&mut self, manifest: &Manifest) {
+        for ((tail, bytes), short) in self.manifest.tails.iter_mut().zip(&mut self.tails).zip(&manifest.tails)
+        {
+            assert_eq!((tail.stream, tail.end), (short.stream, short.end), "only a tail's base may move");
+            bytes.drain(..short.base.position.saturating_sub(tail.base.position) as usize);
+            tail.base = std::cmp::max_by_key(tail.base, short.base, |mark| mark.position);
+        }
+    }
 }
 
 impl fmt::Debug for Checkpoint {

@@ -9,7 +9,7 @@ use crate::{Bug, Moment, consensus, console};
 use regrow_protocol::machine::{LEASE, Manifest, Peer, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{Basis, CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -43,7 +43,8 @@ impl World for Surroundings<'_> {
             Message::Saved { writer, end, .. } => {
                 self.env.observe(Fact::Acknowledged { logger: self.here.id, life: writer.life, end });
             }
-            Message::Seal { by } => self.reach(Moment::Seal, by.rank),
+            Message::Seal { by, .. } => self.reach(Moment::Seal, by.rank),
+            Message::Taken { by, .. } => self.reach(Moment::Notice, by),
             Message::Read { by, .. } => self.reach(Moment::Read, by.rank),
             _ => {}
         }
@@ -134,6 +135,7 @@ impl World for Surroundings<'_> {
             self.env.observe(Fact::Stopped(process.life));
         }
         self.here.vault.pinned.remove(&rank);
+        self.here.vault.captured.remove(&rank);
         self.here.vault.fetched.remove(&rank);
     }
 
@@ -166,13 +168,31 @@ impl World for Surroundings<'_> {
         }
         self.env.observe(Fact::Pinned { id, taken: manifest.exit.is_none().then_some(&link.taken) });
         let checkpoint = Checkpoint { manifest, program: program.clone(), taken: link.taken.clone(), tails };
+        self.here.vault.captured.insert(id.rank, checkpoint.clone());
         let earlier = self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint)));
         assert!(earlier.is_none(), "a rank has one pinned checkpoint at most");
         self.reach(Moment::Pin, id.rank);
     }
 
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        let mut checkpoint = self.here.vault.captured[&id.rank].clone();
+        let is_shortened = id.basis != Basis::SelfContained;
+        if is_shortened || !self.env.has(Bug::FallBackWithShortTails) {
+            checkpoint.shorten(manifest);
+        } else {
+            checkpoint.shorten(&self.here.vault.pinned[&id.rank].1.manifest);
+        }
+        self.env.observe(Fact::Repinned { id, taken: &checkpoint.taken });
+        self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint))).expect("it was pinned");
+        self.env.count(if is_shortened { "provisional checkpoints" } else { "checkpoints that fell back" });
+        self.reach(if is_shortened { Moment::Shorten } else { Moment::FallBack }, id.rank);
+    }
+
     fn unpin(&mut self, rank: Rank) {
-        self.here.vault.pinned.remove(&rank);
+        self.here.vault.captured.remove(&rank);
+        if self.here.vault.pinned.remove(&rank).is_some_and(|(id, _)| id.basis != Basis::SelfContained) {
+            self.env.count("committed checkpoints");
+        }
         self.env.count("durable checkpoints");
         self.reach(Moment::Durable, rank);
     }
@@ -194,6 +214,9 @@ impl World for Surroundings<'_> {
     }
 
     fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+        if id.basis != Basis::SelfContained {
+            self.env.count("committed checkpoints fetched");
+        }
         self.here.ask_for_copy(id, from, self.env);
         self.reach(Moment::Fetch, id.rank);
     }
@@ -216,6 +239,10 @@ impl World for Surroundings<'_> {
                     &sets.iter().find(|listed| listed.version == set).expect("it is listed").members;
                 self.env.observe(Fact::Settled { life, members });
                 self.reach(Moment::Settle, life.rank);
+            }
+            Proposal::Commit { .. } => {
+                let rank = *self.here.processes.keys().next().expect("the root hosts a rank");
+                self.reach(Moment::Commit, rank);
             }
             Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
             _ => {}

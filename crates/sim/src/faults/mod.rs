@@ -51,8 +51,12 @@ pub enum Moment {
     // The stages of a checkpoint.
     Capture,
     Pin,
+    Notice,
+    Shorten,
     Deposit,
     Stored,
+    Commit,
+    FallBack,
     Durable,
     // The stages of a recovery, and of the repair after it.
     Seal,
@@ -127,9 +131,9 @@ const SURVIVABLE: [Fault; 23] = {
     ]
 };
 
-const IN_ANY_RUN: [Moment; 9] = {
+const IN_ANY_RUN: [Moment; 13] = {
     use Moment::*;
-    [Launch, Ship, Lease, Exit, Capture, Pin, Deposit, Stored, Durable]
+    [Launch, Ship, Lease, Exit, Capture, Pin, Notice, Shorten, Deposit, Stored, Commit, FallBack, Durable]
 };
 
 const AFTER_A_FAULT: [Moment; 7] = {

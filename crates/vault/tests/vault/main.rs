@@ -5,7 +5,7 @@ mod full_disk;
 mod keeping;
 mod peers;
 
-use regrow_protocol::CheckpointId;
+use regrow_protocol::{Basis, CheckpointId};
 use regrow_vault::{Event, Place, Source, Vault};
 use regrow_wire::{Credentials, Key, Listener, Serving};
 use std::io::{self, Read};
@@ -27,7 +27,7 @@ const MIB: usize = 1 << 20;
 const ID: CheckpointId = id(3, 1);
 
 const fn id(rank: u32, number: u64) -> CheckpointId {
-    CheckpointId { rank, incarnation: 0, number }
+    CheckpointId { rank, incarnation: 0, number, basis: Basis::SelfContained }
 }
 
 fn credentials() -> Credentials {

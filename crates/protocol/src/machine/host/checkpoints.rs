@@ -1,14 +1,35 @@
 //! When a rank is checkpointed, and what a checkpoint lets others forget once it is durable.
 
 use super::{Held, Host, Stage};
+use crate::machine::rounds::Opening;
+use crate::machine::storing::DurableCheckpoint;
 use crate::machine::{Context, Manifest, World};
-use crate::message::Writer;
+use crate::message::{Pressure, Writer};
 use crate::rank::Capture;
-use crate::{CheckpointId, MachineId, ORIGIN};
+use crate::{CheckpointId, MachineId, ORIGIN, Time};
 use std::time::Duration;
 
 /// Ranks usually exit together. One that does not takes a last checkpoint after this long.
 const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
+/// A rank that receives little joins at most this many rounds in one interval, whoever calls them.
+const MOST_ROUNDS_JOINED: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Schedule {
+    /// When the latest capture was asked for, or else when the rank started.
+    pub asked: Time,
+    pub is_capturing: bool,
+    /// How long the rank took to answer the last request.
+    pub capture_took: Duration,
+    /// How badly a checkpoint has been needed since the last became durable. One that is due counts as filling.
+    pub need: Pressure,
+}
+
+impl Schedule {
+    pub fn new(now: Time) -> Schedule {
+        Schedule { asked: now, is_capturing: false, capture_took: Duration::ZERO, need: Pressure::None }
+    }
+}
 
 impl Host {
     pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
@@ -17,11 +38,14 @@ impl Host {
         }
         let Capture { taken, unreplayed, deliveries } = capture;
         let receipts = if unreplayed > 0 { self.saving.inherited() - unreplayed } else { self.saving.end() };
-        self.capturing = false;
-        self.store(
+        if std::mem::take(&mut self.schedule.is_capturing) {
+            self.schedule.capture_took = cx.now - self.schedule.asked;
+        }
+        self.pin(
             Manifest { receipts, deliveries, taken, tails: self.log.tails(), image_len, exit: None },
             cx,
         );
+        self.announce(cx);
     }
 
     pub fn handle_deposit_failure(
@@ -42,15 +66,24 @@ impl Host {
         cx: &mut Context<impl World>,
     ) {
         if let Some(durable) = self.storing.handle_holding(from, writer, checkpoints, cx) {
-            self.saving.trim(&durable);
-            self.incoming.cover(&durable, cx);
+            self.forget_covered(&durable, cx);
         }
     }
 
+    pub(super) fn forget_covered(&mut self, durable: &DurableCheckpoint, cx: &mut Context<impl World>) {
+        // A sender that still needs more will ask again.
+        self.schedule.need = Pressure::None;
+        self.saving.trim(durable);
+        self.incoming.cover(durable, cx);
+    }
+
     pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {
+        self.tick_round(cx);
         self.storing.tick(cx);
-        if self.checkpoint_is_due(cx) {
-            self.checkpoint(cx);
+        if self.storing.needs_fresh() {
+            self.checkpoint_alone(cx);
+        } else if self.checkpoint_is_due(cx) {
+            self.need_checkpoint(Pressure::Filling, cx);
         }
         if let Some(reason) = self.storing.hopeless(cx.now, 2 * cx.config.wait_for_machines) {
             self.halt(
@@ -76,52 +109,82 @@ impl Host {
     fn checkpoint_is_due(&self, cx: &Context<impl World>) -> bool {
         let latest = self.storing.latest().map(|(_, manifest)| manifest);
         let receipts = self.saving.end() - latest.map_or(ORIGIN, |manifest| manifest.receipts);
-        self.storing.needs_fresh()
-            || match self.stage {
-                Stage::Running => {
-                    period(cx) > self.period
-                        || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
-                }
-                Stage::Reported { at, .. } => {
-                    cx.now >= at + LAST_CHECKPOINT_AFTER
-                        && latest.is_none_or(|manifest| manifest.exit.is_none())
-                }
-                _ => false,
-            }
-    }
-
-    /// Starts a checkpoint, unless one is under way.
-    pub fn checkpoint(&mut self, cx: &mut Context<impl World>) {
-        if !cx.config.protected || cx.roster.end.is_some() || self.capturing || self.storing.is_busy() {
-            return;
-        }
-        self.period = period(cx);
         match self.stage {
             Stage::Running => {
-                self.capturing = true;
-                cx.world.request_capture(self.life.rank);
+                cx.now >= self.schedule.asked + cx.config.checkpoint_every
+                    || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
             }
+            Stage::Reported { at, .. } => {
+                cx.now >= at + LAST_CHECKPOINT_AFTER && latest.is_none_or(|manifest| manifest.exit.is_none())
+            }
+            _ => false,
+        }
+    }
+
+    /// Notes a reason for a checkpoint. A rank that still runs waits for `meet_need` to choose the moment.
+    pub(super) fn need_checkpoint(&mut self, need: Pressure, cx: &mut Context<impl World>) {
+        self.schedule.need = self.schedule.need.max(need);
+        if self.stage != Stage::Running {
+            self.checkpoint_alone(cx);
+        }
+    }
+
+    /// Whether it needs a checkpoint, and could start one.
+    pub fn is_in_need(&self, cx: &Context<impl World>) -> bool {
+        self.schedule.need > Pressure::None && self.stage == Stage::Running && self.is_free(cx)
+    }
+
+    /// Starts the checkpoint that it needs, unless the next round is worth waiting for.
+    pub fn meet_need(&mut self, opening: Opening, cx: &mut Context<impl World>) {
+        match opening {
+            Opening::Gathering if self.is_absent() => self.join_round(cx),
+            Opening::Closed(began)
+                if self.schedule.need < Pressure::Full && cx.now < began + self.patience(Pressure::Full) => {}
+            _ => self.checkpoint_alone(cx),
+        }
+    }
+
+    /// Joins a round that has just begun, unless it would copy its memory again for next to nothing.
+    pub fn handle_call(&mut self, cx: &mut Context<impl World>) {
+        let is_worthwhile = self.schedule.need > Pressure::None
+            || cx.now >= self.schedule.asked + cx.config.checkpoint_every / MOST_ROUNDS_JOINED
+            || self.incoming.uncovered() >= cx.config.limits.busy_receiver;
+        if is_worthwhile && self.stage == Stage::Running && self.is_free(cx) {
+            self.join_round(cx);
+        }
+    }
+
+    fn is_free(&self, cx: &Context<impl World>) -> bool {
+        cx.config.protected
+            && cx.roster.end.is_none()
+            && !self.schedule.is_capturing
+            && !self.storing.is_busy()
+    }
+
+    /// Starts a checkpoint that is no part of a round, unless one is under way.
+    pub fn checkpoint_alone(&mut self, cx: &mut Context<impl World>) {
+        match self.stage {
+            _ if !self.is_free(cx) => {}
+            Stage::Running => self.request_capture(cx),
             // With this a rank that has exited never runs again, and its senders can free everything.
             Stage::Released { exit, .. } | Stage::Reported { exit, .. } => {
                 let (receipts, deliveries) = (self.saving.end(), self.deliveries);
                 let (taken, tails) = (self.incoming.received(), self.log.tails());
-                self.store(
-                    Manifest { receipts, deliveries, taken, tails, image_len: 0, exit: Some(exit) },
-                    cx,
-                );
+                self.pin(Manifest { receipts, deliveries, taken, tails, image_len: 0, exit: Some(exit) }, cx);
+                self.hold(Held::Checkpoint);
             }
             Stage::Exiting(_) | Stage::Halted => {}
         }
     }
 
-    fn store(&mut self, manifest: Manifest, cx: &mut Context<impl World>) {
+    pub(super) fn request_capture(&mut self, cx: &mut Context<impl World>) {
+        (self.schedule.asked, self.schedule.is_capturing) = (cx.now, true);
+        cx.world.request_capture(self.life.rank);
+    }
+
+    fn pin(&mut self, manifest: Manifest, cx: &mut Context<impl World>) {
         let id = self.storing.next_id();
         cx.world.pin(id, &manifest);
         self.storing.hold(id, manifest);
-        self.hold(Held::Checkpoint);
     }
-}
-
-pub(super) fn period(cx: &Context<impl World>) -> u128 {
-    cx.now.as_nanos() / cx.config.checkpoint_every.as_nanos().max(1)
 }

@@ -4,6 +4,7 @@
 //! waits there until the receipts before it are saved. That queue is the first promise.
 
 mod checkpoints;
+mod round;
 
 use super::incoming::Incoming;
 use super::inquest::Inquest;
@@ -16,7 +17,9 @@ use crate::message::{Message, Pressure};
 use crate::rank::Report;
 use crate::receipt::Receipt;
 use crate::roster::Proposal;
-use crate::{CheckpointId, Destination, Life, Mark, ORIGIN, Time};
+use crate::{Basis, CheckpointId, Destination, Life, Mark, ORIGIN, Time};
+use checkpoints::Schedule;
+use round::Part;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -75,9 +78,8 @@ pub struct Host {
     /// It is a restarted rank that has gone past all that its predecessors released.
     on_new_ground: bool,
     inquest: Inquest,
-    capturing: bool,
-    /// The multiple of the checkpoint interval in which the latest checkpoint was asked for.
-    period: u128,
+    schedule: Schedule,
+    part: Part,
     deliveries: u64,
     deliveries_saved: u64,
     /// The end of its stdout.
@@ -93,8 +95,9 @@ impl Host {
         let Inheritance { checkpoint, durable, base, receipts } = inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
-        let adopted =
-            checkpoint.map(|(id, manifest)| (CheckpointId { incarnation: life.incarnation, ..id }, manifest));
+        let adopted = checkpoint.map(|(id, manifest)| {
+            (CheckpointId { incarnation: life.incarnation, basis: Basis::SelfContained, ..id }, manifest)
+        });
         let manifest = adopted.as_ref().map(|(_, manifest)| manifest);
         let script = &receipts[(manifest.map_or(ORIGIN, |manifest| manifest.receipts) - base) as usize..];
         if !cx.world.start(life, adopted.as_ref().map(|&(id, _)| id), script) {
@@ -125,8 +128,8 @@ impl Host {
             replaying: life.incarnation > 0,
             on_new_ground: false,
             inquest: Inquest::default(),
-            capturing: false,
-            period: checkpoints::period(cx),
+            schedule: Schedule::new(cx.now),
+            part: Part::default(),
             deliveries,
             deliveries_saved: 0,
             printed: stdout
@@ -185,6 +188,7 @@ impl Host {
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
+        self.follow_rounds(cx);
         let sets = &cx.roster.placement(self.life.rank).expect("a hosted rank is placed").sets;
         if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
             self.set = set.version;
@@ -212,7 +216,7 @@ impl Host {
             (Message::Offer(offer), _) => {
                 let is_needed = self.incoming.handle_offer(peer, offer, cx);
                 if is_needed {
-                    self.checkpoint(cx);
+                    self.need_checkpoint(offer.pressure, cx);
                 }
             }
             (Message::Want(want), _) if want.of == self.life => {
@@ -238,6 +242,8 @@ impl Host {
             (Message::Holding { writer, checkpoints }, Peer::Machine(from)) => {
                 self.handle_holding(from, *writer, checkpoints, cx);
             }
+            (&Message::Taken { by, round, mark, .. }, _) => self.handle_taken(by, round, mark, cx),
+            (&Message::AskTaken { by, round, .. }, _) => self.handle_question(by, round, cx),
             _ => {}
         }
     }
@@ -290,7 +296,7 @@ impl Host {
     pub fn handle_exit(&mut self, exit: Exit, cx: &mut Context<impl World>) {
         if self.stage == Stage::Running {
             self.stage = Stage::Exiting(exit);
-            self.capturing = false;
+            self.schedule.is_capturing = false;
             self.incoming.close(cx);
             self.hold(Held::Exit);
             self.caught_up(cx);
