@@ -141,10 +141,6 @@ impl Surroundings<'_> {
 
 impl World for Surroundings<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
-        if let Message::Gossip(_) = message {
-            let size = || postcard::to_stdvec(message).map_or(0, |frame| frame.len());
-            tracing::debug!("gossips {} bytes", size());
-        }
         self.frame(to, message, |_, frame| frame.extend_from_slice(body));
     }
 
@@ -160,7 +156,6 @@ impl World for Surroundings<'_> {
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
-        tracing::debug!("rank {rank} frees its log for {stream:?}");
         if let Some(tenant) = self.tenant(rank) {
             tenant.log.free(stream, end);
         }

@@ -105,11 +105,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             protected: description.protection,
             checkpoint_every: description.checkpoint_every,
             wait_for_machines: description.wait_for_machines,
-            limits: Limits {
-                busy_receiver: description.log_memory / 64,
-                gossip: std::env::var_os("REGROW_GOSSIP").is_some(),
-                ..Limits::default()
-            },
+            limits: Limits { busy_receiver: description.log_memory / 64, ..Limits::default() },
         }),
         // Not the member's view, which may hold a roster already: only a change of view starts ranks.
         view: Default::default(),

@@ -17,7 +17,6 @@ pub enum Message {
     },
     Offer(Offer),
     Want(Want),
-    Gossip(Vec<Rumour>),
 
     /// The body is the writer's receipts from `at`. It may be empty, to ask what the logger has.
     Receipts {
@@ -152,15 +151,6 @@ pub struct Wait {
     pub by: Life,
     pub source: Rank,
     pub taken: u64,
-}
-
-/// What a rank's durable checkpoint contains of each source's stream, on its way from machine to machine.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Rumour {
-    pub of: Life,
-    /// Counts the rumours that this incarnation has started.
-    pub serial: u64,
-    pub covered: Vec<(Rank, Mark)>,
 }
 
 /// Who is writing to a replica, and as a member of which set it is being asked.

@@ -210,7 +210,6 @@ fn draw_limits(dice: &mut Dice, log_size: usize) -> Limits {
         short_tails: dice.pick(&[0, 0, 0, 16, 100]),
         busy_receiver: dice.scale(1, log_size) as u64,
         between_rounds: dice.millis(1, 1000),
-        gossip: false,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::storing::DurableCheckpoint;
 use super::{Context, Peer, World};
-use crate::message::{Message, Offer, Pressure, Rumour, Want};
+use crate::message::{Message, Offer, Pressure, Want};
 use crate::{Destination, Incarnation, Life, Mark, Rank, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -40,22 +40,12 @@ pub struct Incoming {
     busy: u64,
     /// The rank has exited, and whatever arrives is dropped.
     closed: bool,
-    /// How many rumours it has started, and whether another is called for.
-    rumours: u64,
-    has_news: bool,
 }
 
 impl Incoming {
     pub fn new(life: Life, taken: &[(Rank, Mark)], cx: &mut Context<impl World>) -> Incoming {
-        let mut incoming = Incoming {
-            life,
-            streams: BTreeMap::new(),
-            waiting: VecDeque::new(),
-            busy: 0,
-            closed: false,
-            rumours: 0,
-            has_news: false,
-        };
+        let mut incoming =
+            Incoming { life, streams: BTreeMap::new(), waiting: VecDeque::new(), busy: 0, closed: false };
         for &(source, mark) in taken {
             incoming.streams.insert(source, Stream::new(mark, cx));
         }
@@ -127,7 +117,6 @@ impl Incoming {
         let covered = stream.covered.position;
         let (coverable, kept) = (stream.delivered - covered, offer.released.saturating_sub(covered));
         let has_heard = offer.base.position >= covered;
-        self.has_news |= offer.pressure > Pressure::None && !has_heard;
         offer.pressure > Pressure::None && has_heard && coverable > 0 && coverable >= kept / WORTHWHILE
     }
 
@@ -187,21 +176,10 @@ impl Incoming {
         for &(source, mark) in checkpoint.taken() {
             let stream = self.streams.get_mut(&source).expect("what a rank took came through here");
             if mark.position > stream.covered.position {
-                (stream.covered, self.has_news) = (mark, true);
-                if !cx.config.limits.gossip {
-                    stream.want(self.life, source, false, cx);
-                }
+                stream.covered = mark;
+                stream.want(self.life, source, false, cx);
             }
         }
-    }
-
-    /// What is covered, if that has changed or a sender in need has shown that it has not heard.
-    pub fn rumour(&mut self) -> Option<Rumour> {
-        std::mem::take(&mut self.has_news).then(|| {
-            self.rumours += 1;
-            let covered = self.streams.iter().map(|(&source, stream)| (source, stream.covered)).collect();
-            Rumour { of: self.life, serial: self.rumours, covered }
-        })
     }
 
     fn delivered(&mut self, source: Rank, end: Mark, cx: &mut Context<impl World>) {
@@ -258,7 +236,7 @@ impl Stream {
             incarnation: life.incarnation,
             received: self.received,
             limit: self.limit,
-            covered: if cx.config.limits.gossip && cx.config.protected { Mark::START } else { self.covered },
+            covered: self.covered,
             rewind,
         };
         cx.world.send(sender, &Message::Want(want), &[]);

@@ -4,7 +4,6 @@
 //! Its driver calls `handle` for whatever happens, `flush` after each round of that, and `tick` as
 //! time passes. It acts through a [`World`].
 
-mod gossip;
 mod host;
 mod incoming;
 mod inquest;
@@ -21,11 +20,10 @@ mod world;
 pub use manifest::{Exit, Manifest, Tail};
 pub use world::{Config, Limits, Peer, World};
 
-use crate::message::{Message, Pressure, Rumour};
+use crate::message::{Message, Pressure};
 use crate::rank::{Capture, Report};
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
-use gossip::Gossip;
 use host::Host;
 use recovery::{Answer, Inheritance, Progress, Recovery};
 use replica::{Batch, Replica};
@@ -129,7 +127,6 @@ pub struct Machine {
     tenants: BTreeMap<Rank, (Life, Tenant)>,
     replicas: BTreeMap<Rank, Replica>,
     rounds: Rounds,
-    gossip: Gossip,
 }
 
 /// Borrows a machine's settings as a [`Context`], leaving its other fields free.
@@ -142,14 +139,7 @@ macro_rules! context {
 impl Machine {
     pub fn new(config: Config) -> Machine {
         let (tenants, replicas) = (BTreeMap::new(), BTreeMap::new());
-        Machine {
-            config,
-            roster: Arc::default(),
-            tenants,
-            replicas,
-            rounds: Rounds::default(),
-            gossip: Gossip::default(),
-        }
+        Machine { config, roster: Arc::default(), tenants, replicas, rounds: Rounds::default() }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -263,9 +253,6 @@ impl Machine {
                 }
                 return;
             }
-            Message::Gossip(ref rumours) => {
-                return rumours.iter().for_each(|rumour| self.hear(rumour, now, world));
-            }
             Message::Round { round, ready } => {
                 self.rounds.hear_call(round);
                 if let (Peer::Machine(child), true) = (peer, ready) {
@@ -368,10 +355,6 @@ impl Machine {
                 host.flush(cx);
             }
         }
-        if self.config.limits.gossip {
-            let rumours: Vec<Rumour> = hosts_mut(&mut self.tenants).filter_map(Host::rumour).collect();
-            rumours.iter().for_each(|rumour| self.hear(rumour, now, world));
-        }
         self.advance_round(now, world);
     }
 
@@ -380,19 +363,7 @@ impl Machine {
         let cx = context!(self, now, world);
         hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
         self.rounds.remind(cx);
-        self.gossip.tick(cx);
         self.advance_round(now, world);
-    }
-
-    fn hear(&mut self, rumour: &Rumour, now: Time, world: &mut impl World) {
-        let cx = context!(self, now, world);
-        if self.gossip.hear(rumour, cx) {
-            for &(source, mark) in &rumour.covered {
-                if let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&source) {
-                    host.handle_covered(rumour.of.rank, mark, cx);
-                }
-            }
-        }
     }
 
     /// Starts the checkpoints that are needed, in a round where that can be done, and reports on the round.

@@ -193,15 +193,6 @@ impl Outgoing {
         Ok(())
     }
 
-    pub fn cover(&mut self, covered: Mark, cx: &mut Context<impl World>) -> Result<(), Diverged> {
-        // Until the receiver has answered, a replay has nothing to be checked against.
-        if !self.answered || covered.position > self.accounted {
-            return Ok(());
-        }
-        self.covered = later(self.covered, covered);
-        self.check_and_trim(cx)
-    }
-
     /// Notes the receiver's incarnation in the roster, and starts afresh if that is a new one.
     pub fn receiver_is(&mut self, incarnation: Incarnation, cx: &mut Context<impl World>) {
         if incarnation > self.receiver_incarnation {

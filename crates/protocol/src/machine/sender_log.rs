@@ -99,18 +99,6 @@ impl SenderLog {
         self.stream(want.by).handle_want(peer, want, cx).map_err(|Diverged| DivergedAt(want.by))
     }
 
-    pub fn cover(
-        &mut self,
-        to: Destination,
-        mark: Mark,
-        cx: &mut Context<impl World>,
-    ) -> Result<(), DivergedAt> {
-        self.streams
-            .get_mut(&to)
-            .map_or(Ok(()), |stream| stream.cover(mark, cx))
-            .map_err(|Diverged| DivergedAt(to))
-    }
-
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
         for (&to, stream) in &mut self.streams {
             if let Destination::Rank(rank) = to

@@ -112,8 +112,6 @@ pub struct Limits {
     pub busy_receiver: u64,
     /// The least time from one round to the next. Ranks that need a checkpoint sooner take it alone.
     pub between_rounds: Duration,
-    /// Senders hear of durable checkpoints by gossip alone. It is here to be measured.
-    pub gossip: bool,
 }
 
 impl Default for Limits {
@@ -129,7 +127,6 @@ impl Default for Limits {
             short_tails: 64 << 10,
             busy_receiver: 16 << 20,
             between_rounds: Duration::from_millis(250),
-            gossip: false,
         }
     }
 }

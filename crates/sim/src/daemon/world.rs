@@ -67,9 +67,6 @@ impl World for Surroundings<'_> {
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
         self.env.observe(Fact::Freed { rank, to: stream, end });
-        if let Destination::Rank(_) = stream {
-            self.env.count("payloads freed");
-        }
         let process = hosted(self.here, rank);
         process.link.free(stream, end);
         process.call_daemon(self.env);

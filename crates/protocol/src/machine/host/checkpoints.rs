@@ -4,9 +4,9 @@ use super::{Held, Host, Stage};
 use crate::machine::rounds::Opening;
 use crate::machine::storing::DurableCheckpoint;
 use crate::machine::{Context, Manifest, World};
-use crate::message::{Pressure, Rumour, Writer};
+use crate::message::{Pressure, Writer};
 use crate::rank::Capture;
-use crate::{CheckpointId, Destination, MachineId, Mark, ORIGIN, Rank, Time};
+use crate::{CheckpointId, MachineId, ORIGIN, Time};
 use std::time::Duration;
 
 /// Ranks usually exit together. One that does not takes a last checkpoint after this long.
@@ -75,15 +75,6 @@ impl Host {
         self.schedule.need = Pressure::None;
         self.saving.trim(durable);
         self.incoming.cover(durable, cx);
-    }
-
-    pub fn rumour(&mut self) -> Option<Rumour> {
-        self.incoming.rumour()
-    }
-
-    pub fn handle_covered(&mut self, by: Rank, mark: Mark, cx: &mut Context<impl World>) {
-        let checked = self.log.cover(Destination::Rank(by), mark, cx);
-        self.halt_if(checked.err(), cx);
     }
 
     pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {
