@@ -6,6 +6,7 @@ use crate::{Error, Lane, socket};
 use mio::net::TcpStream;
 use regrow_protocol::MachineId;
 use rustix::event::PollFlags;
+use std::io::Read;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
@@ -100,7 +101,9 @@ impl Connection {
     /// Reads until a whole frame is here, which is true, or until the socket is empty.
     fn fill(&mut self) -> Result<bool, Error> {
         while !self.session.inbox.has_frame()? {
-            if self.session.inbox.read_from(&self.stream)? == Filled::Nothing {
+            // Bare bytes may follow, and must stay in the socket.
+            let most = if self.lane() == Lane::Bulk { self.session.inbox.missing()? } else { usize::MAX };
+            if self.session.inbox.read_from((&self.stream).take(most as u64))? == Filled::Nothing {
                 return Ok(false);
             }
         }
@@ -112,7 +115,7 @@ impl Connection {
     }
 }
 
-fn deadline(timeout: Duration) -> Option<Instant> {
+pub(crate) fn deadline(timeout: Duration) -> Option<Instant> {
     Instant::now().checked_add(timeout)
 }
 

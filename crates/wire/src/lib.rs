@@ -4,6 +4,7 @@
 //! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`]. Gossip goes through
 //! [`seal`] and [`open`]. What this does and does not stop is in `docs/security.md`.
 
+mod bare;
 mod connection;
 mod credentials;
 mod datagram;
@@ -15,8 +16,10 @@ pub mod fuzz;
 mod handshake;
 mod listener;
 mod mesh;
+mod route;
 mod socket;
 
+pub use bare::Bare;
 pub use connection::Connection;
 pub use credentials::{Credentials, Key, Lane, MAX_FRAME};
 pub use datagram::{DATAGRAM_OVERHEAD, open, seal};
@@ -24,3 +27,4 @@ pub use dial::dial;
 pub use error::Error;
 pub use listener::{Listener, Serving};
 pub use mesh::{Failure, MAX_QUEUED, Mesh};
+pub use route::Route;

@@ -15,8 +15,11 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// For how many seconds the kernel keeps a connection that has said nothing out of our sight.
 const DEFER_ACCEPT: libc::c_int = 10;
 
-/// Differentiated-services class CS1, which switches and Linux's queues treat as background traffic.
+/// Differentiated-services class CS1, which switches treat as background traffic.
 const BACKGROUND: u32 = 0x20;
+
+/// `TC_PRIO_BULK`. Linux's own queues go by this, and make nothing of CS1.
+const BULK_BAND: u32 = 2;
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -67,6 +70,7 @@ pub(crate) fn tune(socket: &impl AsFd, lane: Lane) -> io::Result<()> {
         // Only a hint, and one of the two does not apply to this address family.
         let _ = socket.set_tos_v4(BACKGROUND);
         let _ = socket.set_tclass_v6(BACKGROUND);
+        let _ = socket.set_priority(BULK_BAND);
     }
     Ok(())
 }
@@ -92,7 +96,12 @@ pub(crate) fn moved(result: io::Result<usize>) -> Result<Option<usize>, Error> {
     }
 }
 
-fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+pub(crate) fn set_option(
+    socket: &Socket,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
     let size = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the descriptor is open, and the pointer is to `size` bytes that outlive the call.
     match unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), size) } {

@@ -127,6 +127,10 @@ impl Outbox {
         self.buffer.len() - self.written
     }
 
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.protection, Protection::Cipher(_))
+    }
+
     /// Writes once, and says whether that was everything.
     pub fn write_to(&mut self, mut sink: impl Write) -> Result<bool, Error> {
         self.peak = self.peak.max(self.buffer.len());
@@ -246,6 +250,11 @@ impl Inbox {
             return Err(Error::Oversized { length, limit: self.limit });
         }
         Ok(Some(HEADER + length + self.protection.trailer()))
+    }
+
+    /// How much more is sure to belong to the next frame, which is not whole yet.
+    pub fn missing(&self) -> Result<usize, Error> {
+        Ok(self.next_size()?.unwrap_or(HEADER) - self.unread.len())
     }
 
     pub fn has_frame(&self) -> Result<bool, Error> {

@@ -1,5 +1,6 @@
 //! Connections, listeners and meshes on real loopback sockets.
 
+mod bare;
 mod connection;
 mod datagram;
 mod mesh;

@@ -1,0 +1,55 @@
+//! What the kernel knows of a connection's way through the network, and a limit on its use of that.
+
+use crate::Connection;
+use crate::socket::set_option;
+use socket2::SockRef;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+/// Offsets in the kernel's `struct tcp_info`, of which the C library declares only the start.
+const ROUND_TRIP: usize = 68;
+const BYTES_ACKNOWLEDGED: usize = 120;
+const LEAST_ROUND_TRIP: usize = 148;
+const INFO_LEN: usize = 152;
+
+const UNLIMITED: libc::c_int = -1;
+
+/// Little enough that a sender soon feels a change of rate.
+const MAX_UNSENT: u32 = 128 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// Since the connection was made.
+    pub bytes_acknowledged: u64,
+    /// Of late, smoothed.
+    pub round_trip: Duration,
+    pub least_round_trip: Duration,
+}
+
+impl Connection {
+    /// `None` within one computer, where there is no link to queue at.
+    pub fn route(&self) -> Option<Route> {
+        if self.stream.peer_addr().ok()?.ip().is_loopback() {
+            return None;
+        }
+        let (mut info, mut len) = ([0u8; INFO_LEN], INFO_LEN as libc::socklen_t);
+        let (socket, into) = (self.stream.as_raw_fd(), info.as_mut_ptr().cast());
+        // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes.
+        let status =
+            unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut len) };
+        let micros =
+            |at: usize| Some(Duration::from_micros(u32::from_ne_bytes(*info[at..].first_chunk()?).into()));
+        (status == 0 && len as usize == INFO_LEN).then_some(Route {
+            bytes_acknowledged: u64::from_ne_bytes(*info[BYTES_ACKNOWLEDGED..].first_chunk()?),
+            round_trip: micros(ROUND_TRIP)?,
+            least_round_trip: micros(LEAST_ROUND_TRIP)?,
+        })
+    }
+
+    /// Has the kernel space this connection's packets out. It is only a hint.
+    pub fn limit_rate(&self, bytes_per_second: u64) {
+        let (socket, rate) = (SockRef::from(&self.stream), bytes_per_second.try_into().unwrap_or(UNLIMITED));
+        let _ = set_option(&socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate);
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT);
+    }
+}
