@@ -2,7 +2,7 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::FileExt;
 
 /// Pids are reused, so the start time is part of a process's identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,12 +57,15 @@ impl Process {
         fs::read_dir(format!("/proc/{}/{directory}", self.pid)).map_or(0, |entries| entries.count() as u64)
     }
 
-    /// The bytes in its open memfds whose names contain `name`.
+    /// How far its open memfds whose names contain `name` have been written, to the MiB. Their sizes
+    /// would not tell, since pages of zeros are put there ahead of their use.
     pub fn memfd_bytes(self, name: &str) -> u64 {
         let files = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
         let bytes = |file: fs::DirEntry| {
             fs::read_link(file.path()).ok()?.to_str()?.strip_prefix("/memfd:")?.find(name)?;
-            Some(fs::metadata(file.path()).ok()?.blocks() * 512)
+            let (file, mut word) = (fs::File::open(file.path()).ok()?, [0; 8]);
+            let mut samples = (0..file.metadata().ok()?.len() >> 20).map(|mebibyte| mebibyte << 20);
+            samples.rfind(|&at| file.read_exact_at(&mut word, at).is_ok() && word != [0; 8])
         };
         files.filter_map(bytes).sum()
     }

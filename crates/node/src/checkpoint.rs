@@ -7,9 +7,10 @@
 use crate::log::{Extents, LargeFile, Log, Page, Place};
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
-use regrow_vault::Source;
+use regrow_vault::{Source, Stretch};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,6 +21,8 @@ const MAX_MANIFEST: u64 = 64 << 20;
 /// A checkpoint that is being deposited.
 pub struct Pinned {
     bytes: Extents,
+    /// The file that most of them are in, and where it lies among them.
+    bulk: (Arc<LargeFile>, Range<u64>),
     /// `None` for one that was fetched.
     capture: Option<Arc<Capture>>,
     revoked: AtomicBool,
@@ -70,7 +73,8 @@ impl Pinned {
         for (tail, whole) in manifest.tails.iter().zip(&capture.tails) {
             bytes.extend(whole, tail.base.position..tail.end);
         }
-        Arc::new(Pinned { bytes, capture: Some(capture), revoked: AtomicBool::new(false) })
+        let bulk = (staging.clone(), head_len..head_len + manifest.image_len);
+        Arc::new(Pinned { bytes, bulk, capture: Some(capture), revoked: AtomicBool::new(false) })
     }
 
     /// Call before the staging memory is used again. A deposit that is still reading it then fails.
@@ -91,6 +95,11 @@ impl Source for Pinned {
         } else {
             Ok(())
         }
+    }
+
+    fn stretch(&self) -> Option<Stretch> {
+        let (file, range) = &self.bulk;
+        Some(Stretch { range: range.clone(), file: file.file().try_clone().ok()? })
     }
 }
 
@@ -130,6 +139,7 @@ impl Fetched {
     pub fn pin(&self) -> Arc<Pinned> {
         let mut bytes = Extents::starting_at(0);
         bytes.push(&Page::new(Place::File(self.file.clone())), 0, self.image_offset + self.manifest.bytes());
-        Arc::new(Pinned { bytes, capture: None, revoked: AtomicBool::new(false) })
+        let bulk = (self.file.clone(), 0..bytes.size());
+        Arc::new(Pinned { bytes, bulk, capture: None, revoked: AtomicBool::new(false) })
     }
 }

@@ -77,6 +77,11 @@ impl Courier {
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
         self.clients.mesh.tick(Instant::now());
+        let interval = self.site.job.description().checkpoint_every;
+        self.site
+            .tenants
+            .values_mut()
+            .for_each(|tenant| tenant.warm_staging(&self.site.vault, now, interval));
         while now < end {
             let has_worked = self.round(now);
             now = self.site.clock.now();

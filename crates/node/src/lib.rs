@@ -23,6 +23,7 @@ mod script;
 mod site;
 mod start;
 mod tenant;
+mod warming;
 mod watchdog;
 
 pub use life::run;

@@ -5,6 +5,7 @@
 use crate::checkpoint::{Fetched, Pinned};
 use crate::log::{LargeFile, Log, Spiller};
 use crate::process::{Death, Inherited, Launcher, Process};
+use crate::warming::Warming;
 use mio::{Registry, Token};
 use regrow_job::{Description, Pauses};
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
@@ -14,11 +15,13 @@ use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, Life, Time};
 use regrow_shm::{Board, Corrupt, DaemonEnd, Record, Setup, Turn};
+use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
 
@@ -66,6 +69,8 @@ pub struct Tenant {
     pub pinned: Option<Arc<Pinned>>,
     /// Something has happened to the process or its pipes, which has not been looked at.
     pub stirred: bool,
+    /// Until the first capture.
+    warming: Option<Warming>,
     process: Option<Process>,
     board: Board<File>,
     pid: u32,
@@ -144,6 +149,7 @@ impl Tenant {
             stirred: false,
             pid,
             board,
+            warming: job.protection.then(Warming::default),
             process,
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
@@ -211,6 +217,15 @@ impl Tenant {
         }
     }
 
+    pub fn warm_staging(&mut self, vault: &Vault, now: Time, interval: Duration) {
+        let warming = self.warming.as_mut().filter(|_| self.phase == Phase::Initialized);
+        if let Some(len) = warming.and_then(|warming| warming.poll(now, interval, self.pid))
+            && let Ok(staging) = self.staging.file().try_clone()
+        {
+            vault.warm(staging, len);
+        }
+    }
+
     fn may_read(&self) -> bool {
         !self.is_capturing && !self.log.is_output_full()
     }
@@ -274,7 +289,7 @@ impl Tenant {
                 return Err(Corrupt);
             }
             Record::Captured { capture, image_len } => {
-                self.is_capturing = false;
+                (self.is_capturing, self.warming) = (false, None);
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => {

@@ -1,11 +1,15 @@
 //! The unit in which checkpoints are read, checked, sent and written.
 //!
-//! A block's checksum is computed once, where the checkpoint is first deposited. It travels with the
+//! A block's checksum is computed where the checkpoint is first deposited. It travels with the
 //! block, and is checked on every arrival and every read from disk.
 
 use crate::Failure;
+use crate::courtesy::Courtesy;
+use crate::message::Channel;
+use regrow_wire::Bare;
 
-pub const BLOCK: usize = 1 << 20;
+/// Small enough to stay in a core's cache between its copies, and for a rank to wait for.
+pub const BLOCK: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
@@ -24,18 +28,32 @@ impl<'a> Block<'a> {
     }
 }
 
-/// Somewhere that a checkpoint comes from.
+/// Somewhere that a checkpoint comes from. Blocks are asked for in order.
 pub trait Blocks {
     fn length(&self) -> u64;
 
-    /// The block at `offset`, checked, and of exactly `size` bytes. Blocks are asked for in order.
+    /// The block at `offset`, checked, and of exactly `size` bytes.
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure>;
+
+    fn send_block(&mut self, offset: u64, size: usize, channel: &mut Channel) -> Result<(), Failure> {
+        let Block { checksum, bytes, .. } = self.block(offset, size)?;
+        channel.send_block(checksum, Bare::Memory(bytes))
+    }
 
     /// Hands every block to `sink`.
     fn pour(&mut self, mut sink: impl FnMut(Block<'_>) -> Result<(), Failure>) -> Result<(), Failure> {
-        let length = self.length();
-        (0..length)
-            .step_by(BLOCK)
-            .try_for_each(|offset| sink(self.block(offset, (length - offset).min(BLOCK as u64) as usize)?))
+        each_block(self.length(), |offset, size| sink(self.block(offset, size)?))
     }
+}
+
+/// Gives `work` the offset and size of each block in turn.
+pub fn each_block(
+    length: u64,
+    mut work: impl FnMut(u64, usize) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let mut courtesy = Courtesy::new();
+    (0..length).step_by(BLOCK).try_for_each(|offset| {
+        courtesy.give_way(offset);
+        work(offset, (length - offset).min(BLOCK as u64) as usize)
+    })
 }

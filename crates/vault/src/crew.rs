@@ -3,6 +3,7 @@
 //! Jobs queue by the machine that they depend on, and each machine's may occupy only a few threads.
 //! So one that hangs holds up nobody else's.
 
+use crate::courtesy::Share;
 use regrow_protocol::MachineId;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -10,19 +11,14 @@ use std::{io, thread};
 
 const MAX_THREADS: usize = 64;
 
-/// About a third of a rank's share of a contended core. Much less, and busy ranks would starve
-/// the checkpoints that free their own logs.
-const BACKGROUND_NICENESS: i32 = 5;
-
 /// `None` is this machine.
 type Party = Option<MachineId>;
 
 /// It is given an error, and must return at once, if no thread could be started for it.
 type Job = Box<dyn FnOnce(io::Result<()>) + Send>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
-    Background,
+    Background(Arc<Share>),
     /// For what a recovering rank, and so the whole job, is waiting for.
     Normal,
 }
@@ -68,9 +64,8 @@ impl Crew {
     }
 
     fn work(&self) {
-        if self.priority == Priority::Background {
-            // On Linux this affects the calling thread alone. Failing to give way harms nothing else.
-            let _ = rustix::process::nice(BACKGROUND_NICENESS);
+        if let Priority::Background(share) = &self.priority {
+            share.join();
         }
         let mut finished = None;
         while let Some((party, job)) = self.next(finished) {

@@ -3,14 +3,22 @@
 //! A checkpoint is an opaque blob here. All work happens on the vault's own threads, and its outcome
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 
+mod blanks;
 mod block;
 mod calls;
+mod courtesy;
 mod crew;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod huge;
+mod loan;
 mod message;
+mod pen;
+mod room;
 mod scratch;
 mod shelf;
+mod staging;
+mod throttle;
 mod transfer;
 mod vault;
 
@@ -20,6 +28,7 @@ use regrow_protocol::{CheckpointId, MachineId};
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 /// The bytes of a checkpoint that is being deposited. They must not change meanwhile.
 #[expect(clippy::len_without_is_empty, reason = "nothing treats an empty checkpoint specially")]
@@ -28,6 +37,17 @@ pub trait Source: Send + Sync {
 
     /// Fills all of `buf`.
     fn read_at(&self, buf: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Where most of the bytes lie, if in a file. The vault then need not copy them to send them.
+    fn stretch(&self) -> Option<Stretch> {
+        None
+    }
+}
+
+/// A range of a [`Source`], which is also the start of a file.
+pub struct Stretch {
+    pub range: Range<u64>,
+    pub file: File,
 }
 
 /// Which machine's vault.

@@ -5,13 +5,14 @@
 //! Fetch ->    <- Sending  <- blocks
 //! ```
 //!
-//! The called vault may say `Failed` in place of anything.
+//! A block is a `Block`, and then its bytes, bare. The called vault may say `Failed` in place of any message.
 
 use crate::Failure;
 use crate::block::{Block, Blocks};
 use crate::calls::Calls;
+use crate::throttle::Throttle;
 use regrow_protocol::CheckpointId;
-use regrow_wire::Connection;
+use regrow_wire::{Bare, Connection};
 use serde::{Deserialize, Serialize};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -19,26 +20,13 @@ use std::time::Duration;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message<'a> {
-    Deposit {
-        id: CheckpointId,
-        length: u64,
-    },
+    Deposit { id: CheckpointId, length: u64 },
     Ready,
     Stored,
-    Fetch {
-        id: CheckpointId,
-    },
-    Sending {
-        length: u64,
-    },
-    Block {
-        checksum: u32,
-        #[serde(with = "serde_bytes")]
-        bytes: &'a [u8],
-    },
-    Failed {
-        reason: &'a str,
-    },
+    Fetch { id: CheckpointId },
+    Sending { length: u64 },
+    Block { checksum: u32 },
+    Failed { reason: &'a str },
 }
 
 /// A connection on which every step must finish within `patience`.
@@ -46,27 +34,38 @@ pub struct Channel {
     connection: Connection,
     _listing: Option<Arc<OwnedFd>>,
     pub patience: Duration,
+    /// For blocks that nobody is waiting for.
+    pub throttle: Option<Throttle>,
 }
 
 impl Channel {
     pub fn new(connection: Connection, patience: Duration, calls: &Calls) -> Channel {
-        Channel { _listing: calls.list(&connection), connection, patience }
+        Channel { _listing: calls.list(&connection), connection, patience, throttle: None }
     }
 
     pub fn send(&mut self, message: &Message<'_>) -> Result<(), Failure> {
+        self.queue(message);
+        self.connection.flush_timeout(self.patience).map_err(|error| self.explain(error))
+    }
+
+    pub fn send_block(&mut self, checksum: u32, bytes: Bare<'_>) -> Result<(), Failure> {
+        self.throttle.iter_mut().for_each(|throttle| throttle.adjust(&self.connection));
+        self.queue(&Message::Block { checksum });
+        self.connection.send_bare(bytes, self.patience).map_err(|error| self.explain(error))
+    }
+
+    fn queue(&mut self, message: &Message<'_>) {
         self.connection.queue(|frame| {
             postcard::to_io(message, frame).expect("writing to a vector cannot fail");
         });
-        let Err(error) = self.connection.flush_timeout(self.patience) else { return Ok(()) };
-        // A vault that hangs up says why first, and that is more use than "connection reset".
-        match self.connection.try_recv().ok().flatten().map(decode) {
-            Some(Err(reported @ Failure::Reported(_))) => Err(reported),
-            _ => Err(error.into()),
-        }
     }
 
-    pub fn send_block(&mut self, Block { checksum, bytes, .. }: Block<'_>) -> Result<(), Failure> {
-        self.send(&Message::Block { checksum, bytes })
+    /// A vault that hangs up says why first, and that is more use than "connection reset".
+    fn explain(&mut self, error: regrow_wire::Error) -> Failure {
+        match self.connection.try_recv().ok().flatten().map(decode) {
+            Some(Err(reported @ Failure::Reported(_))) => reported,
+            _ => error.into(),
+        }
     }
 
     pub fn receive(&mut self) -> Result<Message<'_>, Failure> {
@@ -95,8 +94,15 @@ pub fn decode(frame: &[u8]) -> Result<Message<'_>, Failure> {
 
 /// A checkpoint that is coming over a channel.
 pub struct Arriving<'a> {
-    pub channel: &'a mut Channel,
-    pub length: u64,
+    channel: &'a mut Channel,
+    length: u64,
+    buffer: Vec<u8>,
+}
+
+impl Arriving<'_> {
+    pub fn new(channel: &mut Channel, length: u64) -> Arriving<'_> {
+        Arriving { channel, length, buffer: Vec::new() }
+    }
 }
 
 impl Blocks for Arriving<'_> {
@@ -105,11 +111,13 @@ impl Blocks for Arriving<'_> {
     }
 
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        let Message::Block { checksum, bytes } = self.channel.receive()? else {
+        let Message::Block { checksum } = self.channel.receive()? else {
             return Err(Failure::Unexpected);
         };
-        let block = Block::new(offset, bytes);
-        if bytes.len() == size && block.checksum == checksum { Ok(block) } else { Err(Failure::Garbled) }
+        self.buffer.resize(size, 0);
+        self.channel.connection.recv_bare(&mut self.buffer, self.channel.patience)?;
+        let block = Block::new(offset, &self.buffer);
+        if block.checksum == checksum { Ok(block) } else { Err(Failure::Garbled) }
     }
 }
 

@@ -4,7 +4,8 @@
 //! beside it. A full or broken disk must not stop a recovery, so otherwise it is in memory.
 
 use crate::block::Block;
-use crate::shelf::{Shelf, reserve};
+use crate::room::reserve;
+use crate::shelf::Shelf;
 use regrow_protocol::CheckpointId;
 use rustix::fs::{MemfdFlags, Mode, fchmod, memfd_create};
 use std::fs::File;

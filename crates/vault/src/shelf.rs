@@ -5,25 +5,27 @@
 //! a file that was swapped for an old one fails like any other damage.
 
 use crate::Failure;
+use crate::blanks::Blanks;
 use crate::block::{BLOCK, Block, Blocks};
+use crate::pen::Pen;
+use crate::room::reserve;
 use regrow_protocol::{Basis, CheckpointId};
-use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, DirEntry, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread;
 
 const PREFIX: &str = "rank-";
 const PARTIAL: &str = "partial";
 const COMPLETE: &str = "checkpoint";
+const BLANK: &str = "blank";
 
-/// How far writing may run ahead of the disk. A whole checkpoint of dirty pages would make the
-/// kernel throttle every writer on the machine, the ranks included.
-const MAX_DIRTY: u64 = 16 << 20;
+/// Freeing a file's pages takes a core 30 ms for 256 MiB, and the job's end waits for it.
+const SWEEPERS: usize = 8;
 
 pub struct Shelf {
     path: PathBuf,
@@ -32,6 +34,7 @@ pub struct Shelf {
     /// Makes every file's name new, so that no copy is ever overwritten under a reader.
     serial: AtomicU64,
     closed: AtomicBool,
+    pub blanks: Blanks,
 }
 
 impl Shelf {
@@ -42,7 +45,13 @@ impl Shelf {
         if let Err(TryLockError::WouldBlock) = directory.try_lock() {
             return Err(io::Error::new(ErrorKind::ResourceBusy, "another daemon is using it"));
         }
-        let shelf = Shelf { path: path.into(), directory, serial: 0.into(), closed: false.into() };
+        let shelf = Shelf {
+            path: path.into(),
+            directory,
+            serial: 0.into(),
+            closed: false.into(),
+            blanks: Blanks::default(),
+        };
         // A directory with other things in it is not ours to change. Our files are private anyway.
         if shelf.sweep()? == 0 {
             shelf.directory.set_permissions(Permissions::from_mode(0o700))?;
@@ -66,48 +75,71 @@ impl Shelf {
 
     /// Deletes every vault's files, and counts the others.
     fn sweep(&self) -> io::Result<usize> {
-        let mut others = 0;
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            if !entry.file_name().to_str().is_some_and(is_ours) {
-                others += 1;
-            } else if let Err(error) = fs::remove_file(entry.path())
-                && error.kind() != ErrorKind::NotFound
-            {
-                return Err(error);
+        let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
+        let (ours, others): (Vec<_>, Vec<_>) =
+            entries.iter().partition(|entry| entry.file_name().to_str().is_some_and(is_ours));
+        let delete = |entry: &&DirEntry| match fs::remove_file(entry.path()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        };
+        thread::scope(|scope| {
+            for share in ours.chunks(ours.len().div_ceil(SWEEPERS).max(1)) {
+                let _ = thread::Builder::new().spawn_scoped(scope, move || share.iter().try_for_each(delete));
             }
-        }
-        Ok(others)
+        });
+        // This is for what the threads left, and to learn why.
+        ours.iter().try_for_each(delete)?;
+        Ok(others.len())
     }
 
     pub fn create(&self, id: CheckpointId) -> io::Result<(File, Name)> {
-        if self.is_closed() {
-            return Err(io::Error::other("the vault has closed"));
-        }
-        let CheckpointId { rank, incarnation, number, .. } = id;
-        let serial = self.serial.fetch_add(1, SeqCst);
-        let path = self.path.join(format!("{PREFIX}{rank}-{incarnation}-{number}-{serial}.{PARTIAL}"));
+        let path = self.new_path(id)?;
         let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
         Ok((file, Name(path)))
     }
 
     /// Makes room for a checkpoint, so that a full disk fails before anything is sent.
     pub fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
-        let (file, name) = self.create(id).map_err(Failure::Write)?;
-        reserve(&file, length).map_err(Failure::Write)?;
+        let reused = self.blanks.take(id.rank).and_then(|blank| self.reuse(blank, id, length).ok());
+        let (file, name) = reused.map_or_else(|| self.create(id), Ok).map_err(Failure::Write)?;
+        reserve(&file, length)
+            .or_else(|error| if self.blanks.delete(|_| true) { reserve(&file, length) } else { Err(error) })
+            .map_err(Failure::Write)?;
         Ok(Partial { shelf: self, file, name })
+    }
+
+    fn reuse(&self, mut name: Name, id: CheckpointId, length: u64) -> io::Result<(File, Name)> {
+        name.change_to(self.new_path(id)?)?;
+        let file = File::options().read(true).write(true).open(&name.0)?;
+        file.set_len(length)?;
+        Ok((file, name))
+    }
+
+    fn new_path(&self, id: CheckpointId) -> io::Result<PathBuf> {
+        if self.is_closed() {
+            return Err(io::Error::other("the vault has closed"));
+        }
+        let CheckpointId { rank, incarnation, number, .. } = id;
+        let serial = self.serial.fetch_add(1, SeqCst);
+        Ok(self.path.join(format!("{PREFIX}{rank}-{incarnation}-{number}-{serial}.{PARTIAL}")))
     }
 }
 
 fn is_ours(name: &str) -> bool {
     name.strip_prefix(PREFIX).and_then(|rest| rest.split_once('.')).is_some_and(|(numbers, extension)| {
         let numbers = numbers.split('-').map(|number| number.parse::<u64>().is_ok());
-        [PARTIAL, COMPLETE].contains(&extension) && numbers.eq([true; 4])
+        [PARTIAL, COMPLETE, BLANK].contains(&extension) && numbers.eq([true; 4])
     })
 }
 
 /// A directory entry, which is deleted when this is dropped. That may wait for the disk.
 pub struct Name(PathBuf);
+
+impl Name {
+    fn change_to(&mut self, path: PathBuf) -> io::Result<()> {
+        fs::rename(&self.0, &path).map(|()| self.0 = path)
+    }
+}
 
 impl Drop for Name {
     fn drop(&mut self) {
@@ -125,33 +157,24 @@ pub struct Partial<'a> {
 impl Partial<'_> {
     /// The only way to make a [`Synced`].
     pub fn fill(mut self, mut blocks: impl Blocks) -> Result<Synced, Failure> {
-        let mut checksums = Vec::new();
+        let (length, mut checksums) = (blocks.length(), Vec::new());
+        let mut pen = Pen::new(&self.file, length).map_err(Failure::Write)?;
         blocks.pour(|block| {
             if self.shelf.is_closed() {
                 return Err(Failure::Abandoned);
             }
             checksums.push(block.checksum);
-            self.write(block).map_err(Failure::Write)
+            pen.write(block).map_err(Failure::Write)
         })?;
-        let length = blocks.length();
         // Its source need not wait for the disk.
-        drop(blocks);
+        drop((blocks, pen));
         self.sync().map_err(Failure::Write)?;
-        Ok(Synced { name: self.name, length, checksums })
-    }
-
-    fn write(&self, block: Block<'_>) -> io::Result<()> {
-        self.file.write_all_at(block.bytes, block.offset)?;
-        write_back(&self.file, block.offset, libc::SYNC_FILE_RANGE_WRITE)?;
-        let wait = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
-        block.offset.checked_sub(MAX_DIRTY).map_or(Ok(()), |old| write_back(&self.file, old, wait))
+        Ok(Synced { name: self.name, length, checksums, is_handed_out: false.into() })
     }
 
     fn sync(&mut self) -> io::Result<()> {
         self.file.sync_all()?;
-        let complete = self.name.0.with_extension(COMPLETE);
-        fs::rename(&self.name.0, &complete)?;
-        self.name.0 = complete;
+        self.name.change_to(self.name.0.with_extension(COMPLETE))?;
         self.shelf.directory.sync_all()
     }
 }
@@ -161,6 +184,16 @@ pub struct Synced {
     name: Name,
     length: u64,
     checksums: Vec<u32>,
+    /// Someone outside the vault may have the file open, so it must never be written again.
+    is_handed_out: AtomicBool,
+}
+
+impl Synced {
+    /// Every reader within the vault holds a reference, so whoever owns this knows that there is none.
+    pub fn into_reusable(self) -> Option<Name> {
+        let Synced { mut name, is_handed_out, .. } = self;
+        (!is_handed_out.into_inner() && name.change_to(name.0.with_extension(BLANK)).is_ok()).then_some(name)
+    }
 }
 
 /// A copy that is being read, and checked as it goes.
@@ -181,6 +214,7 @@ impl Reading {
 
     pub fn into_verified_file(mut self) -> Result<File, Failure> {
         self.pour(|_| Ok(()))?;
+        self.copy.is_handed_out.store(true, SeqCst);
         Ok(self.file)
     }
 }
@@ -207,22 +241,4 @@ fn blame(error: io::Error) -> Failure {
         Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN) => Failure::Read(error),
         _ => Failure::Damaged(error),
     }
-}
-
-pub fn reserve(file: &File, length: u64) -> io::Result<()> {
-    match rustix::io::retry_on_intr(|| fallocate(file, FallocateFlags::empty(), 0, length)) {
-        // A file system that cannot reserve reports that it is full when it is written to.
-        Ok(()) | Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => Ok(()),
-        Err(errno) => Err(errno.into()),
-    }
-}
-
-/// Starts, or waits for, the writing of one block. Its errors count: `fsync` would not repeat them.
-fn write_back(file: &File, offset: u64, flags: libc::c_uint) -> io::Result<()> {
-    // SAFETY: the call takes no pointers, and the descriptor is open.
-    if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, BLOCK as i64, flags) } == 0 {
-        return Ok(());
-    }
-    let error = io::Error::last_os_error();
-    if error.kind() == ErrorKind::Unsupported { Ok(()) } else { Err(error) }
 }

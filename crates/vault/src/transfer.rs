@@ -1,14 +1,15 @@
 //! Each transfer from start to end. Everything here blocks, and runs on a crew's thread.
 
-use crate::block::{Block, Blocks};
+use crate::block::{Blocks, each_block};
 use crate::calls::Calls;
 use crate::message::{Arriving, Channel, Message};
 use crate::scratch::Scratch;
 use crate::shelf::{Reading, Shelf, Synced};
-use crate::{Event, Failure, Place, Source};
-use regrow_protocol::{CheckpointId, MachineId};
+use crate::throttle::Throttles;
+use crate::{Event, Failure, Place};
+use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_wire::{Credentials, Lane, dial};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -22,6 +23,7 @@ pub struct Store {
     pub shelf: Shelf,
     pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
     pub calls: Calls,
+    pub throttles: Throttles,
     pub credentials: Credentials,
     pub patience: Duration,
     pub on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -48,9 +50,10 @@ impl Store {
         let mut channel = self.call(machine, address, self.patience)?;
         channel.send(&Message::Deposit { id, length })?;
         channel.expect(&Message::Ready)?;
-        blocks.pour(|block| self.while_open().and_then(|()| channel.send_block(block)))?;
+        channel.throttle = Some(self.throttles.join(machine));
+        self.send_blocks(&mut blocks, &mut channel)?;
         // Its source need not wait for the other machine's disk, which has many blocks to go.
-        drop(blocks);
+        drop((blocks, channel.throttle.take()));
         channel.patience *= 4;
         channel.expect(&Message::Stored).map(|()| None)
     }
@@ -58,7 +61,7 @@ impl Store {
     pub fn take_deposit(&self, id: CheckpointId, length: u64, channel: &mut Channel) -> Result<(), Failure> {
         let partial = self.shelf.begin(id, length)?;
         channel.send(&Message::Ready)?;
-        self.hold(id, partial.fill(Arriving { channel, length })?);
+        self.hold(id, partial.fill(Arriving::new(channel, length))?);
         channel.send(&Message::Stored)
     }
 
@@ -69,7 +72,7 @@ impl Store {
         channel.send(&Message::Fetch { id })?;
         let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
         let mut scratch = Scratch::create(&self.shelf, id, length).map_err(Failure::Write)?;
-        Arriving { channel: &mut channel, length }
+        Arriving::new(&mut channel, length)
             .pour(|block| self.while_open().and_then(|()| scratch.write(block).map_err(Failure::Write)))?;
         Ok(scratch.into_file())
     }
@@ -77,7 +80,7 @@ impl Store {
     pub fn serve_fetch(&self, id: CheckpointId, channel: &mut Channel) -> Result<(), Failure> {
         self.read(id, |mut copy| {
             channel.send(&Message::Sending { length: copy.length() })?;
-            copy.pour(|block| self.while_open().and_then(|()| channel.send_block(block)))
+            self.send_blocks(&mut copy, channel)
         })
     }
 
@@ -107,6 +110,21 @@ impl Store {
         outcome
     }
 
+    /// Ends a copy that is no longer held. Its file is kept if the rank's checkpoints still come here.
+    pub fn retire(&self, id: CheckpointId, copy: Arc<Synced>) {
+        let ranks: HashSet<Rank> = self.held.lock().unwrap().keys().map(|id| id.rank).collect();
+        if let Some(name) = Arc::into_inner(copy).and_then(Synced::into_reusable) {
+            self.shelf.blanks.keep(id.rank, name);
+        }
+        self.shelf.blanks.delete(|rank| !ranks.contains(&rank));
+    }
+
+    fn send_blocks(&self, blocks: &mut impl Blocks, channel: &mut Channel) -> Result<(), Failure> {
+        each_block(blocks.length(), |offset, size| {
+            self.while_open().and_then(|()| blocks.send_block(offset, size, channel))
+        })
+    }
+
     fn call(&self, machine: MachineId, address: SocketAddr, patience: Duration) -> Result<Channel, Failure> {
         self.while_open()?;
         let connection = dial(address, &self.credentials, Lane::Bulk, Some(machine), patience.min(ANSWER))?;
@@ -115,54 +133,5 @@ impl Store {
 
     fn while_open(&self) -> Result<(), Failure> {
         if self.shelf.is_closed() { Err(Failure::Abandoned) } else { Ok(()) }
-    }
-}
-
-/// A source that can be taken back at any moment, whatever its transfer is stuck in.
-#[derive(Default)]
-pub struct Loan(Mutex<Option<Arc<dyn Source>>>);
-
-impl Loan {
-    pub fn of(source: Arc<dyn Source>) -> Loan {
-        Loan(Mutex::new(Some(source)))
-    }
-
-    pub fn take_back(&self) -> Option<Arc<dyn Source>> {
-        self.0.lock().unwrap().take()
-    }
-
-    pub fn blocks(&self) -> Result<Borrowed<'_>, Failure> {
-        Ok(Borrowed { loan: self, length: self.source()?.len(), buffer: Vec::new() })
-    }
-
-    fn source(&self) -> Result<Arc<dyn Source>, Failure> {
-        self.0.lock().unwrap().clone().ok_or(Failure::Abandoned)
-    }
-}
-
-/// Holds its source only while reading a block, and ends the loan when dropped.
-pub struct Borrowed<'a> {
-    loan: &'a Loan,
-    length: u64,
-    buffer: Vec<u8>,
-}
-
-impl Blocks for Borrowed<'_> {
-    fn length(&self) -> u64 {
-        self.length
-    }
-
-    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        self.buffer.resize(size, 0);
-        self.loan.source()?.read_at(&mut self.buffer, offset).map_err(Failure::Read)?;
-        // Its owner may have begun to reuse the bytes as soon as it cancelled.
-        self.loan.source()?;
-        Ok(Block::new(offset, &self.buffer))
-    }
-}
-
-impl Drop for Borrowed<'_> {
-    fn drop(&mut self) {
-        self.loan.take_back();
     }
 }

@@ -1,14 +1,19 @@
 //! The vault as its daemon sees it: each request goes to a crew, and each outcome becomes an event.
 
 use crate::calls::Calls;
+use crate::courtesy::Share;
 use crate::crew::{Crew, Priority};
+use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::shelf::Shelf;
-use crate::transfer::{Loan, Store};
+use crate::staging::warm;
+use crate::throttle::Throttles;
+use crate::transfer::Store;
 use crate::{Event, Failure, Place, Source};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_wire::{Connection, Credentials};
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -35,6 +40,7 @@ struct Inner {
     /// Takes callers' deposits.
     receivers: Arc<Crew>,
     deleters: Arc<Crew>,
+    warmers: Arc<Crew>,
     /// Drops cancelled sources. Freeing a large one takes a while, but must not wait for a disk.
     releasers: Arc<Crew>,
 }
@@ -71,21 +77,25 @@ impl Vault {
                 format!("cannot keep checkpoints in {}: {error}. {advice}", dir.display()),
             )
         })?;
+        let share = Share::new();
+        let background = || Priority::Background(Arc::clone(&share));
         Ok(Vault(Arc::new(Inner {
             store: Store {
                 shelf,
                 held: Mutex::default(),
                 calls: Calls::default(),
+                throttles: Throttles::default(),
                 credentials,
                 patience,
                 on_event: Box::new(on_event),
             },
             outgoing: Mutex::default(),
-            depositors: Crew::new("vault-deposit", Priority::Background, STREAMS),
+            depositors: Crew::new("vault-deposit", background(), STREAMS),
             fetchers: Crew::new("vault-fetch", Priority::Normal, STREAMS),
             answerers: Crew::new("vault-answer", Priority::Normal, 2 * STREAMS),
-            receivers: Crew::new("vault-receive", Priority::Background, 2 * STREAMS),
-            deleters: Crew::new("vault-delete", Priority::Background, 1),
+            receivers: Crew::new("vault-receive", background(), 2 * STREAMS),
+            deleters: Crew::new("vault-delete", background(), 1),
+            warmers: Crew::new("vault-warm", background(), 1),
             releasers: Crew::new("vault-release", Priority::Normal, 1),
         })))
     }
@@ -115,7 +125,11 @@ impl Vault {
     /// Stores `source` at `to`, unless `id` is on its way there already. The source is dropped as
     /// soon as it has been read.
     pub fn deposit(&self, id: CheckpointId, source: Arc<dyn Source>, to: Place) {
-        self.send(id, to, Outgoing { loan: Arc::new(Loan::of(source)), is_forward: false });
+        let outgoing = self.0.outgoing.lock().unwrap();
+        let siblings = outgoing.iter().filter(|((other, _), _)| *other == id).map(|(_, other)| &*other.loan);
+        let loan = Arc::new(Loan::of(source, siblings));
+        drop(outgoing);
+        self.send(id, to, Outgoing { loan, is_forward: false });
     }
 
     /// Stores this vault's copy at `to`, unless `id` is on its way there already.
@@ -131,6 +145,7 @@ impl Vault {
 
     /// Fails every transfer that is connected to one of these machines, in either direction.
     pub fn hang_up(&self, on: impl Fn(MachineId) -> bool) {
+        self.0.store.throttles.forget(&on);
         self.0.store.calls.hang_up(on);
     }
 
@@ -150,8 +165,18 @@ impl Vault {
     pub fn remove(&self, id: CheckpointId) {
         let copy = self.0.store.held.lock().unwrap().remove(&id);
         if let Some(copy) = copy {
-            self.0.deleters.submit(None, move |_| drop(copy));
+            let inner = Arc::clone(&self.0);
+            self.0.deleters.submit(None, move |_| inner.store.retire(id, copy));
         }
+    }
+
+    /// Backs the first `len` bytes of an unused staging file with memory, in the background.
+    pub fn warm(&self, staging: File, len: u64) {
+        let inner = Arc::clone(&self.0);
+        self.0.warmers.submit(None, move |thread| {
+            // A failure only makes the first capture slower.
+            let _ = thread.and_then(|()| warm(&staging, len, || !inner.store.shelf.is_closed()));
+        });
     }
 
     /// Abandons every transfer, and deletes the vault's files before it returns. Events stop.
@@ -160,6 +185,7 @@ impl Vault {
         self.abandon(|_, _| true);
         let held = std::mem::take(&mut *self.0.store.held.lock().unwrap());
         drop(held);
+        self.0.store.shelf.blanks.delete(|_| true);
     }
 
     fn abandon(&self, which: impl Fn(CheckpointId, &Outgoing) -> bool) {

@@ -62,3 +62,9 @@ int unlink(const char *path) {
     delay("Remove", path);
     return REAL(unlink)(path);
 }
+
+/* A superseded copy is not deleted, but renamed to be written over. */
+int rename(const char *from, const char *to) {
+    if (strstr(to, ".blank")) delay("Remove", from);
+    return REAL(rename)(from, to);
+}

@@ -41,4 +41,10 @@ fn a_full_disk_refuses_deposits_but_not_fetches() {
     roomy.assert_fetches(id(9, 1), cramped.place, &small);
     roomy.vault.deposit(id(9, 2), small, cramped.place);
     assert_eq!(cramped.arrival(), id(9, 2));
+
+    // The file of a superseded copy is kept only while nothing else needs the room.
+    cramped.vault.remove(id(9, 1));
+    eventually(|| cramped.files().iter().any(|path| path.extension().unwrap() == "blank"));
+    roomy.vault.deposit(id(8, 1), blob(4 * MIB), cramped.place);
+    assert_eq!(cramped.arrival(), id(8, 1));
 }

@@ -4,6 +4,8 @@ mod damage;
 mod full_disk;
 mod keeping;
 mod peers;
+mod reuse;
+mod staging;
 
 use regrow_protocol::{Basis, CheckpointId};
 use regrow_vault::{Event, Place, Source, Vault};

@@ -1,0 +1,52 @@
+use crate::*;
+use std::os::unix::fs::MetadataExt;
+
+/// A store on a disk and one in memory, which is written in another way.
+fn both_kinds() -> [Machine; 2] {
+    [Machine::new(), Machine::on("/dev/shm", ENDLESS)]
+}
+
+fn blank(machine: &Machine) -> Option<PathBuf> {
+    machine.files().into_iter().find(|path| path.extension().unwrap() == "blank")
+}
+
+#[test]
+fn a_superseded_copy_is_written_over_by_a_larger_or_smaller_one() {
+    for machine in both_kinds() {
+        let (other, mut inodes) = (Machine::new(), Vec::new());
+        let sizes = [5 * MIB + 3, 4 * MIB, 9 * MIB + 1, 0, 2 * MIB + 16, 6 * MIB];
+        for (number, size) in (1..).zip(sizes) {
+            other.vault.deposit(id(3, number), blob(size), machine.place);
+            assert_eq!(machine.arrival(), id(3, number));
+            other.assert_fetches(id(3, number), machine.place, &blob(size));
+            if number > 1 {
+                assert_eq!(machine.files().len(), 2);
+                machine.vault.remove(id(3, number - 1));
+                eventually(|| blank(&machine).is_some());
+                inodes.push(blank(&machine).unwrap().metadata().unwrap().ino());
+            }
+        }
+        assert_eq!(inodes[..3], inodes[2..]);
+
+        machine.vault.remove(id(3, 6));
+        eventually(|| machine.files().is_empty());
+    }
+}
+
+#[test]
+fn a_file_that_was_fetched_is_never_written_over() {
+    for machine in both_kinds() {
+        let store = |number| {
+            machine.vault.deposit(id(3, number), blob(3 * MIB + number as usize), Place::Here);
+            assert_eq!(machine.arrival(), id(3, number));
+        };
+        store(1);
+        machine.vault.fetch(id(3, 1), Place::Here);
+        let Event::Fetched { file, .. } = machine.event() else { panic!() };
+        store(2);
+        machine.vault.remove(id(3, 1));
+        eventually(|| machine.files().len() == 1);
+        store(3);
+        assert!(contents(file) == blob(3 * MIB + 1).0);
+    }
+}
