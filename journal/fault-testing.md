@@ -84,6 +84,6 @@ daemon's start. `crates/control/tests/rules.rs` holds that.
 
 ## Limits
 
-- A link that connects and is then always *reset* before a frame gets through is not counted as bad.
-- A courier that spins for ever is not noticed. Only one that is blocked is.
+- A link that is always reset before any frame gets through counts as bad, and a courier that uses 15 s of CPU time without
+  ending a tick as stuck. Both have unit tests only. A link that carries small frames and is reset by every large one is not noticed.
 - A replayed hello under a name that nobody holds adds a machine that does not exist, until it is found silent.

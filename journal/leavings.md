@@ -29,7 +29,17 @@ That broke two of ScaLAPACK's testers, `xssyevr` and `xcheevr`: 105 of 136 cases
 they compare uninitialised variables with copies, which fails for a NaN, and as if under MPICH the library's frames happen to
 overwrite that NaN. Each call now zeroes 2 KiB below its caller. That is the same on replay, and they pass again.
 
-## What is left
+## Before the first checkpoint
 
-Killed before its first checkpoint, the same program still diverges. A new process has a new stack canary and pointer guard,
-and copies of them lie about on its stack. The job halts with a report. A checkpoint at `MPI_Init` would nearly close that window.
+Killed before its first checkpoint, the same program at first still diverged. A new process has a new stack canary, and copies of
+it lie about on its stack, beside the loader's timings.
+
+| Option | Why not |
+|---|---|
+| A checkpoint at `MPI_Init` | leaves a window, and costs every job one |
+| Set the kernel's random bytes, by `ptrace` at `exec` | often forbidden |
+| **Record the canary, put it back in the thread and on the stack, and wipe the stack below** | chosen |
+
+The C library's pointer guard is still new each time, since libraries have used it before Regrow is loaded. A program that
+sends the remains of a `setjmp` halts. So does one that draws from `rdrand` itself: only `std::random_device` in the shared
+libstdc++ is diverted.

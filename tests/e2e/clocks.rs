@@ -25,6 +25,13 @@ fn they_are_replayed_from_the_start_and_through_a_launcher() {
 }
 
 #[test]
+fn so_is_what_cxx_draws_from_its_random_device() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("random_device.cpp", ""));
+    job.wait_for_line("drew").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().stdout.lines().count(), 1);
+}
+
+#[test]
 fn time_goes_on_and_deadlines_hold_on_a_machine_whose_clocks_differ() {
     for ahead in [-30, 1_000_000] {
         let mut job = Job::init(&format!("{FIVE} 1s"), &Program::new("clocks.c", ""));

@@ -107,6 +107,13 @@ fn rounding_modes_threads_and_open_files_come_back_on_another_machine() {
 }
 
 #[test]
+fn uninitialised_memory_is_the_same_in_a_replay_from_the_start() {
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1h", &Program::new("leavings.c", "1000"));
+    job.wait_for_line("done 10%").kill_machines(&["m2"]);
+    job.finish().assert_passed();
+}
+
+#[test]
 fn uninitialised_memory_in_messages_is_the_same_on_replay() {
     let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 2s", &Program::new("leavings.c", "4000"));
     job.wait_for_checkpoints(1).wait_for_line("done 50%").kill_rank(2);

@@ -72,6 +72,7 @@ macro_rules! world {
 impl Courier {
     /// Works for one [`TICK`].
     pub fn run_for_a_tick(&mut self) -> io::Result<()> {
+        crate::watchdog::note_tick();
         let mut now = self.site.clock.now();
         let end = now + TICK;
         self.machine.tick(now, world!(self));

@@ -40,9 +40,14 @@ impl Links {
 
     pub fn handle_failure(&mut self, failure: &Failure, view: &View, now: Time) -> Option<Proposal> {
         let peer = failure.peer.filter(|&peer| seems_alive(peer, view))?;
+        self.judge(peer, failure, now)
+    }
+
+    fn judge(&mut self, peer: MachineId, failure: &Failure, now: Time) -> Option<Proposal> {
         let has_timed_out = matches!(&failure.error, Error::Io(error) if error.kind() == ErrorKind::TimedOut);
-        if failure.address.is_none() && !has_timed_out {
-            // It was up until it was reset, which the protocol takes in its stride.
+        let was_reset = failure.address.is_none() && !has_timed_out;
+        if was_reset && failure.had_worked {
+            // It carried frames until it was reset, which the protocol takes in its stride.
             self.bad.remove(&peer);
             return None;
         }
@@ -52,8 +57,8 @@ impl Links {
         let urgency = match now - *first {
             lasted if lasted >= self.patience + self.wait_for_machines => Urgency::Expired,
             lasted if lasted >= self.patience => Urgency::Overdue,
-            // A daemon that has died refuses too, and gossip is about to say so.
-            lasted if lasted < self.patience / 2 && failure.error.is_refusal() => return None,
+            // A daemon that has died refuses and resets too, and gossip is about to say so.
+            lasted if lasted < self.patience / 2 && (failure.error.is_refusal() || was_reset) => return None,
             _ => Urgency::Noted,
         };
         Some(Proposal::BadLink { ends: [self.me.min(peer), self.me.max(peer)], urgency })
@@ -62,4 +67,34 @@ impl Links {
 
 fn seems_alive(peer: MachineId, view: &View) -> bool {
     view.has_quorum && !view.roster.is_lost(peer) && !view.suspects.contains(&peer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The most urgent complaint after a minute of resets, once a second.
+    fn after_resets(had_worked: impl Fn(u64) -> bool) -> Option<Urgency> {
+        let (patience, wait_for_machines) = (LEAST_PATIENCE, Duration::from_secs(600));
+        let mut links = Links { me: MachineId(1), patience, wait_for_machines, bad: BTreeMap::new() };
+        let complaints = (0..60).filter_map(|second| {
+            let error = Error::Io(ErrorKind::ConnectionReset.into());
+            let failure =
+                Failure { peer: Some(MachineId(2)), address: None, error, had_worked: had_worked(second) };
+            links.judge(MachineId(2), &failure, Duration::from_secs(second))
+        });
+        complaints
+            .filter_map(|it| if let Proposal::BadLink { urgency, .. } = it { Some(urgency) } else { None })
+            .last()
+    }
+
+    #[test]
+    fn a_link_that_is_always_reset_before_a_frame_gets_through_is_bad() {
+        assert_eq!(after_resets(|_| false), Some(Urgency::Overdue));
+    }
+
+    #[test]
+    fn one_that_carries_frames_between_resets_is_not() {
+        assert_eq!(after_resets(|second| second % 4 == 0), None);
+    }
 }

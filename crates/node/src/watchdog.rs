@@ -1,10 +1,12 @@
-//! Ends a daemon whose courier is stuck in the kernel, as it is when it reads from a dead disk.
+//! Ends a daemon whose courier is stuck: in the kernel, as it is when it reads from a dead disk, or in a loop.
 //!
 //! The member thread would go on answering for the machine, so nobody else would ever replace it. Busy
-//! is not dead: the courier counts as stuck only while it uses no CPU time at all, and it uses some on
-//! every tick even when idle. The watchdog counts its own looks, so a pause of the whole daemon is one look.
+//! is not dead, so the courier is judged by its own CPU time. It is blocked while it uses none at all, for it
+//! uses some on every tick even when idle. It spins if it uses a great deal without ending a tick. The
+//! watchdog counts its own looks, so a pause of the whole daemon is one look.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -14,6 +16,12 @@ const FAILURE_TIMEOUTS: u32 = 5;
 /// Saying why may need the same disk.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 const HALTED: i32 = 70;
+
+static TICKS: AtomicU64 = AtomicU64::new(0);
+
+pub fn note_tick() {
+    TICKS.fetch_add(1, Relaxed);
+}
 
 /// Watches the calling thread for as long as the process lives.
 pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<()> {
@@ -27,17 +35,42 @@ pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<()> {
     std::thread::Builder::new().name("watchdog".into()).spawn(move || watch(clock, patience)).map(drop)
 }
 
+#[derive(Default)]
+struct Watch {
+    used: Duration,
+    blocked_for: Duration,
+    ticks: u64,
+    used_at_tick: Duration,
+}
+
+impl Watch {
+    /// `used` is the courier's CPU time. Says how it is stuck, if it is.
+    fn look(&mut self, used: Duration, ticks: u64, patience: Duration) -> Option<&'static str> {
+        self.blocked_for = if used == self.used { self.blocked_for + LOOK_EVERY } else { Duration::ZERO };
+        if ticks != self.ticks {
+            self.used_at_tick = used;
+        }
+        (self.used, self.ticks) = (used, ticks);
+        if self.blocked_for >= patience {
+            Some("in one system call, most likely on a dead disk. Check this machine's store")
+        } else {
+            (used - self.used_at_tick >= patience).then_some("in a loop, which is a bug in Regrow")
+        }
+    }
+}
+
 fn watch(clock: libc::clockid_t, patience: Duration) {
-    let (mut last, mut stuck) = (None, Duration::ZERO);
-    while stuck < patience {
+    let mut watch = Watch::default();
+    let how = loop {
         std::thread::sleep(LOOK_EVERY);
         let Some(used) = read(clock) else { return };
-        stuck = if last.replace(used) == Some(used) { stuck + LOOK_EVERY } else { Duration::ZERO };
-    }
+        if let Some(how) = watch.look(used, TICKS.load(Relaxed), patience) {
+            break how;
+        }
+    };
     let _ = std::thread::Builder::new().spawn(move || {
         tracing::error!(
-            "the daemon has been stuck in one system call for {} s, most likely on a dead disk. It exits, \
-             so that its ranks are restarted elsewhere. Check this machine's store",
+            "the daemon exits, so that its ranks are restarted elsewhere. For {} s it has been stuck {how}",
             patience.as_secs()
         );
     });
@@ -47,8 +80,34 @@ fn watch(clock: libc::clockid_t, patience: Duration) {
 }
 
 /// `None` once the thread has ended.
-fn read(clock: libc::clockid_t) -> Option<(i64, i64)> {
+fn read(clock: libc::clockid_t) -> Option<Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the pointer is to a local.
-    (unsafe { libc::clock_gettime(clock, &mut time) } == 0).then_some((time.tv_sec, time.tv_nsec))
+    (unsafe { libc::clock_gettime(clock, &mut time) } == 0)
+        .then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The verdict on a courier that uses `share` of a core, and ends a tick once in `looks_per_tick`.
+    fn verdict(share: f64, looks_per_tick: u32) -> Option<&'static str> {
+        let mut watch = Watch::default();
+        (0..1000).find_map(|look| {
+            watch.look((LOOK_EVERY * look).mul_f64(share), (look / looks_per_tick).into(), LEAST_PATIENCE)
+        })
+    }
+
+    #[test]
+    fn a_courier_that_is_busy_or_starved_is_left_alone() {
+        assert_eq!(verdict(1.0, 1), None);
+        assert_eq!(verdict(0.001, 500), None);
+    }
+
+    #[test]
+    fn one_that_is_blocked_or_spins_is_not() {
+        assert!(verdict(0.0, u32::MAX).unwrap().contains("system call"));
+        assert!(verdict(1.0, u32::MAX).unwrap().contains("loop"));
+    }
 }

@@ -9,16 +9,18 @@
 //! | `patch` | diverts the C library's system calls, including those that it makes for itself |
 //! | `route` | decides which of them concern us, without taking a lock |
 //! | `session` | records an answer, or repeats it |
-//! | `time`, `identity`, `files`, `children` | know what each call means |
+//! | `time`, `identity`, `canary`, `random_device`, `files`, `children` | know what each call means |
 //! | `script` | watches the processes around the rank, which replay runs again |
 //!
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
 
+mod canary;
 mod children;
 mod files;
 mod identity;
 mod patch;
+mod random_device;
 mod route;
 mod script;
 mod session;
@@ -26,6 +28,7 @@ mod syscall;
 mod threads;
 mod time;
 
+pub use canary::main_stack;
 pub use children::is_starting_child;
 pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
@@ -92,8 +95,7 @@ impl Session<'_> {
     pub fn intercept(&mut self, entrance: Entrance) {
         if let Err(reason) = DIVERTED.get_or_init(|| Err("Regrow was loaded too late".into())) {
             return self.recorder.warn(format!(
-                "cannot have its files and clocks recorded, because {reason}. If it fails, its files may \
-                 come out wrong"
+                "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
             ));
         }
         self.outside.files.claims.begin();
@@ -101,6 +103,13 @@ impl Session<'_> {
         self.set_clocks();
         self.adopt_inherited_files();
         threads::open(entrance);
+    }
+
+    /// Call when the rank has been restarted or restored.
+    pub fn require_recording(&mut self) {
+        if !matches!(DIVERTED.get(), Some(Ok(()))) {
+            self.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
+        }
     }
 
     /// Another process has become the rank, so this one's calls are its own affair.

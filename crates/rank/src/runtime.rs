@@ -249,7 +249,7 @@ impl Runtime {
         self.session(action)
     }
 
-    fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+    pub fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
         let mut recorder =
             Recorder { engine: &mut self.engine, link: &mut self.link, has_joined: self.has_joined };
         action(&mut Session { outside: &mut self.outside, recorder: &mut recorder })
@@ -321,6 +321,7 @@ impl Runtime {
             self.engine.skip_to(legacy.call);
         }
         if daemon.setup().incarnation > 0 {
+            self.session(|session| session.require_recording());
             let receipts = read_last(inherited(fd::RECEIPTS), legacy.map(|legacy| legacy.unreplayed))
                 .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));
             self.engine.resume(&mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));

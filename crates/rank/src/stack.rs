@@ -34,6 +34,27 @@ pub fn apart<T>(action: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Starting up has left the loader's timings and this incarnation's number on the program's stack.
+#[inline(always)]
+pub fn wipe_main() {
+    let Some(stack) = apart(regrow_outside::main_stack) else { return };
+    // SAFETY: without `nostack`, nothing below the stack pointer is in use. The check shows that it is in that stack.
+    unsafe {
+        asm!(
+            "mov rcx, rsp",
+            "sub rcx, rdi",
+            "cmp rcx, {len}",
+            "ja 2f",
+            "rep stosb",
+            "2:",
+            len = in(reg) stack.len(),
+            inout("rdi") stack.start => _,
+            in("al") 0u8,
+            out("rcx") _,
+        );
+    }
+}
+
 /// Any other MPI overwrites the stack below its caller, and programs that read uninitialised variables
 /// have come to rely on not finding their own leavings there. Zeroes are the most harmless thing to find.
 #[inline(never)]

@@ -29,7 +29,8 @@ static AT_START_UP: extern "C" fn() = {
             && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
         drop(daemon);
         if is_rank {
-            crate::runtime::with(|_| ());
+            crate::runtime::with(|runtime| runtime.session(|session| session.learn_canary()));
+            crate::stack::wipe_main();
         }
     }
     start

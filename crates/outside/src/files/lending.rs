@@ -5,8 +5,8 @@ use super::table::{Kind, State};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::borrow;
-use rustix::fs::SeekFrom;
-use std::os::fd::RawFd;
+use rustix::fs::{Mode, OFlags, SeekFrom};
+use std::os::fd::{AsFd, RawFd};
 
 /// An open file's offset and size.
 type Extent = (u64, u64);
@@ -14,6 +14,16 @@ type Extent = (u64, u64);
 fn extent(fd: RawFd) -> Extent {
     let size = rustix::fs::fstat(borrow(fd)).map_or(0, |status| status.st_size as u64);
     (rustix::fs::tell(borrow(fd)).unwrap_or(0), size)
+}
+
+/// What another process has written must not die in this machine's cache, since replay will not write it again.
+/// Where that was is not known, so this takes the file system of the working directory.
+pub fn sync_working_directory() {
+    if let Ok(directory) = rustix::fs::open(c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+        && super::attaching::own_host(directory.as_fd()).is_none()
+    {
+        let _ = rustix::fs::syncfs(directory);
+    }
 }
 
 /// Files without a name as they were before a child started. The table does not follow those.
@@ -30,6 +40,7 @@ impl Session<'_> {
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         let used: Vec<(RawFd, Extent)> = self.remember(question, |session| {
             let lent = lent.unwrap_or_else(|| session.halt_for_child());
+            sync_working_directory();
             let table = &session.outside.files.table;
             let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
                 State::Scratch => !lent.0.contains(&(fd, now)),

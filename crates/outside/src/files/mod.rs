@@ -33,7 +33,7 @@ mod writing;
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,
 };
-pub use lending::Lent;
+pub use lending::{Lent, sync_working_directory};
 pub use naming::path_of;
 pub use opening::flags_of;
 pub use paths::{Place, on_path};

@@ -89,6 +89,9 @@ impl Outside {
         IS_WATCHED.store(false, Relaxed);
         let Some(board) = Board::inherited() else { return };
         board.set_rank_process(crate::threads::real_pid() as u32);
+        if board.has_changed_files() {
+            crate::files::sync_working_directory();
+        }
         if is_in_script {
             self.script = Script::Running;
         }

@@ -122,7 +122,7 @@ impl Mesh {
         };
         self.attempts.insert(target, next);
         self.review_by(now + back_off);
-        self.fail(Failure { peer: target.id(), address: Some(address), error });
+        self.fail(Failure { peer: target.id(), address: Some(address), error, had_worked: false });
     }
 
     pub(super) fn advance_call(&mut self, slot: usize) {

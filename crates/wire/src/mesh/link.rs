@@ -15,6 +15,8 @@ pub(super) struct Link {
     pub stream: TcpStream,
     /// Whether this end made the call.
     pub dialled: bool,
+    /// Whether any frame has come over it.
+    pub has_worked: bool,
     /// Nothing is written while earlier frames may still be on their way over another link.
     paused: bool,
     /// This end closes its half as soon as the outbox is empty.
@@ -40,6 +42,7 @@ impl Link {
             peer,
             stream,
             dialled: false,
+            has_worked: false,
             paused: false,
             retiring: false,
             inbox: Some(inbox),

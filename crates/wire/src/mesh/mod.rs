@@ -55,6 +55,8 @@ pub struct Failure {
     pub address: Option<SocketAddr>,
     /// If [`Error::is_refusal`], a hint that the peer is dead.
     pub error: Error,
+    /// Whether any frame had come over it.
+    pub had_worked: bool,
 }
 
 /// What a token stands for.
@@ -183,7 +185,9 @@ impl Mesh {
                 self.readable.push_back(slot);
                 self.pair(peer, slot);
             }
-            Err(error) => self.fail(Failure { peer: Some(connection.peer()), address: None, error }),
+            Err(error) => {
+                self.fail(Failure { peer: Some(connection.peer()), address: None, error, had_worked: false })
+            }
         }
     }
 
@@ -249,7 +253,10 @@ impl Mesh {
         let Some((mut inbox, more)) = link.lend_inbox() else { return Ok(()) };
         let outcome = loop {
             match inbox.next_frame() {
-                Ok(Some(frame)) => handle(self, peer, frame),
+                Ok(Some(frame)) => {
+                    self.link_mut(slot).has_worked = true;
+                    handle(self, peer, frame);
+                }
                 Ok(None) => break more,
                 Err(error) => break Err(error),
             }

@@ -6,7 +6,7 @@
 //! other, closes its half, and holds later frames until the lesser end has read everything and
 //! closed too. That costs one round trip, and loses and reorders nothing.
 
-use super::{Failure, Mesh, Target};
+use super::{Failure, Link, Mesh, Target};
 use crate::Error;
 use regrow_protocol::MachineId;
 
@@ -37,8 +37,9 @@ impl Mesh {
             if self.link(slot).dialled {
                 ours = Some(slot);
             } else {
+                let had_worked = self.link(slot).has_worked;
                 self.remove(slot);
-                self.fail(Failure { peer: Some(peer), address: None, error: Error::Superseded });
+                self.fail(Failure { peer: Some(peer), address: None, error: Error::Superseded, had_worked });
             }
         }
         let Some(ours) = ours else { return };
@@ -55,11 +56,11 @@ impl Mesh {
 
     /// Removes a link that has ended, and carries on with the peer's other link if there is one.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
-        let peer = self.link(slot).peer;
+        let Link { peer, has_worked: had_worked, .. } = *self.link(slot);
         self.remove(slot);
         let pair = self.peers[&peer];
         if slot == pair.main || !matches!(error, Error::Closed) {
-            self.fail(Failure { peer: Some(peer), address: None, error });
+            self.fail(Failure { peer: Some(peer), address: None, error, had_worked });
         }
         match pair.slots().find(|&left| left != slot) {
             Some(left) if !self.link(left).is_retiring() => {

@@ -1,0 +1,38 @@
+//! Every incarnation has the first one's stack canary.
+//!
+//! Functions leave copies of it on the stack, where uninitialised arrays pick them up and programs send them.
+//! A checkpoint brings the canary back. A rank that starts from nothing has been given a new one by the kernel.
+
+use crate::Session;
+use crate::session::Question;
+use std::arch::asm;
+use std::ops::Range;
+
+/// The main thread's stack, as far as it has ever grown.
+pub fn main_stack() -> Option<Range<usize>> {
+    let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
+    let (start, rest) = maps.lines().find(|line| line.ends_with("[stack]"))?.split_once('-')?;
+    let address = |text| usize::from_str_radix(text, 16).ok();
+    Some(address(start)?..address(rest.split(' ').next()?)?)
+}
+
+impl Session<'_> {
+    /// The process must have one thread, which must be running on the library's stack.
+    pub fn learn_canary(&mut self) {
+        let own: usize;
+        // SAFETY: the x86-64 ABI keeps the canary at this offset of the thread's control block.
+        unsafe { asm!("mov {}, fs:0x28", out(reg) own, options(nostack, readonly, preserves_flags)) };
+        let first = self.remember(Question::about(libc::SYS_arch_prctl, 0), |_| own);
+        let Some(stack) = main_stack().filter(|_| first != own) else { return };
+        // SAFETY: the stack is mapped, and nothing runs on it now. Each function there that will compare its
+        // copy with the canary finds both changed. Another word has 56 random bits to match by chance.
+        unsafe {
+            for word in stack.step_by(size_of::<usize>()).map(|address| address as *mut usize) {
+                if word.read_volatile() == own {
+                    word.write_volatile(first);
+                }
+            }
+            asm!("mov fs:0x28, {}", in(reg) first, options(nostack, preserves_flags));
+        }
+    }
+}
