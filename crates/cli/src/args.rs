@@ -130,8 +130,8 @@ pub struct JobOptions {
     pub protection: bool,
     /// `ahead` forecasts receipts, so that sends seldom wait for them. `after` is for measuring that gain
     #[arg(long, value_name = "WHEN", default_value = "after",
-          value_parser = PossibleValuesParser::new(["ahead", "after", "posted", "unforced", "causal"]).map(|word| match &*word {
-              "ahead" => Timing::Ahead, "after" => Timing::After, "posted" => Timing::Posted, "causal" => Timing::Causal, _ => Timing::Unforced }))]
+          value_parser = PossibleValuesParser::new(["ahead", "after"])
+              .map(|word| if word == "ahead" { Timing::Ahead } else { Timing::After }))]
     pub receipts: Timing,
     /// How far MPI_Wtime may be from the true time in a fast loop. With 0 it is exact, and a send that
     /// follows a reading waits for the loggers

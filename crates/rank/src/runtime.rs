@@ -122,28 +122,23 @@ impl Runtime {
         let setup = link.daemon().map(|daemon| daemon.setup().clone());
         let timing =
             setup.as_ref().filter(|setup| setup.protected).map_or(Timing::After, |setup| setup.timing);
-        let mut runtime =
-            Runtime {
-                engine: Engine::new(link.place().1, UNMATCHED_LIMIT)
-                    .with_timing(if timing == Timing::Causal { Timing::After } else { timing }),
-                clock_slack: setup.as_ref().map_or(Duration::ZERO, |setup| setup.clock_slack),
-                checkpointer: Checkpointer::new(),
-                outside: Outside::new(
-                    setup.as_ref().map(|it| it.created),
-                    link.place(),
-                    setup.as_ref().is_some_and(|it| it.spans_hosts),
-                ),
-                milestones: Vec::new(),
-                has_joined: false,
-                link,
-                progress: 0,
-                misses_in_a_row: 0,
-                pid: 0,
-            };
+        let mut runtime = Runtime {
+            engine: Engine::new(link.place().1, UNMATCHED_LIMIT).with_timing(timing),
+            clock_slack: setup.as_ref().map_or(Duration::ZERO, |setup| setup.clock_slack),
+            checkpointer: Checkpointer::new(),
+            outside: Outside::new(
+                setup.as_ref().map(|it| it.created),
+                link.place(),
+                setup.as_ref().is_some_and(|it| it.spans_hosts),
+            ),
+            milestones: Vec::new(),
+            has_joined: false,
+            link,
+            progress: 0,
+            misses_in_a_row: 0,
+            pid: 0,
+        };
         runtime.begin_incarnation();
-        if timing == Timing::Causal {
-            runtime.tell(Record::Report(regrow_protocol::rank::Report::Piggyback));
-        }
         if setup.is_some_and(|setup| setup.protected) {
             runtime.session(|session| session.intercept(entrance));
         }

@@ -46,8 +46,6 @@ pub struct Saving {
     forecasts_passed: u64,
     loggers: Vec<Logger>,
     scratch: Vec<u8>,
-    /// With causal logging, how far each receiver's machine has been given the receipts.
-    pub carried: Option<std::collections::BTreeMap<MachineId, u64>>,
 }
 
 impl Saving {
@@ -62,7 +60,6 @@ impl Saving {
             saved: if life.incarnation == 0 { base } else { 0 },
             loggers: Vec::new(),
             scratch: Vec::new(),
-            carried: None,
         }
     }
 
@@ -103,30 +100,6 @@ impl Saving {
         } else if let Receipt::Forecast(_) = receipt {
             self.forecasts.push_back(self.end());
         }
-    }
-
-    /// With causal logging, sends the unsaved receipts ahead of a payload. Says whether it may then go.
-    pub fn carry(&mut self, to: crate::Destination, cx: &mut Context<impl World>) -> bool {
-        let end = self.end();
-        let (Some(carried), crate::Destination::Rank(rank)) = (&mut self.carried, to) else { return false };
-        let Some(machine) = cx.roster.placement(rank).map(|placement| placement.machine) else {
-            return false;
-        };
-        let at = carried.insert(machine, end).unwrap_or(0).max(self.saved).max(self.span.base);
-        if let Some(index) = self.loggers.iter().position(|logger| logger.machine == machine) {
-            if self.loggers[index].sent < end {
-                self.send(index, end, cx.now, cx.config.limits.batch, cx.world);
-            }
-        } else if at < end {
-            let body: Vec<u8> = self.log.range((at - self.span.base) as usize..).copied().collect();
-            let span = ReceiptSpan { base: self.saved, ..self.span };
-            cx.world.send(
-                Peer::Machine(machine),
-                &Message::Receipts { writer: self.writer, span, at, sent: cx.now },
-                &body,
-            );
-        }
-        true
     }
 
     pub fn needed(&self) -> u64 {

@@ -125,8 +125,6 @@ pub enum Report {
     /// A restarted rank has come to a point that no predecessor can have passed with its receipts saved.
     /// So it has sent again all that ever left it.
     NewGround,
-    /// From now on sends carry the unsaved receipts, and are not held.
-    Piggyback,
 }
 
 /// What the protocol needs to know of a rank's memory when it is captured.

@@ -8,8 +8,7 @@ use crate::Rank;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Expected {
     pub source: Rank,
-    /// `None` for whichever the receive's pattern forces.
-    pub sequence: Option<u64>,
+    pub sequence: u64,
     pub serial: Serial,
     /// It was forecast for this receive alone.
     pub is_guess: bool,

@@ -264,7 +264,6 @@ impl Host {
             Report::Throttle(source) => self.incoming.throttle(source, true, cx),
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
             Report::CaughtUp => self.caught_up(cx),
-            Report::Piggyback => self.saving.carried = Some(Default::default()),
             Report::NewGround => self.on_new_ground = true,
         }
     }
@@ -275,7 +274,6 @@ impl Host {
             self.saving.append(&Receipt::Printed(self.printed));
         }
         match self.log.append(to, len, cx) {
-            Ok(end) if self.saving.carry(to, cx) => _ = self.log.release(to, end),
             Ok(end) => self.hold(Held::Bytes { to, end }),
             Err(diverged) => self.halt_if(Some(diverged), cx),
         }

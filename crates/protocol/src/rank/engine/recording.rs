@@ -71,21 +71,14 @@ impl<B: Buffer> Engine<B> {
 
     /// The forecast for the receive that is about to be posted, written now if need be.
     pub(super) fn expect(&mut self, port: &mut impl Port, pattern: Pattern) -> Option<Expected> {
-        if let (Timing::Unforced, Some(source)) = (self.timing, pattern.source) {
-            return Some(Expected { source, sequence: None, serial: 0, is_guess: false });
-        }
         let receive = self.mailbox.next_receive;
-        let is_forecasting = self.retracing.is_none() && self.timing != Timing::After;
-        let looks_ahead = is_forecasting && self.timing == Timing::Ahead;
-        if looks_ahead && let Some(forecast) = self.cycles.propose(receive, self.evidence) {
+        let is_forecasting = self.retracing.is_none() && self.timing == Timing::Ahead;
+        if is_forecasting && let Some(forecast) = self.cycles.propose(receive, self.evidence) {
             self.forecast(port, forecast);
         }
         let planned = self.planned(receive);
         let Some(source) = pattern.source.filter(|_| is_forecasting) else { return planned };
-        if looks_ahead
-            && self.cycles.is_trusted(self.evidence)
-            && planned.is_some_and(|it| it.source == source)
-        {
+        if self.cycles.is_trusted(self.evidence) && planned.is_some_and(|it| it.source == source) {
             return planned;
         }
         if self.cycles.is_worth_guessing(receive) {
@@ -163,5 +156,5 @@ impl<B: Buffer> Engine<B> {
 
 fn expected(serial: Serial, forecast: &Forecast, receive: u64) -> Option<Expected> {
     let (source, sequence) = forecast.message_for(receive)?;
-    Some(Expected { source, sequence: Some(sequence), serial, is_guess: false })
+    Some(Expected { source, sequence, serial, is_guess: false })
 }

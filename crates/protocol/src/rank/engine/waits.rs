@@ -58,7 +58,7 @@ impl<B: Buffer> Engine<B> {
         };
         if in_order.is_some() {
             self.choices.made(query.requests.len());
-            if self.timing != Timing::After
+            if self.timing == Timing::Ahead
                 && let Some(forecast) = self.choices.propose(self.evidence)
             {
                 self.forecast(port, forecast);

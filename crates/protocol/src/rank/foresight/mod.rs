@@ -22,16 +22,9 @@ pub type Serial = u64;
 pub enum Timing {
     /// After what they record, so that the next send always waits for a logger.
     After,
-    /// As each receive is posted.
-    Posted,
     /// Many steps ahead where the program repeats itself, and otherwise as each receive is posted.
     #[default]
     Ahead,
-    /// Not at all where the program forces the match.
-    Unforced,
-    /// After what they record, but carried by the next sends instead of holding them. Only for measuring:
-    /// recovery does not collect what was carried, so a failure may halt the job.
-    Causal,
 }
 
 /// The forecasts of one kind that have not been used up, in order.

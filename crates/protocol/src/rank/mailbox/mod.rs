@@ -348,7 +348,7 @@ impl<B: Buffer> Mailbox<B> {
         self.deliveries += 1;
         // The order of acknowledgements comes from that of their deliveries' receipts.
         let is_foreseen = !envelope.synchronous
-            && expected.is_some_and(|it| it.source == source && it.sequence.is_none_or(|it| it == sequence));
+            && expected.is_some_and(|it| (it.source, it.sequence) == (source, sequence));
         let (context, is_replayed) = (envelope.context, !self.live);
         self.matches.push(Match {
             receive: number,

@@ -83,10 +83,10 @@ impl<B: Buffer> Mailbox<B> {
             |source| source < self.ranks() && pattern.source.is_none_or(|named| named == source);
         let expected = self.requests.expected(request).filter(|it| is_possible(it.source));
         let (source, sequence) = expected.map(|it| (it.source, it.sequence)).ok_or(Hitch::Impossible)?;
-        let forced = || Some(self.peers[source as usize].as_ref()?.unmatched[self.find(pattern)?.1].sequence);
-        match sequence.or_else(forced) {
-            Some(sequence) if self.has_arrived(source, sequence) => Ok((source, sequence, number)),
-            _ => Err(Hitch::Awaits(source)),
+        if self.has_arrived(source, sequence) {
+            Ok((source, sequence, number))
+        } else {
+            Err(Hitch::Awaits(source))
         }
     }
 
