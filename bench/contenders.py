@@ -1,173 +1,196 @@
-"""The ways of running the yardstick in the desk shape."""
+"""The ways of running a program. A contender is written as a name and any flags, such as `regrow --receipts after`."""
 
+import argparse
 import json
-import signal
+import os
+import shlex
 import socket
+import statistics
 import subprocess
 import sys
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
-from measure import Failed, measure, send
+import workloads
+from measure import Failed
+from workloads import BENCH, STATE_MIB
 
-BENCH = Path(__file__).resolve().parent
-MACHINES, RANKS_PER_MACHINE = 5, 4
-RANKS = MACHINES * RANKS_PER_MACHINE
 PYPI_MPICH = "mpich==5.0.2"
+STORES = {"disk": "/var/tmp", "tmpfs": "/dev/shm"}
+
+
+@dataclass(frozen=True)
+class Shape:
+    ranks: int = 20
+    per_machine: int = 4
+
+    @property
+    def machines(self):
+        """Regrow needs five for k = 3, even if some have no ranks."""
+        return max(5, self.ranks // self.per_machine)
+
+
+def add_settings(parser):
+    """What the whole race may be given, and any one contender too."""
+    add = parser.add_argument
+    add("--build", type=Path, help="a Regrow that is built already; by default this checkout's, after `make`")
+    add("--store", help="disk, tmpfs, or a directory")
+    add("--cores", type=int, help="confine each run to this many cores")
+    add("--cores-per-machine", type=int, help="with failures: give each of Regrow's machines cores of its own")
+    add("--checkpoint-every", type=int, metavar="SECONDS")
 
 
 class Contender:
-    compiler = "mpicc.mpich"
-    packages = ["mpich", "libmpich-dev"]
-    plain = True  # whether its answer is one to check Regrow's against
+    mpi = "mpich"
+    plain = True  # whether its answer is one to check others against
 
-    def __init__(self, options):
-        self.options = options
-        self.tools = options.build / "bench"
-        self.halo = self.tools / f"halo-{self.compiler}"
+    def __init__(self, words, options, shape):
+        parser = argparse.ArgumentParser(allow_abbrev=False)
+        add_settings(parser)
+        self.options, self.flags = parser.parse_known_args(words, argparse.Namespace(**vars(options)))
+        self.shape = shape
+        self.cores = sorted(os.sched_getaffinity(0))[: self.options.cores]
+        self.store = STORES.get(self.options.store, self.options.store)
 
-    def prepare(self):
-        self.tools.mkdir(parents=True, exist_ok=True)
-        subprocess.run([BENCH.parent / "scripts/install-packages", "gcc", *self.packages], check=True)
-        subprocess.run([self.compiler, "-O2", BENCH / "halo.c", "-o", self.halo], check=True)
+    def prepare(self, program):
+        return workloads.build(program, self.mpi, self.options.tools)
 
-    def run(self, args, scratch, stderr):
-        """Returns the measurement, and any figures that only this contender has."""
-        return measure(self.commands([self.halo, *args], scratch), stderr, self.options.timeout), {}
+    def figures(self, run):
+        """What only this contender can say about a run that has ended."""
+        return {}
 
 
 class MpichSharedMemory(Contender):
     """No network at all: the limit."""
 
     def commands(self, program, scratch):
-        return [["mpiexec.mpich", "-n", str(RANKS), *program]]
+        return [["mpiexec.mpich", "-n", self.shape.ranks, *self.flags, *program]]
 
 
 class Mpich(Contender):
     """Shared memory within each machine, and TCP between them. Debian's MPICH cannot do that reliably."""
 
-    packages = [*Contender.packages, "python3-venv"]
-
-    def prepare(self):
-        super().prepare()
-        venv = self.tools / PYPI_MPICH.replace("==", "-")
+    def prepare(self, program):
+        venv = self.options.tools / PYPI_MPICH.replace("==", "-")
         self.libraries = venv / "lib"
         debian_name = self.libraries / "libmpich.so.12"
         if not debian_name.exists():
-            subprocess.run([sys.executable, "-m", "venv", venv], check=True)
-            pip = [venv / "bin/pip", "--quiet", "--disable-pip-version-check"]
-            subprocess.run([*pip, "install", PYPI_MPICH], check=True)
+            install_from_pypi(venv, PYPI_MPICH)
             debian_name.symlink_to("libmpi.so.12")
+        return super().prepare(program)
 
     def commands(self, program, scratch):
         with socket.create_server(("", 0)) as probe:
             port = probe.getsockname()[1]
         settings = ["MPIR_CVAR_CH4_NETMOD=ofi", "FI_PROVIDER=tcp", "FI_TCP_IFACE=lo"]
-        settings += [f"LD_LIBRARY_PATH={self.libraries}", f"PMI_PORT=127.0.0.1:{port}"]
-        yield [sys.executable, BENCH / "pmi-rendezvous", str(port), str(RANKS), str(RANKS_PER_MACHINE)]
+        settings += [f"LD_LIBRARY_PATH={self.libraries}", f"PMI_PORT=127.0.0.1:{port}", *self.flags]
+        yield [sys.executable, BENCH / "pmi-rendezvous", port, self.shape.ranks, self.shape.per_machine]
         # A probing connection would count as a rank that has left, so this reads the table of sockets.
         deadline = time.monotonic() + 30
         while f":{port:04X} 00000000:0000 0A" not in Path("/proc/net/tcp").read_text():
             if time.monotonic() > deadline:
                 raise Failed("pmi-rendezvous did not start")
             time.sleep(0.005)
-        for rank in range(RANKS):
+        for rank in range(self.shape.ranks):
             yield ["env", *settings, f"PMI_ID={rank}", *program]
 
 
 class OpenMpi(Contender):
-    """TCP between all ranks."""
+    """TCP between all ranks, unless there is only one machine."""
 
-    compiler = "mpicc.openmpi"
-    packages = ["openmpi-bin", "libopenmpi-dev"]
+    mpi = "openmpi"
 
     def commands(self, program, scratch):
-        launch = "--allow-run-as-root --use-hwthread-cpus --bind-to none"
-        tcp = "--mca pml ob1 --mca btl tcp,self --mca btl_tcp_if_include lo"
-        return [["mpiexec.openmpi", *launch.split(), *tcp.split(), "-n", str(RANKS), *program]]
+        launch = "--allow-run-as-root --use-hwthread-cpus --bind-to none --mca odls_base_sigkill_timeout 0"
+        medium = "vader" if self.shape.ranks == self.shape.per_machine else "tcp"
+        network = f"--mca pml ob1 --mca btl {medium},self --mca btl_tcp_if_include lo"
+        return [["mpiexec.openmpi", *launch.split(), *network.split(), "-n", self.shape.ranks, *self.flags, *program]]
+
+
+class Rival(OpenMpi):
+    """Open MPI, and a yardstick that takes its own checkpoints to memory."""
+
+    plain = False
+
+    def prepare(self, program):
+        if program != "halo":
+            sys.exit("The rival has checkpoint code only for the `named` workload.")
+        self.store = STORES["tmpfs"]
+        return super().prepare("rival")
+
+    def commands(self, program, scratch):
+        (scratch / "store").mkdir(exist_ok=True)
+        own = ["-d", scratch / "store", "-n", self.shape.per_machine, "-e", self.options.checkpoint_every]
+        return super().commands([*program, *own], scratch)
+
+    def figures(self, run):
+        return {"checkpoints": len(run.printed("checkpoint"))}
 
 
 class Regrow(Contender):
+    """Flags that are not the harness's go to `regrow run`, and any NAME=VALUE before them to its environment."""
+
     plain = False
-    flags = []
+
+    @property
+    def regrow(self):
+        return self.options.build.resolve() / "bin/regrow"
 
     def commands(self, program, scratch):
-        shape = f"-n {RANKS} --machines {MACHINES} --checkpoint-every {self.options.checkpoint_every}s"
+        count = next((n for n, word in enumerate(self.flags) if word.startswith("-")), len(self.flags))
+        shape = ["-n", self.shape.ranks, "--machines", self.shape.machines, "--slots", self.shape.per_machine]
         places = ["--job", scratch / "job", "--store", scratch / "store"]
-        return [[self.options.build / "bin/regrow", "run", *shape.split(), *places, *self.flags, "--", *program]]
+        run = [self.regrow, "run", *shape, *places, "--checkpoint-every", f"{self.options.checkpoint_every}s"]
+        return [["env", *self.flags[:count], *run, *self.flags[count:], "--", *program]]
 
-    def status(self, scratch):
-        command = [self.options.build / "bin/regrow", "status", scratch / "job", "--json"]
-        answer = subprocess.run(command, capture_output=True)
+    def ask(self, question, run):
+        answer = subprocess.run([self.regrow, question, run.scratch / "job", "--json"], capture_output=True)
         return json.loads(answer.stdout) if answer.returncode == 0 else None
 
-    def restarted_and_checkpoints(self, scratch):
-        ranks = self.status(scratch)["ranks"]
-        return [rank["rank"] for rank in ranks if rank["incarnation"]], min(rank["checkpoints"] for rank in ranks)
-
-    def run(self, args, scratch, stderr):
-        measurement, _ = super().run(args, scratch, stderr)
-        restarted, checkpoints = self.restarted_and_checkpoints(scratch)
-        if restarted:
+    def figures(self, run):
+        status = self.ask("status", run)
+        ranks, machines = status["ranks"], status["machines"]
+        if restarted := [rank["rank"] for rank in ranks if rank["incarnation"]]:
             raise Failed(f"ranks {restarted} were restarted, with no fault")
-        return measurement, {"checkpoints": checkpoints}
+        mib = {kind: size / 2**20 / len(ranks) for kind, size in run.peak_memory.items()}
+        figures = {"checkpoints": min(rank["checkpoints"] for rank in ranks)}
+        if mib:
+            figures.update(extra_mib=mib["all"] - STATE_MIB, private_mib=mib["private"] - STATE_MIB)
+            figures.update(log_mib=mib.get("shared", 0), staging_mib=mib.get("staging", 0))
+        # Builds from before these counters are measured too.
+        if payload := sum(rank.get("payload_bytes", 0) for rank in ranks):
+            for kind in ("receipts", "notices", "tails", "images"):
+                figures[f"{kind}_pc"] = 100 * sum(machine["sent"][kind] for machine in machines) / payload
+        if paused := [rank["pauses"] for rank in ranks if rank.get("pauses", {}).get("count")]:
+            figures["pause_ms"] = statistics.mean(pauses["total_us"] / pauses["count"] for pauses in paused) / 1000
+            figures["pause_max_ms"] = max(pauses["longest_us"] for pauses in paused) / 1000
+        return figures
 
 
-class RegrowUnprotected(Regrow):
-    flags = ["--protection", "off"]
-
-
-class RegrowKilled(Regrow):
-    """A machine crashes half an interval after a checkpoint, which leaves the average amount to replay."""
-
-    flags = ["--spares", "1"]
-    victim = "m2"
-    signals = [signal.SIGSTOP, signal.SIGKILL]
-
-    def run(self, args, scratch, stderr):
-        fault = {}
-
-        def wait_for(ended, condition):
-            while not ended.wait(0.25):
-                if (status := self.status(scratch)) and status["ranks"] and condition(status):
-                    return status
-
-        def inject(ended):
-            status = wait_for(ended, lambda status: all(rank["checkpoints"] for rank in status["ranks"]))
-            if ended.wait(self.options.checkpoint_every / 2):
-                return
-            ranks = [rank for rank in status["ranks"] if rank["machine"] == self.victim]
-            daemons = [machine for machine in status["machines"] if machine["name"] == self.victim]
-            pids = [process["pid"] for process in daemons + ranks]
-            fault.update(ranks=[rank["rank"] for rank in ranks], at=time.monotonic())
-            for number in self.signals:
-                send(pids, number)
-            if signal.SIGKILL not in self.signals:
-                wait_for(ended, lambda status: all(status["ranks"][rank]["incarnation"] for rank in fault["ranks"]))
-                send(pids, signal.SIGKILL)
-
-        commands = self.commands([self.halo, *args, "-p", "20"], scratch)
-        measurement = measure(commands, stderr, self.options.timeout, inject)
-        if not fault:
-            raise Failed("it ended before the fault was due. Raise --steps, or lower --checkpoint-every")
-        restarted, checkpoints = self.restarted_and_checkpoints(scratch)
-        if restarted != fault["ranks"]:
-            raise Failed(f"the fault hit ranks {fault['ranks']}, but ranks {restarted} were restarted")
-        return measurement, {"checkpoints": checkpoints, "stall_seconds": measurement.stall_at(fault["at"])}
-
-
-class RegrowSilent(RegrowKilled):
-    """The machine stops with its connections open, as one that loses power does, so it must be timed out."""
-
-    signals = [signal.SIGSTOP]
-
-
+# Each name's class, and the flags that it stands for.
 CONTENDERS = {
-    "regrow": Regrow,
-    "regrow-off": RegrowUnprotected,
-    "mpich": Mpich,
-    "openmpi": OpenMpi,
-    "mpich-shm": MpichSharedMemory,
-    "regrow-killed": RegrowKilled,
-    "regrow-silent": RegrowSilent,
+    "regrow": (Regrow, ""),
+    "regrow-off": (Regrow, "--protection off"),
+    "baseline": (Regrow, "--build {baseline_build}"),
+    "mpich": (Mpich, ""),
+    "openmpi": (OpenMpi, ""),
+    "mpich-shm": (MpichSharedMemory, ""),
+    "rival": (Rival, ""),
 }
+
+
+def contender(written, options, shape=Shape()):
+    name, *words = shlex.split(written)
+    if name not in CONTENDERS:
+        sys.exit(f"There is no contender `{name}`. There are: {', '.join(CONTENDERS)}.")
+    if name == "baseline" and not options.baseline_build:
+        sys.exit("`baseline` needs --baseline-build DIR, a build of the commit in bench/BASELINE.")
+    kind, flags = CONTENDERS[name]
+    return kind([word.format(**vars(options)) for word in flags.split()] + words, options, shape)
+
+
+def install_from_pypi(venv, package):
+    workloads.install("python3-venv")
+    subprocess.run([sys.executable, "-m", "venv", venv], check=True)
+    subprocess.run([venv / "bin/pip", "--quiet", "--disable-pip-version-check", "install", package], check=True)

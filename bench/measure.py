@@ -5,12 +5,12 @@ import ctypes
 import os
 import resource
 import signal
-import statistics
 import subprocess
 import threading
 import time
-from dataclasses import dataclass
-from pathlib import Path
+from collections import Counter
+
+import processes
 
 PR_SET_CHILD_SUBREAPER = 36
 
@@ -19,57 +19,88 @@ class Failed(Exception):
     """A run that gave no figure worth reporting."""
 
 
-@dataclass
-class Measurement:
-    seconds: float
-    cpu_seconds: float
-    peak_memory: int
-    lines: list[tuple[float, str]]  # each line of stdout, with the time at which it arrived
+class Run:
+    """All the processes of one run. Whatever is left of them as the `with` block ends is killed."""
+
+    def __init__(self, scratch, cores, timeout):
+        self.scratch, self.cores, self.timeout = scratch, cores, timeout
+        self.lines = []  # each line of stdout, with the time at which it arrived
+        self.peak_memory = Counter()  # by kind, and `all`
+        self.launched = []
+        self.seconds = self.cpu_seconds = None
+
+    def __enter__(self):
+        # Orphans become our children rather than init's, so daemons can be found and their CPU time is ours.
+        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        self._stderr = open(self.scratch / "stderr", "w")
+        reading, self._stdout = os.pipe()
+        self._ended = threading.Event()
+        self._threads = [threading.Thread(target=self._read, args=[reading]), threading.Thread(target=self._watch)]
+        self._cpu_before, self.began = _cpu_seconds(), time.time()
+        for thread in self._threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *failure):
+        self._ended.set()
+        _reap_everything(patience=10 if self.seconds else 0)
+        self.cpu_seconds = _cpu_seconds() - self._cpu_before
+        os.close(self._stdout)
+        for thread in self._threads:
+            thread.join()
+        self._stderr.close()
+
+    def start(self, command, cores=None):
+        confined = ["taskset", "--cpu-list", ",".join(map(str, cores or self.cores)), *map(str, command)]
+        streams = {"stdin": subprocess.DEVNULL, "stdout": self._stdout, "stderr": self._stderr}
+        return subprocess.Popen(confined, cwd=self.scratch, **streams)
+
+    def launch(self, commands):
+        """These are the processes that `finish` waits for."""
+        self.launched = [self.start(command) for command in commands]
+
+    def finish(self):
+        for process in self.launched:
+            if code := process.wait():
+                raise self._failure(code)
+        self.seconds = time.time() - self.began
+
+    def until(self, condition, pause=0.01):
+        """Waits for `condition` to give something, and returns that. The run must not end first."""
+        while not (outcome := condition()):
+            if (code := self.launched[0].poll()) is not None:
+                raise self._failure(code)
+            time.sleep(pause)
+        return outcome
+
+    def printed(self, word):
+        """The time and the other words of each line that starts with `word`."""
+        return [(when, line.split()[1:]) for when, line in self.lines[:] if line.startswith(word + " ")]
 
     def line(self, word):
-        found = [line for _, line in self.lines if line.startswith(word + " ")]
-        if len(found) != 1:
+        if len(found := self.printed(word)) != 1:
             raise Failed(f"it printed {len(found)} {word} lines")
-        return found[0]
+        return found[0][1]
 
-    def stall_at(self, fault):
-        """How much longer than usual the progress lines paused at the time `fault`.
+    def fields(self, word):
+        return {key: float(value) for key, value in (field.split("=") for field in self.line(word))}
 
-        Lines that were on their way still arrive just after it, so the pause may begin a little later.
-        """
-        times = [when for when, line in self.lines if line.startswith("step ")]
-        gaps = list(zip(times, times[1:]))
-        pauses = [end - start for start, end in gaps if end > fault and start < fault + 1]
-        if not pauses:
-            raise Failed("it had taken its last step before the fault. Raise --steps")
-        return max(pauses) - statistics.median(end - start for start, end in gaps)
+    def _failure(self, code):
+        is_late = time.time() - self.began >= self.timeout
+        return Failed(f"it took longer than {self.timeout} s" if is_late else f"it ended with code {code}")
 
+    def _read(self, reading):
+        with open(reading, errors="replace") as output:
+            for line in output:
+                self.lines.append((time.time(), line.rstrip("\n")))
 
-def descendants():
-    children = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError, IndexError):
-            parent = int(stat.read_text().rpartition(") ")[2].split()[1])
-            children.setdefault(parent, []).append(int(stat.parent.name))
-    found = [os.getpid()]
-    for pid in found:
-        found += children.get(pid, [])
-    return found[1:]
-
-
-def send(pids, number):
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
-
-
-def _memory_of(pid):
-    """Resident bytes, with each shared page divided among those that share it."""
-    with contextlib.suppress(OSError):
-        for line in Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines():
-            if line.startswith("Pss:"):
-                return int(line.split()[1]) * 1024
-    return 0
+    def _watch(self):
+        while not self._ended.wait(0.5):
+            everyone = processes.descendants()
+            memory = processes.memory(everyone)
+            self.peak_memory |= memory + Counter(all=memory.total())
+            if time.time() - self.began >= self.timeout:
+                processes.send(everyone, signal.SIGKILL)
 
 
 def _reap_everything(patience):
@@ -78,7 +109,7 @@ def _reap_everything(patience):
     with contextlib.suppress(ChildProcessError):
         while True:
             if time.monotonic() >= deadline:
-                send(descendants(), signal.SIGKILL)
+                processes.send(processes.descendants(), signal.SIGKILL)
             if os.waitpid(-1, os.WNOHANG) == (0, 0):
                 time.sleep(0.02)
 
@@ -86,46 +117,3 @@ def _reap_everything(patience):
 def _cpu_seconds():
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return usage.ru_utime + usage.ru_stime
-
-
-def measure(commands, stderr, timeout, meanwhile=None):
-    """Runs `commands` together. `meanwhile` runs beside them, and is given an event that is set as they end."""
-    # Orphans become our children rather than init's, so daemons can be found and their CPU time is ours.
-    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-    ended, lines, memory = threading.Event(), [], [0]
-    reading, writing = os.pipe()
-
-    def read_output():
-        with open(reading) as output:
-            lines.extend((time.monotonic(), line.rstrip("\n")) for line in output)
-
-    def sample_memory():
-        while not ended.wait(1):
-            memory.append(sum(map(_memory_of, descendants())))
-
-    reader = threading.Thread(target=read_output)
-    watchers = [threading.Thread(target=sample_memory)]
-    if meanwhile:
-        watchers.append(threading.Thread(target=meanwhile, args=[ended]))
-    for thread in [reader, *watchers]:
-        thread.start()
-
-    cpu_before, start, patience = _cpu_seconds(), time.monotonic(), 0
-    watchdog = threading.Timer(timeout, lambda: send(descendants(), signal.SIGKILL))
-    watchdog.start()
-    try:
-        streams = {"stdin": subprocess.DEVNULL, "stdout": writing, "stderr": stderr}
-        for process in [subprocess.Popen(command, **streams) for command in commands]:
-            if code := process.wait():
-                late = time.monotonic() - start >= timeout
-                raise Failed(f"it took longer than {timeout} s" if late else f"it ended with code {code}")
-        seconds, patience = time.monotonic() - start, 10
-    finally:
-        watchdog.cancel()
-        ended.set()
-        for thread in watchers:
-            thread.join()
-        _reap_everything(patience)
-        os.close(writing)
-        reader.join()
-    return Measurement(seconds, _cpu_seconds() - cpu_before, max(memory), lines)

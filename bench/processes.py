@@ -1,0 +1,79 @@
+"""What /proc says of the processes of a run. Nothing here walks a page table, which would stall the process."""
+
+import contextlib
+import os
+from collections import Counter
+from pathlib import Path
+
+
+def descendants():
+    children = {}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError, IndexError):
+            parent = int(stat.read_text().rpartition(") ")[2].split()[1])
+            children.setdefault(parent, []).append(int(stat.parent.name))
+    found = [os.getpid()]
+    for pid in found:
+        found += children.get(pid, [])
+    return found[1:]
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def _entries(pid, directory):
+    with contextlib.suppress(OSError):
+        return list(Path(f"/proc/{pid}/{directory}").iterdir())
+    return []
+
+
+def _text(path):
+    with contextlib.suppress(OSError):
+        return Path(path).read_text(errors="replace")
+    return ""
+
+
+def confine(pids, cores):
+    for pid in pids:
+        for thread in _entries(pid, "task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
+
+
+def has_ended(pid):
+    """A zombie's sockets stay open until the last of its threads has gone too."""
+    return all(") Z " in _text(thread / "stat") for thread in _entries(pid, "task"))
+
+
+def name(pid):
+    return _text(f"/proc/{pid}/comm").strip()
+
+
+def variable(pid, wanted):
+    settings = (setting.partition("=") for setting in _text(f"/proc/{pid}/environ").split("\0"))
+    return next((value for key, _, value in settings if key == wanted), None)
+
+
+def cpu_seconds(pid):
+    """Of the threads that it has now."""
+    return sum(int((_text(thread / "schedstat") or "0").split()[0]) for thread in _entries(pid, "task")) / 1e9
+
+
+def memory(pids):
+    """Bytes by kind: `private`, and the files in memory that are `staging` for checkpoints or `shared` with a daemon."""
+    sizes, files = Counter(), {}
+    for pid in pids:
+        for line in _text(f"/proc/{pid}/status").splitlines():
+            if line.startswith("RssAnon:"):
+                sizes["private"] += int(line.split()[1]) * 1024
+        for descriptor in _entries(pid, "fd"):
+            with contextlib.suppress(OSError):
+                if (target := os.readlink(descriptor)).startswith("/memfd:"):
+                    status = descriptor.stat()
+                    files[status.st_ino] = ("staging" if "staging" in target else "shared", status.st_blocks * 512)
+    for kind, size in files.values():
+        sizes[kind] += size
+    return sizes

@@ -1,0 +1,32 @@
+"""The results file. It is short enough to be copied from a terminal, and has one line for each part and contender:
+
+    named/regrow wall=21.3,21.1,21.9 cpu=512,507,520
+
+A list has one value for each run, in their order. A part that appears again replaces the earlier one, and lines of any
+other form are ignored.
+"""
+
+import re
+
+LINE = re.compile(r"([\w-]+)/([\w-]+)((?: \w+=[-\d.,]+)+)")
+
+
+def _short(value):
+    """Four figures, or three decimals."""
+    decimals = max(0, 4 - len(str(int(abs(value)))))
+    return f"{value:.{decimals}f}".rstrip("0").rstrip(".") if decimals else f"{value:.0f}"
+
+
+def lines(part, results):
+    for name, figures in results.items():
+        yield " ".join([f"{part}/{name}", *(f"{key}={','.join(map(_short, values))}" for key, values in figures.items())])
+
+
+def parse(text):
+    parts = {}
+    for part, name, fields in (match.groups() for line in text.splitlines() if (match := LINE.fullmatch(line.strip()))):
+        if name == "setting":
+            parts[part] = {}
+        figures = (field.split("=") for field in fields.split())
+        parts.setdefault(part, {})[name] = {key: list(map(float, values.split(","))) for key, values in figures}
+    return parts
