@@ -15,7 +15,7 @@ a survivor is an orphan, and has to roll back. The families differ in where a re
 
 ## Why not causal
 
-It was not built. These are the reasons, and none is a measurement of ours.
+These were the reasons, and none is a measurement of ours. Its cost without failures was [measured later](forecasts.md).
 
 - The brief's first promise is that nothing depends on a receipt that k machines have not acknowledged. Causal logging
   sends exactly such things.
@@ -35,9 +35,9 @@ It was not built. These are the reasons, and none is a measurement of ours.
 - **Missed polls are free.** A receipt says that all polls up to call *n* missed, and is made only when something is about
   to leave. The rank keeps *n* in shared memory, so that the daemon can make that receipt for a line of output.
 
-The round trip is still on the critical path of every step. A prototype on four machines measured 1.72 to 1.77 times the
-unprotected step for this design, and 0.99 to 1.01 when receipts were written ahead of delivery. That is the next thing to
-build. The first figures for the real system are in [first-figures.md](first-figures.md).
+That left the round trip on the critical path of every step. A prototype on four machines measured 1.72 to 1.77 times the
+unprotected step for this design, and 0.99 to 1.01 when receipts were written ahead of delivery. [Forecasts](forecasts.md) now
+do that. The figures from before them are in [first-figures.md](first-figures.md).
 
 ## What a receipt is
 

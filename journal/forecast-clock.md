@@ -1,0 +1,42 @@
+# `MPI_Wtime` in a fast loop
+
+**Decision:** in a loop that repeats quickly, `MPI_Wtime` shows each real interval a few steps late, and stays within 10 ms of
+the true time. `--clock-slack 0` makes it exact. The code is `crates/protocol/src/rank/foresight/clock.rs`.
+
+## The problem
+
+The yardstick, like many models, reads `MPI_Wtime` at the end of a step and sends at the start of the next. A reading is a
+receipt, so that send waits for the loggers however well deliveries are [forecast](forecasts.md). Regrow cannot know that the
+send does not depend on it, and in a model that balances its load it does.
+
+With exact readings the yardstick made 2431, 2576 and 2641 steps a second, and with forecast ones 2865, 3071 and 3407, in the
+same three runs. On a network with a longer round trip the difference is larger.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Do not hold sends for readings, and let digests catch a replay that differs | a program that sends its timings could halt after one failure. That weakens a promise |
+| Carry readings on the messages | breaks the first promise, and recovery would have to ask every receiver |
+| A clock that ticks once a millisecond | still a round trip in every fifth step, and in every step on a slow network. No step could be timed |
+| Show the latest reading that is saved | each timer in a loop would get its neighbour's interval |
+| Invent evenly spaced readings | a program's percentiles would be fiction |
+| **Show the interval that was measured a whole number of steps ago** | chosen |
+
+Only the last was built. It keeps every promise to the letter, and pays with a little of the clock's accuracy.
+
+## What the program sees
+
+- Every interval that it is shown is within a factor of two, plus 5 us, of the true one. An outlier such as a pause is shown at
+  once, exactly, and costs one receipt.
+- The clock is within the slack of the true time, and never runs backwards.
+- The lag is the one, of about 5 ms, that would best have predicted the last 64 readings. So each timer of a loop gets its own
+  intervals, and its total is right to 0.2% in the unit test.
+- Readings are exact in a loop that takes over half the slack for each, one that is irregular, one that sends nothing, and any
+  process that has started a thread. There the number of readings may depend on timing, and forecasts are counted by reading.
+- Other clocks, such as `clock_gettime` and Fortran's `system_clock`, are always exact, and so cost a round trip.
+
+What is lost is the link between one short interval and the step that it is shown in.
+
+The benchmarks do not trust this clock, and time steps by `rdtsc`. In one run on a shared computer the two gave 2.965 and
+2.966 s in all, a median of 454 and 450 us, and a 99th percentile of 2,740 and 2,743 us.

@@ -1,0 +1,101 @@
+# When receipts are written
+
+**Decision:** ahead, as forecasts, with a correction for each outcome that does not fit. The code is
+`crates/protocol/src/forecast.rs`, `rank/foresight`, `rank/engine/retracing.rs` and `machine/inquest.rs`.
+[The clock](forecast-clock.md) has its own entry.
+
+## The problem
+
+With receipts written after delivery, the yardstick's median step was 389 us against 212 with protection off
+([first figures](first-figures.md)). A send went from the daemon to the loggers and back before it went to its receiver, and
+the daemon made three rounds of system calls for a step instead of one.
+
+## The race
+
+Five sides were built, and all are in commit 28cddc7 as `--receipts WHEN`.
+
+| Side | What it does |
+|---|---|
+| `after` | a receipt for each outcome, which holds the next send |
+| `posted` | each named receive is forecast as it is posted. Choices and the clock are forecast as in `ahead` |
+| `ahead` | whole cycles of deliveries are forecast, and otherwise as `posted` |
+| `unforced` | no receipt at all for a receive that names its source, which bends the first promise. Choices and the clock as in `ahead` |
+| `causal` | receipts after delivery, which travel with the next sends and do not hold them. That breaks the first promise. Only a rank's own receipts were carried, and recovery did not collect them, so this is a bound on what causal logging could do |
+
+Steps a second, in each of three alternating runs, in the desk shape on a quiet 32-core virtual machine. No checkpoint falls in
+these runs. The host was busy during the first.
+
+    bench/desk openmpi regrow-off 'regrow --receipts after' 'regrow --receipts ahead' ... --workload W \
+        --steps 15000 --store tmpfs --checkpoint-every 100
+
+| | named | wildcard | waitsome | zipf | coast |
+|---|---|---|---|---|---|
+| Open MPI | 3371 3631 3838 | 3716 3758 3981 | 3672 3705 3899 | 1844 1903 1614 | 2615 2498 2637 |
+| protection off | 3631 3812 4055 | 3888 4178 3983 | 3696 4072 3952 | 3028 3146 3193 | 2661 2909 2788 |
+| `after` | 1845 2077 2239 | 1964 2048 2193 | 1358 2088 2129 | 1739 1906 1779 | 1582 1864 1697 |
+| `posted` | 1503 2742 3034 | | | 2230 2351 2206 | |
+| **`ahead`** | 2865 3071 3407 | 3257 3382 3420 | 2880 3618 3511 | 2092 2329 2377 | 2449 2654 2585 |
+| `unforced` | 1172 3032 3488 | 2715 2813 2872 | 3113 3484 3411 | 2366 2539 2547 | 2496 2662 2721 |
+| `causal` | 2642 2662 2875 | 2777 2885 2755 | 2662 2851 2880 | 2241 2329 2200 | 2007 2131 2054 |
+| `ahead --clock-slack 0` | 2431 2576 2641 | | | | |
+
+CPU seconds for `named` in the last run: Open MPI 92, off 99, `after` 172, `posted` 131, `ahead` 118, `unforced` 115, `causal` 138.
+
+- **`ahead` is 1.5 to 1.7 times as fast as `after` on halos, and 1.2 to 1.3 times on traffic that never repeats.**
+- **Bending the promise buys nothing on halos, and 7 to 13% on Zipf traffic.** `unforced` loses on wildcards. So it is not kept
+  even as an option.
+- **Causal logging is slower than forecasts, even at its bound.** It takes the round trip off the path, but still makes, ships
+  and acknowledges a receipt for everything. On one computer that work costs about as much as the waiting.
+- `unforced` has almost no receipts and was still 14 to 20% slower than protection off. So what remained was not receipts, but
+  the first touch of the sender log's pages.
+
+Commit 6cc0193 removed the losers. `--receipts after` stays, as the measure of the gain.
+
+## What is forecast
+
+| Outcome | Forecast | If it does not fit |
+|---|---|---|
+| deliveries that repeat | a cycle of (source, sequence number, stride), for up to 16,384 receives | a `Delivery` receipt |
+| any other named receive | its source's next message, written as it is posted | the same |
+| `Waitany`, `Waitsome` | the first request, or all of them. The rank waits up to 2 ms for that | a `Decided` receipt |
+| `MPI_Wtime` | [the intervals of a few steps ago](forecast-clock.md) | the same |
+
+Polls, probes, cancels, synchronous sends, files and other clocks always get a receipt afterwards. A wildcard receive is never
+made to wait for its forecast, so one that really races is corrected each time; its receipt then travels during the
+computation that follows.
+
+Cycles are found as a compressor finds matches, which learns a reduction in every hundredth step as well as the halo. The first
+version took the longest match. After each reduction that was the end of the previous run of halos, so it forecast another
+reduction at once, over and over: 722 misses in the unit test, against under 80 once a match that overlaps itself counted for its
+whole loop.
+
+`Waitany` is chosen only in a program that has been completing all its requests before it sends again. A master that answers
+each worker is never kept waiting.
+
+A message that had already come used to be matched as its receive was posted, and its receipt then held the sends just behind.
+The match is now put off until the program waits.
+
+## How far were the forecasts true?
+
+A restarted rank has forecasts, and no record of how many came true. Anything that fitted them may have left the rank, or may
+still be leaving a predecessor that was wrongly declared dead. To stop following them too early makes orphans. To follow one
+that never came true waits for ever.
+
+| Option | Verdict |
+|---|---|
+| Forecast only forced matches, and let replay match freely | no help for wildcards. It is not even safe: a free match of a synchronous send puts its acknowledgement at another place in the stream |
+| Ask receivers how much they have | there is no list of them, and they may be dead too |
+| Give up after a timeout | a slow sender would make an orphan |
+| **Follow them until it is proved that no predecessor can have** | chosen |
+
+The proof is usually local: the program asks for something that has no forecast, or the message has come and MPI's rules forbid
+the match. Otherwise the daemon asks the *sender* whether it has written more. A sender that is itself waiting on a forecast
+passes the question on, and a question that comes round to its asker shows that all on the way wait in vain. In a halo code
+none of this is needed: the rank follows its forecasts into the present, and goes on.
+
+Forecast deliveries have no place among the receipts, so replay makes each only when it is needed. A later match may need an
+earlier one first, by MPI's rule that messages do not overtake. `Mailbox::in_the_way` finds those.
+
+A glance at a clock does not end the retracing. Replay may add glances, so one proves nothing about the predecessor.
+
+[The simulator](simulator.md) and [the model](model-checking.md) test all this with wild forecasts as well as real ones.
