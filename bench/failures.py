@@ -10,7 +10,7 @@ import time
 import processes
 from contenders import Regrow, Rival, contender
 from measure import Failed, Run
-from race import run_once, say, scratch_for
+from race import add_run, run_once, say, scratch_for
 from workloads import WORKLOADS
 
 # A silent machine stops with its connections open, as one that loses power does, so it must be timed out.
@@ -152,7 +152,7 @@ def _pid(process):
 def suffer(entrant, fault_name, moments, workload):
     """Returns the figures of each failure, and the last step that was reached, with its digest."""
     command = [entrant.prepare(workload.program), *workload.arguments(10**12), "-p", STEPS_PER_LINE]
-    figures, dice = {}, random.Random(0)
+    failures, dice = [], random.Random(0)
     with scratch_for(entrant) as scratch, Run(scratch, entrant.cores, entrant.options.timeout) as run:
         progress = Progress(run)
         target = {Regrow: RegrowTarget, Rival: RivalTarget}[type(entrant)](entrant, run, command)
@@ -172,9 +172,8 @@ def suffer(entrant, fault_name, moments, workload):
             times |= {"replay": resumed - restored, "original": fault - began}
             times["step_after_us"] = statistics.median(b - a for a, b in zip(after, after[1:])) / STEPS_PER_LINE * 1e6
             say(" ".join(f"{key}={value:.2f}" for key, value in times.items()))
-            for key, value in times.items():
-                figures.setdefault(key, []).append(value)
-    return figures, (progress.steps[-1], progress.digests[-1])
+            failures.append(times)
+    return failures, (progress.steps[-1], progress.digests[-1])
 
 
 def check(reached, workload, options):
@@ -187,8 +186,14 @@ def check(reached, workload, options):
             raise Failed(f"WRONG ANSWER: step {step} had the digest {digest}, but {digests[str(step)]} under plain MPI.")
 
 
-def stalls(trials, moments, options, workload=WORKLOADS["named"]):
-    """`trials` gives each name a contender and a fault. All are struck at the same moments."""
-    outcomes = {name: suffer(contender(who, options), fault, moments, workload) for name, (who, fault) in trials.items()}
-    check([reached for _, reached in outcomes.values()], workload, options)
-    return {name: figures for name, (figures, _) in outcomes.items()}
+def stalls(trials, runs, options, workload=WORKLOADS["named"]):
+    """`trials` gives each name a contender and a fault. They take turns, and `runs` has the moments for each turn."""
+    results, reached = {name: {} for name in trials}, []
+    for moments in runs:
+        for name, (who, fault) in trials.items():
+            failures, end = suffer(contender(who, options), fault, moments, workload)
+            reached.append(end)
+            for figures in failures:
+                add_run(results[name], figures)
+    check(reached, workload, options)
+    return results

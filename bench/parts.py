@@ -8,7 +8,7 @@ import failures
 import processes
 from contenders import Shape, contender
 from race import race, run_once, trial
-from workloads import WORKLOADS
+from workloads import STATE_MIB, WORKLOADS, Workload
 
 PEERS = ["openmpi", "mpich"]
 SIZES = [8, 64, 1 << 10, 8 << 10, 64 << 10, 256 << 10, 1 << 20]
@@ -107,10 +107,11 @@ def cores(options):
     waiting = race(entrants, "waiting", [], 1, read=lambda run: {}, meanwhile=_cores_while_waiting)
     results = {name: {key: figures[key] for key in ("rank_pc", "daemon_pc")} for name, figures in waiting.items()}
 
-    # The daemons are confined to the same three cores.
-    crowded, workload, length = Shape(24, 4), WORKLOADS["named"], options.steps or 8000
+    # The daemons are confined to the same three cores, and each core has the state of one rank of the other runs.
+    crowded, workload, length = Shape(24, 4), Workload("halo", f"-w 40000 -m {STATE_MIB // 8}"), options.steps or 6000
     entrants = _entrants(options, {"crowded": "regrow --cores 3"}, crowded)
-    results |= race(entrants, workload.program, [*workload.arguments(length), "-p", 10], 1, read=_steadiness)
+    run = race(entrants, workload.program, [*workload.arguments(length), "-p", 10], 1, read=_steadiness)["crowded"]
+    results["crowded"] = {key: run[key] for key in ("wall", "cpu", "p50", "p99", "max_ms", "worst_second_pc", "checkpoints")}
 
     _, copy = run_once(contender("mpich-shm", options), "copy", [], lambda run: run.fields("COPY"))
     return {"setting": {"length": [length]}, "copy": {key: [value] for key, value in copy.items()}} | results
@@ -122,7 +123,7 @@ def _stalls(options, trials, count):
         name: (f"{who} {options_there} {options.flags if who == 'regrow' else ''}", fault)
         for name, (who, fault) in trials.items()
     }
-    return {"setting": {"every": [STALL_INTERVAL]}} | failures.stalls(trials, failures.phases(count), options)
+    return {"setting": {"every": [STALL_INTERVAL]}} | failures.stalls(trials, [failures.phases(count)], options)
 
 
 def stall(options):

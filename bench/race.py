@@ -70,6 +70,11 @@ def run_once(entrant, program, arguments, read=timing, meanwhile=None):
         return [" ".join(words) for _, words in run.printed("RESULT")], read(run) | figures | entrant.figures(run)
 
 
+def add_run(runs, figures):
+    for key, value in figures.items():
+        runs.setdefault(key, []).append(value)
+
+
 def race(entrants, program, arguments, repeats, **how):
     """Returns, for each contender's name, each figure's values in the order of the runs."""
     # Plain MPI goes first, so that a wrong answer is caught as soon as it is given.
@@ -87,8 +92,7 @@ def race(entrants, program, arguments, repeats, **how):
         if answer != expected:
             raise Failed(f"WRONG ANSWER: {name} printed {answer}, but plain MPI printed {expected}.")
         say(f"{name}: {figures['wall']:.2f} s" if "wall" in figures else name)
-        for key, value in figures.items():
-            results[name].setdefault(key, []).append(value)
+        add_run(results[name], figures)
     return results
 
 
