@@ -70,7 +70,7 @@ impl Courtesy {
     pub fn new() -> Courtesy {
         Courtesy {
             share: SHARE.with(|share| share.get().cloned()),
-            turn_began: clock(ClockId::ThreadCPUTime),
+            turn_began: cpu_time(),
             lost_by_offering: Duration::ZERO,
         }
     }
@@ -78,7 +78,7 @@ impl Courtesy {
     /// Call between blocks, with no lock held.
     pub fn give_way(&mut self, bytes_done: u64) {
         let Some(share) = &self.share else { return };
-        let used = clock(ClockId::ThreadCPUTime) - self.turn_began;
+        let used = cpu_time() - self.turn_began;
         if used >= TURN {
             self.turn_began += used;
             thread::sleep(share.book(used));
@@ -88,6 +88,11 @@ impl Courtesy {
             self.lost_by_offering += clock(ClockId::Monotonic) - since;
         }
     }
+}
+
+/// Of the calling thread.
+pub fn cpu_time() -> Duration {
+    clock(ClockId::ThreadCPUTime)
 }
 
 fn clock(id: ClockId) -> Duration {

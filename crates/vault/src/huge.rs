@@ -3,14 +3,22 @@
 //! With small pages, most of the cost of such a file is the kernel's bookkeeping for each. Few machines
 //! give tmpfs huge pages unasked, but since Linux 6.1 a process may ask, with `MADV_COLLAPSE`.
 
+use crate::courtesy::cpu_time;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 use std::fs::File;
 use std::io;
 use std::ptr::null_mut;
+use std::time::Duration;
 
 pub const HUGE: u64 = 2 << 20;
+
+/// What the same memory costs in small pages. A huge one costs many times that if memory has to be
+/// compacted for it, or if a virtual machine has given its free huge pages back to its host.
+const FAIR_COST: Duration = Duration::from_millis(1);
+/// How far huge pages may run over their fair cost, before the rest of the file goes without.
+const ALLOWANCE: Duration = Duration::from_millis(8);
 
 /// The start of a file, mapped where huge pages fit. The file need not be that long yet.
 pub struct Mapped<'a> {
@@ -20,6 +28,8 @@ pub struct Mapped<'a> {
     reservation: *mut u8,
     /// The page that `prepare` last succeeded for.
     prepared: Option<u64>,
+    /// `None` once huge pages have proved too dear, or not to be had.
+    allowance: Option<Duration>,
 }
 
 impl<'a> Mapped<'a> {
@@ -30,7 +40,8 @@ impl<'a> Mapped<'a> {
         let reservation = unsafe {
             mmap_anonymous(null_mut(), (len + HUGE) as usize, ProtFlags::empty(), MapFlags::PRIVATE)?
         };
-        let mapped = Mapped { file, len, reservation: reservation.cast(), prepared: None };
+        let mapped =
+            Mapped { file, len, reservation: reservation.cast(), prepared: None, allowance: Some(ALLOWANCE) };
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: this replaces only a part of the reservation.
         unsafe { mmap(mapped.address(0).cast(), len as usize, access, flags, file, 0)? };
@@ -38,11 +49,18 @@ impl<'a> Mapped<'a> {
     }
 
     /// Backs the page at `offset` with a huge one if it can, and changes no byte that the file has.
-    pub fn make_huge(&self, offset: u64) -> bool {
-        // The kernel wants the file to reach the page's end, and one small page to be there.
-        offset < self.len
-            && fallocate(self.file, FallocateFlags::empty(), offset + HUGE - 1, 1).is_ok()
-            && self.advise(offset, libc::MADV_COLLAPSE)
+    pub fn make_huge(&mut self, offset: u64) -> bool {
+        let Some(allowance) = self.allowance.filter(|_| offset < self.len) else { return false };
+        let since = cpu_time();
+        let is_huge = self.reach_past(offset) && self.advise(offset, libc::MADV_COLLAPSE);
+        self.allowance =
+            (allowance + FAIR_COST).min(ALLOWANCE).checked_sub(cpu_time() - since).filter(|_| is_huge);
+        is_huge
+    }
+
+    /// Makes the file reach the end of the huge page at `offset`, with at least one small page in it.
+    pub fn reach_past(&self, offset: u64) -> bool {
+        fallocate(self.file, FallocateFlags::empty(), offset + HUGE - 1, 1).is_ok()
     }
 
     /// Makes sure that the page at `offset` exists, whole or in small ones, so that writing cannot fault.

@@ -13,7 +13,7 @@ pub fn warm(file: &File, len: u64, is_wanted: impl Fn() -> bool) -> io::Result<(
         if file.metadata()?.len() != offset || !is_wanted() {
             break;
         }
-        if !mapped.make_huge(offset) {
+        if !mapped.make_huge(offset) && mapped.reach_past(offset) {
             mapped.prepare(offset);
         }
         courtesy.give_way(offset);
