@@ -1,6 +1,6 @@
 //! Other programs that a rank starts after `MPI_Init`. They belong to the world outside, so replay does not
 //! run them. It is given what the rank learnt from them: the process id, what came through a pipe (`pipes`),
-//! how the child ended, and what it printed (`printing`).
+//! how the child ended (`waiting`), and what it printed (`printing`).
 //!
 //! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job.
 
@@ -9,6 +9,9 @@
 mod commands;
 pub mod pipes;
 mod printing;
+mod waiting;
+
+pub use waiting::wait;
 
 use crate::Session;
 use crate::files::Lent;
@@ -113,30 +116,6 @@ pub fn leave(call: Syscall) -> Option<Returned> {
     None
 }
 
-/// `wait4` and `waitid`.
-pub fn wait(call: Syscall) -> Option<Returned> {
-    if UNREAPED.load(Relaxed) == 0 || call.number == SYS_rt_sigsuspend {
-        return None;
-    }
-    if threads::is_recorded_thread() {
-        return threads::enter(Patience::Endless, |session| session.wait_for_child(call));
-    }
-    // It must not keep the rank's other threads out of MPI while it waits.
-    let is_replayed = threads::enter(Patience::Endless, |session| session.outside.children.has_replayed())?;
-    let (kind, id) = match (call.number, call.int(0)) {
-        (SYS_waitid, kind) => (kind as u32, call.int(1)),
-        (_, pid @ 1..) => (P_PID, pid),
-        _ => (P_ALL, 0),
-    };
-    let options =
-        call.int(if call.number == SYS_waitid { 3 } else { 2 }) & (WNOHANG | WUNTRACED | WCONTINUED);
-    if !is_replayed {
-        let options = (options | WEXITED | WNOWAIT) as usize;
-        Syscall { number: SYS_waitid, args: [kind as usize, id as usize, 0, options, 0, 0] }.execute();
-    }
-    threads::enter(Patience::Endless, |session| session.wait_for_child(call))
-}
-
 /// A call that takes a process id first, and returns a number. In replay that id may be a stranger's.
 pub fn address(call: Syscall) -> Option<Returned> {
     if UNREAPED.load(Relaxed) == 0 || !matches!(call.number, SYS_kill | SYS_getpgid | SYS_getsid) {
@@ -202,36 +181,6 @@ impl Session<'_> {
             self.outside.children.unreaped.insert(result as i32, child);
             UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         }
-    }
-
-    fn wait_for_child(&mut self, call: Syscall) -> Returned {
-        const INFO: usize = size_of::<siginfo_t>();
-        let is_wait4 = call.number == SYS_wait4;
-        let (status_at, usage_at) = if is_wait4 { (1, 3) } else { (2, 4) };
-        let mut filled = [0; INFO + size_of::<rusage>()];
-        let question = Question::about(call.number, call.args[0] as u32 as usize);
-        let result = self.remember_filling(question, &mut filled, |_, filled| {
-            let (status, usage) = (filled.as_mut_ptr() as usize, filled[INFO..].as_mut_ptr() as usize);
-            let result = call.with(status_at, status).with(usage_at, usage).execute();
-            (result, if result < 0 || result == 0 && is_wait4 { 0 } else { filled.len() })
-        });
-        if result < 0 || result == 0 && is_wait4 {
-            return result;
-        }
-        let (info, usage) = filled.split_first_chunk::<INFO>().expect("it has room");
-        let int = |at: usize| i32::from_ne_bytes(*info[at..].first_chunk().expect("it has room"));
-        call.output(usage_at, *usage.first_chunk::<{ size_of::<rusage>() }>().expect("it has room"));
-        let (pid, has_ended) = if is_wait4 {
-            call.output(status_at, int(0));
-            (result as i32, WIFEXITED(int(0)) || WIFSIGNALED(int(0)))
-        } else {
-            call.output(status_at, *info);
-            (int(16), matches!(int(8), CLD_EXITED | CLD_KILLED | CLD_DUMPED) && call.int(3) & WNOWAIT == 0)
-        };
-        if has_ended {
-            self.bury_child(pid);
-        }
-        result
     }
 
     fn bury_child(&mut self, pid: i32) {

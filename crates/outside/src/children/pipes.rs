@@ -161,29 +161,40 @@ fn exchange(call: Syscall, is_replayed: bool) -> Option<Returned> {
     let room = parts.iter().map(|part| part.len()).sum::<usize>().min(MOST_RECORDED);
     let mut bytes = if is_write || is_poll { parts.concat() } else { vec![0; room] };
     let question = if is_write { Question::new(SYS_write, &bytes) } else { Question::about(call.number, 0) };
-    let result = threads::enter(Patience::Endless, |session| {
-        if is_write {
-            // The child may act on what it is told.
+    if is_write {
+        // The child may act on what it is told.
+        threads::enter(Patience::Endless, |session| {
             session.settle();
-        }
-        session.remember_filling(question, &mut bytes, |session, bytes| {
-            if is_replayed {
-                session.halt_for_child();
-            }
-            let (start, len) = (bytes.as_mut_ptr() as usize, bytes.len());
-            if is_poll {
-                return (call.with(0, start).execute(), len);
-            }
-            if is_write {
+            if !is_replayed {
                 session.recorder.await_lease();
             }
-            let number = if is_write { SYS_write } else { SYS_read };
-            let result = Syscall { number, ..call.with(1, start).with(2, len) }.execute();
-            (result, if is_write { 0 } else { result.max(0) as usize })
+        })?;
+    }
+    // This may wait for long, and another thread may need a session before the child can go on.
+    let made = (!is_replayed).then(|| {
+        let (start, len) = (bytes.as_mut_ptr() as usize, bytes.len());
+        let number = if is_write { SYS_write } else { SYS_read };
+        if is_poll { call.with(0, start) } else { Syscall { number, ..call.with(1, start).with(2, len) } }
+            .execute()
+    });
+    let filled = |result: Returned, room| {
+        if is_poll {
+            room
+        } else if is_write {
+            0
+        } else {
+            result.max(0) as usize
+        }
+    };
+    let recorded = threads::enter(Patience::Endless, |session| {
+        session.remember_filling(question, &mut bytes, |session, bytes| {
+            let result = made.unwrap_or_else(|| session.halt_for_child());
+            (result, filled(result, bytes.len()))
         })
-    })?;
-    let mut rest = &bytes[..if is_poll { bytes.len() } else { result.max(0) as usize }];
-    for part in parts.iter_mut().filter(|_| !is_write) {
+    });
+    let result = recorded.or(made)?;
+    let mut rest = &bytes[..filled(result, bytes.len())];
+    for part in &mut parts {
         let (now, later) = rest.split_at(part.len().min(rest.len()));
         part[..now.len()].copy_from_slice(now);
         rest = later;
