@@ -20,6 +20,11 @@ of a script never ran. The job ended with code 0, and a warning.
 The id is known only after the call, and `posix_spawn` and `vfork` start the child on another stack or use up the caller's.
 So that one call is made in the assembly of `patch/entry.rs`, which then comes back in with the result.
 
+A wrong start: reads and waits were first made inside the session, like those of files. A thread that feeds the child from a file
+would then wait for the thread that waits for the child. They are now made outside it, and recorded afterwards.
+
+A failure during a child's life halts the job even if the child is harmless, since nothing watches it.
+
 ## Scripts
 
 A shell cannot be replayed in that way: one of its children is the rank, nobody knows beforehand which, and it reaps them in a

@@ -98,4 +98,26 @@ wait for the loggers is slow. Every file was synced as a shared one is. No netwo
 With syncs of the machine's own disk put off, at a load average of 220, an append took 160-220 us, and a line before a send
 added nothing that could be told from the noise.
 
-A restarted rank also waits 2.5 s before it first changes a file, until any lease of its predecessor has run out.
+## What a model pays
+
+    regrow run -n 4 --machines 5 --checkpoint-every 1h [--protection off] -- ./coast --cells 128 --tides 1 [--history out]
+
+Seconds, three alternating runs, on a shared computer with the files on its own disk. The history is 12 records in three netCDF files.
+
+| | Without history | With | Difference |
+|---|---|---|---|
+| Protected | 0.66-0.74 | 0.84-0.94 | 0.10-0.28 |
+| Not | 0.50 | 0.68-0.75 | 0.18-0.25 |
+
+The guess was that waiting for the loggers before each change would dominate. A timer around that wait, in three more runs, showed
+350 checks of the lease, of which 53-56 had to wait, for 3.9-6.0 ms in all: under half a millisecond a record. So nothing was
+cut. Buffering writes until their receipts are saved could gain no more than that.
+
+Claims are written only in a job of several ranks. In three runs of the appends and renames of `bench/outside.c`, an append took
+32-46 us with one rank and 47-57 us with two, and a rename 35-43 and 56-90 us. With the job directory on a network file system each
+claim is also synced. That has not been measured.
+
+A restarted rank waits until 2.5 s after its start before it first changes a file, so that any lease of its predecessor has run
+out. Replay runs meanwhile, so the wait shows only when replay is shorter than that, and never in the worst stall. Over 84
+failures it is at most 210 s in three weeks, or 0.012% (calculated). The loggers could shorten it, by saying when they last heard
+from the predecessor. That would put clocks into sealing, and was not thought worth it.
