@@ -70,7 +70,7 @@ catalogue! {
     LARGE_BOTH_CHECKPOINT =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive, Checkpoint]], &[Crash(1), Crash(0)])
             .calm(2).replicas(2, 2);
-    LARGE_ROUND = ROUND.replicas(2, 2);
+    LARGE_ROUND = Scenario { faults: &[Crash(0)], ..ROUND }.replicas(2, 2);
     LARGE_CYCLE = Scenario { faults: &[Crash(1), Crash(0)], ..CYCLE };
     LARGE_IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(1), Crash(0)], ..ROUND };
     LARGE_ROUND_ON_NEW_SET = Scenario { faults: &[Die(Bystander), Crash(0)], ..ROUND }.replicas(2, 3);

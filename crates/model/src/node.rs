@@ -67,8 +67,10 @@ impl Node {
         let never = Duration::from_secs(1 << 30);
         // A receipt takes four bytes, so a log of two is copied in two batches that split one.
         let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, ..Limits::default() };
-        limits.between_rounds = if scenario.in_rounds { Duration::ZERO } else { never };
-        (limits.short_tails, limits.busy_receiver) = (0, 0);
+        limits.between_rounds = never;
+        if scenario.in_rounds {
+            (limits.between_rounds, limits.short_tails, limits.busy_receiver) = (Duration::ZERO, 0, 0);
+        }
         let config = Config {
             me,
             replicas: scenario.k,

@@ -24,6 +24,13 @@ fn a_large_job_costs_each_machine_little() {
     );
     assert!(busiest.sent / 10 < 60);
 
+    cluster.machines.iter_mut().for_each(|slot| slot.sent_bytes = 0);
+    cluster.propose(machines - 1, Proposal::Commit { round: 1 });
+    let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.committed == 1));
+    let bytes = cluster.machines.iter().map(|slot| slot.sent_bytes).max().unwrap();
+    println!("a commit is known to all after {spread:?}, in which the busiest sends {bytes} bytes");
+    assert!(bytes < 10_000);
+
     let life = Life { rank: cluster.ranks - 1, incarnation: 0 };
     cluster.propose(machines - 1, Proposal::Crashed { life, signal: 9, progress: 0 });
     let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.has_replaced(life)));

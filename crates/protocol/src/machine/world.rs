@@ -110,7 +110,7 @@ pub struct Limits {
     pub short_tails: u64,
     /// A rank for which senders keep this much joins every round, however recent its last checkpoint.
     pub busy_receiver: u64,
-    /// The least time from one round to the next. Ranks that need a checkpoint sooner take it alone.
+    /// The least time from one round to the next. A rank that needs a checkpoint sooner may take it alone.
     pub between_rounds: Duration,
 }
 

@@ -13,6 +13,8 @@ use std::time::Duration;
 const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
 /// A rank that receives little joins at most this many rounds in one interval, whoever calls them.
 const MOST_ROUNDS_JOINED: u32 = 4;
+/// Tails are long from this fraction of the image.
+const LONG_TAILS: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Schedule {
@@ -136,12 +138,25 @@ impl Host {
 
     /// Starts the checkpoint that it needs, unless the next round is worth waiting for.
     pub fn meet_need(&mut self, opening: Opening, cx: &mut Context<impl World>) {
-        match opening {
-            Opening::Gathering if self.is_absent() => self.join_round(cx),
-            Opening::Closed(began)
-                if self.schedule.need < Pressure::Full && cx.now < began + self.patience(Pressure::Full) => {}
-            _ => self.checkpoint_alone(cx),
+        let waits = match opening {
+            Opening::Gathering if self.is_absent() => return self.join_round(cx),
+            Opening::Gathering | Opening::Uncalled => false,
+            Opening::TooSoon => self.has_long_tails(cx),
+            Opening::Closed(began) => {
+                cx.now < began + self.patience(Pressure::Full)
+                    && (self.schedule.need < Pressure::Full || self.has_long_tails(cx))
+            }
+        };
+        if !waits {
+            self.checkpoint_alone(cx);
         }
+    }
+
+    /// Whether a checkpoint outside a round would be notably larger. It would then make the rank miss
+    /// the next round too, and where disks are the bottleneck it would never get back in step.
+    fn has_long_tails(&self, cx: &Context<impl World>) -> bool {
+        let image_len = self.storing.latest().map_or(0, |(_, manifest)| manifest.image_len);
+        self.log.received_backlog() > cx.config.limits.short_tails.max(image_len / LONG_TAILS)
     }
 
     /// Joins a round that has just begun, unless it would copy its memory again for next to nothing.

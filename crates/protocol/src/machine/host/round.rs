@@ -182,7 +182,7 @@ impl Host {
         let patience = if self.schedule.need == Pressure::Full { SHORT_PATIENCE } else { LONGEST_CAPTURE };
         let unheard = || self.part.unheard(&self.pinned().tails);
         let is_worth_waiting = unheard().map(|(_, bytes)| bytes).sum::<u64>() > cx.config.limits.short_tails;
-        // A repair ends only with a durable checkpoint on the new set, and must not wait for a commit.
+        // Older sets are forgotten once the latest checkpoint is on the new one, so it must not be provisional.
         let is_settled = cx.roster.placement(self.life.rank).is_some_and(|rank| rank.sets.len() == 1);
         if is_settled && is_worth_waiting && cx.now < since + patience {
             if cx.now >= reminded + REMINDER {
