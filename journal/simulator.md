@@ -38,7 +38,7 @@ accounts. Deliberate bugs forge or bend messages and `World` calls, so the proto
 | One history for each rank | `history` | ignore receipts; forget a missed poll |
 | The failure-free answer; no loss, repeat or reordering | `answer` | hide divergence |
 | Survivors never roll back | `survivors` | restart a neighbour |
-| Freed only after a durable checkpoint | `durable` | trim early; leave the tail out |
+| Freed only after a durable checkpoint | `durable` | trim early; leave the tail out; trust a provisional checkpoint; forget a commit; commit early; fall back with short tails |
 | Halt only beyond the limits, and with a report | `halting` | find a faithful replay to differ |
 | Never hang | `progress` | never rewind |
 | Output exactly once | `output` | print repeats |

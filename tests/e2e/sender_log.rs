@@ -49,6 +49,17 @@ fn the_budget_holds_for_one_way_traffic_to_a_receiver_that_is_computing() {
 }
 
 #[test]
+fn checkpoints_leave_out_what_their_receivers_have_captured() {
+    let job = Job::run("-n 5 --machines 5 --log-memory 16MiB", &Program::new("flood.c", "ring 100"));
+    let outcome = job.finish();
+    outcome.assert_passed();
+    // With whole tails, each payload would go to two more machines.
+    for machine in &outcome.status.machines {
+        assert!(machine.sent.images > 0 && machine.sent.tails < machine.sent.payloads, "{machine:?}");
+    }
+}
+
+#[test]
 fn a_sender_that_is_far_ahead_and_its_receiver_can_die_together() {
     let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("flood.c", "slow 800"));
     job.wait_for_line("done 30%").kill_machines(&["m0", "m5"]).wipe_store("m0").wipe_store("m5");
