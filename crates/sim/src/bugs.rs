@@ -50,13 +50,21 @@ pub enum Bug {
     LongLease,
     /// Old replica sets are never retired.
     NeverSettle,
+    /// A send does not wait for the forecasts that have stood in for receipts.
+    IgnoreForeseen,
+    /// A restarted rank is told that it waits in vain, without its source being asked.
+    VerdictUnasked,
+    /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
+    SkipFence,
+    /// A source that is itself waiting does not pass the question on.
+    NeverPassOn,
 }
 
 impl Bug {
     /// The promise whose checker must notice.
     pub fn breaks(self) -> Promise {
         match self {
-            Bug::ReleaseEarly => Promise::SavedFirst,
+            Bug::ReleaseEarly | Bug::ForgetMisses | Bug::IgnoreForeseen => Promise::SavedFirst,
             Bug::SkipSeal | Bug::WipedReplica => Promise::SavedForGood,
             Bug::TrimEarly
             | Bug::LeaveTailOut
@@ -64,11 +72,12 @@ impl Bug {
             | Bug::ForgetCommit
             | Bug::CommitEarly
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
-            Bug::IgnoreReceipts | Bug::ForgetMisses => Promise::OneHistory,
+            Bug::IgnoreReceipts => Promise::OneHistory,
+            Bug::VerdictUnasked | Bug::SkipFence => Promise::NewGroundIsNew,
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour => Promise::SurvivorsGoOn,
             Bug::CryWolf => Promise::HaltsOnlyBeyondLimits,
-            Bug::NeverRewind => Promise::NeverHangs,
+            Bug::NeverRewind | Bug::NeverPassOn => Promise::NeverHangs,
             Bug::PrintRepeats => Promise::OutputOnce,
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
@@ -84,6 +93,11 @@ impl Bug {
                 let (from, to) = (packet.to, packet.from);
                 return Some(Packet { from, to, sent: packet.sent, message, body: Vec::new() });
             }
+            (Bug::VerdictUnasked, &mut Message::Awaited { first, hops: 0, .. }) => {
+                let (from, to, message) = (packet.to, packet.from, Message::InVain(first));
+                return Some(Packet { from, to, sent: packet.sent, message, body: Vec::new() });
+            }
+            (Bug::NeverPassOn, Message::Awaited { of, hops: 1.., .. }) => *of = u32::MAX,
             (Bug::WipedReplica, Message::Sealed { receipts, checkpoint, .. }) if matches!(packet.from, Peer::Machine(id) if id.0 % 3 > 0) =>
             {
                 (*receipts, *checkpoint) = (None, None);

@@ -67,6 +67,9 @@ pub struct Focus {
     /// Give each run that is no marathon a program that diverges, rather than three in a hundred
     #[arg(long)]
     pub diverging: bool,
+    /// Make every run a short one that lives by its forecasts, with zombies and ranks that recover together
+    #[arg(long, conflicts_with = "marathon")]
+    pub forecasts: bool,
 }
 
 impl Scenario {
@@ -110,6 +113,9 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let dice = &mut Dice::new(seed);
+        if focus.forecasts {
+            return Scenario::draw_for_forecasts(seed, dice, focus);
+        }
         let replicas = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
         let is_large = dice.one_in(100);
         let machines =
@@ -147,6 +153,29 @@ impl Scenario {
         }
         scenario.faults = if is_marathon { faults::succession(dice) } else { faults::assortment(dice) };
         if !is_marathon {
+            scenario.draw_misfortune(dice, focus);
+        }
+        scenario
+    }
+
+    /// Leaves out all that takes long and has nothing to do with forecasts.
+    fn draw_for_forecasts(seed: u64, dice: &mut Dice, focus: Focus) -> Scenario {
+        let (ranks, replicas) = (dice.between(2, 4), dice.between(2, 3));
+        let mut scenario = Scenario {
+            seed,
+            real_control: focus.real_control,
+            checkpoint_every: dice.millis(40, 4000),
+            failure_timeout: dice.millis(if focus.real_control { 900 } else { 20 }, 900),
+            latency: dice.micros(100, 10_000),
+            reaction: dice.micros(2, 2000),
+            deliberation: dice.millis(1, 50),
+            stale_rosters: dice.pick(&[0, 30, 70]),
+            weather: draw_weather(dice),
+            faults: faults::in_mid_forecast(dice),
+            ..Scenario::calm(Workload::draw_halos(dice, ranks as u32), replicas)
+        };
+        scenario.limits.piece = dice.scale(16, 256) as u64;
+        if focus.diverging {
             scenario.draw_misfortune(dice, focus);
         }
         scenario

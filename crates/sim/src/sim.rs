@@ -95,6 +95,7 @@ impl Sim {
         if self.model.is_none() {
             self.env.count("runs with the real control plane");
         }
+        self.env.tally.extend(self.env.checkers.tally());
         let (violation, tally) = (self.env.checkers.violation.clone(), self.env.tally.clone());
         Outcome { end, violation, time: self.env.now, events: self.events, tally }
     }

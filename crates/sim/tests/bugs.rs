@@ -1,12 +1,13 @@
 //! Each checker fires: for every deliberate bug, some seed breaks the very promise that it should.
 
 use clap::ValueEnum;
-use regrow_sim::{Bug, Promise, Scenario, Sim};
+use regrow_sim::{Bug, Focus, Promise, Scenario, Sim};
 use std::collections::BTreeSet;
 
 fn assert_caught(bug: Bug) {
+    let focus = Focus { forecasts: matches!(bug, Bug::SkipFence | Bug::NeverPassOn), ..Focus::default() };
     let is_caught = |seed| {
-        let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw(seed) }).run();
+        let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
     };
     assert!((0..20_000).any(is_caught), "{bug:?} never broke {:?}", bug.breaks());
@@ -51,4 +52,8 @@ caught! {
     hoarding_checkpoints_is_caught: HoardCheckpoints,
     overlapping_leases_are_caught: LongLease,
     redundancy_that_never_returns_is_caught: NeverSettle,
+    sending_before_a_forecast_is_saved_is_caught: IgnoreForeseen,
+    a_verdict_without_asking_is_caught: VerdictUnasked,
+    a_verdict_without_a_fence_is_caught: SkipFence,
+    a_cycle_that_is_never_found_is_caught: NeverPassOn,
 }

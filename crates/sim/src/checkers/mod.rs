@@ -5,6 +5,7 @@
 
 mod answer;
 mod durable;
+mod ground;
 mod halting;
 mod history;
 mod inherited;
@@ -14,16 +15,18 @@ mod output;
 mod progress;
 mod redundancy;
 mod saved;
+mod stated;
 mod survivors;
 
 pub use memory::weigh;
 
 use crate::Scenario;
-use crate::workload::Record;
+use crate::workload::{Entry, Record};
 use regrow_protocol::machine::Tail;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{End, Roster};
 use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, MachineId, Rank, Time};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -39,6 +42,8 @@ pub enum Promise {
     SavedForGood,
     /// All incarnations of a rank, and all that others got from it, agree on one history.
     OneHistory,
+    /// A restarted rank follows forecasts until no predecessor can ship more than it has sent again.
+    NewGroundIsNew,
     /// A job that finishes has the failure-free answer, with no message lost, repeated or reordered.
     SameAnswer,
     SurvivorsGoOn,
@@ -77,11 +82,13 @@ pub enum Fact<'a> {
         taken: Option<&'a [u64]>,
         tails: &'a [Tail],
     },
+    NewGround(Life),
     Stopped(Life),
     /// Its daemon has seen the process exit.
     Closed(Rank),
     /// Some program has finished an op.
     Advanced,
+    Noted(Life, &'a Entry),
     Receipt {
         life: Life,
         receipt: &'a Receipt,
@@ -200,6 +207,7 @@ pub struct Checkers {
     saved: saved::Saved,
     inherited: inherited::Inherited,
     history: history::History,
+    ground: ground::Ground,
     answer: answer::Answer,
     survivors: survivors::Survivors,
     durable: durable::Durable,
@@ -226,6 +234,7 @@ impl Checkers {
             saved: Default::default(),
             inherited: Default::default(),
             history: Default::default(),
+            ground: Default::default(),
             answer: Default::default(),
             survivors: Default::default(),
             durable: Default::default(),
@@ -263,6 +272,7 @@ impl Checkers {
             self.durable.observe(fact, common).map_err(Promise::FreedAfterDurable.broken())?;
         }
         self.history.observe(fact, common).map_err(Promise::OneHistory.broken())?;
+        self.ground.observe(fact, common).map_err(Promise::NewGroundIsNew.broken())?;
         self.survivors.observe(fact, common).map_err(Promise::SurvivorsGoOn.broken())?;
         self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;
         self.memory.observe(fact, common).map_err(Promise::BoundedMemory.broken())?;
@@ -270,6 +280,15 @@ impl Checkers {
         self.halting.observe(fact, common).map_err(Promise::HaltsOnlyBeyondLimits.broken())?;
         self.answer.observe(fact, common).map_err(Promise::SameAnswer.broken())?;
         self.output.observe(fact, common).map_err(Promise::OutputOnce.broken())
+    }
+
+    pub fn is_replaced(&self, life: Life) -> bool {
+        !self.common.is_current(life)
+    }
+
+    /// How often each kind of outcome was foreseen or corrected, before something that left a rank.
+    pub fn tally(&self) -> &BTreeMap<&'static str, u64> {
+        &self.saved.tally
     }
 
     /// Whether the job has repaired itself and tidied up. It is a violation to take too long.

@@ -2,26 +2,43 @@
 //!
 //! That goes for payloads, output, checkpoints, effects and the news of its exit. An acknowledgement
 //! counts only if a logger really sent it, for receipts that it had really been handed.
+//!
+//! A message need not wait for a forecast of what is still to come. But all that the program's diary
+//! says it saw before must be stated, by a receipt or a forecast, in what has been acknowledged.
 
-use super::{Common, Fact, ensure};
-use regrow_protocol::{Destination, Life, MachineId, ORIGIN};
+use super::stated::Statements;
+use super::{Common, Fact, ensure, offset};
+use crate::workload::{Entry, Letter, Sight};
+use regrow_protocol::receipt::Receipt;
+use regrow_protocol::{Destination, Life, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Saved {
     lives: BTreeMap<Life, Dependencies>,
+    /// Each rank's receipts, as far as any checkpoint that has left it.
+    checkpointed: BTreeMap<Rank, Vec<u8>>,
+    /// By sender, receiver and sequence number: what any incarnation has sent, as its receiver would see it.
+    letters: BTreeMap<(Rank, Rank, u64), Vec<Letter>>,
+    pub tally: BTreeMap<&'static str, u64>,
     scratch: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Dependencies {
-    /// Where its receipts end.
-    end: u64,
+    receipts: Statements,
+    /// Where the last of them ends that is inherited, or records an outcome.
+    outcomes_end: u64,
+    sights: Vec<Sight>,
+    /// For each of the first sights, where the statements of all up to it end.
+    stated: Vec<u64>,
+    /// The end of each write of the program's, and how many sights came before it.
+    writes: BTreeMap<Destination, Vec<(u64, usize)>>,
     /// The end of each append, and of the receipts before it.
     appends: BTreeMap<Destination, Vec<(u64, u64)>>,
     /// Where the tails end that came with its checkpoint. What they depend on was checked with that.
     tails: BTreeMap<Destination, u64>,
-    pinned: u64,
+    pinned: (u64, usize),
     /// How far each logger has the receipts without a gap, and how far it has said so.
     loggers: BTreeMap<MachineId, (u64, u64)>,
 }
@@ -29,23 +46,27 @@ struct Dependencies {
 impl Saved {
     /// Returns the position up to which an incarnation's receipts have just been relied on, if any have.
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Result<Option<(Life, u64)>, String> {
-        let (life, needed, what) = match *fact {
+        let (life, (needed, sights), what) = match *fact {
             Fact::Shipped { life, to, at, bytes } => {
                 let (known, end) = (self.of(life), at + bytes.len() as u64);
                 if known.tails.get(&to).is_some_and(|&tail| end <= tail) {
                     return Ok(None);
                 }
-                let appends = &known.appends[&to];
-                (life, appends[appends.partition_point(|&(appended, _)| appended < end)].1, "bytes")
+                (life, (reaching(&known.appends[&to], end), reaching(&known.writes[&to], end)), "bytes")
             }
             Fact::Deposited(id) => {
                 let life = Life { rank: id.rank, incarnation: id.incarnation };
-                (life, self.of(life).pinned, "a checkpoint")
+                let (known, kept) = (&self.lives[&life], self.checkpointed.entry(life.rank).or_default());
+                kept.extend(known.receipts.bytes.get(kept.len()..offset(known.pinned.0)).unwrap_or_default());
+                (life, known.pinned, "a checkpoint")
             }
-            Fact::Leased { life, .. } => (life, self.of(life).end, "an effect"),
-            Fact::Exited { life, .. } => (life, self.of(life).end, "its exit"),
+            Fact::Leased { life, .. } => (life, self.of(life).so_far(), "an effect"),
+            Fact::Exited { life, .. } => (life, self.of(life).so_far(), "its exit"),
             _ => return self.note(fact).map(|()| None),
         };
+        // A replay that has diverged asks other questions than its receipts answer.
+        let sights = if common.diverges && life.incarnation > 0 { 0 } else { sights };
+        let needed = needed.max(self.stated(life, sights)?);
         let saved_on = self.of(life).loggers.values().filter(|&&(_, said)| said >= needed).count();
         ensure!(
             needed == ORIGIN || saved_on >= common.k(),
@@ -54,24 +75,61 @@ impl Saved {
         Ok(Some((life, needed)))
     }
 
+    /// Where the statements of an incarnation's first `count` sights end.
+    fn stated(&mut self, life: Life, count: usize) -> Result<u64, String> {
+        let known = self.lives.get_mut(&life).expect("it has started");
+        let letters =
+            |source, sequence| self.letters.get(&(source, life.rank, sequence)).map_or(&[][..], |it| it);
+        for sight in known.sights.get(known.stated.len()..count).unwrap_or_default() {
+            let Some(end) = known.receipts.of(sight, letters) else {
+                return Err(format!("{life:?} released something after {sight:?}, which no receipt states"));
+            };
+            known.stated.push(known.stated.last().map_or(end, |&earlier| end.max(earlier)));
+            if let Some(what) = known.receipts.part_of_forecast(sight) {
+                *self.tally.entry(what).or_default() += 1;
+            }
+        }
+        Ok(count.checked_sub(1).map_or(ORIGIN, |last| known.stated[last]))
+    }
+
     fn note(&mut self, fact: &Fact) -> Result<(), String> {
         match *fact {
             Fact::Started { life, at, receipts, tails, .. } => {
-                self.of(life).end = at + receipts.len() as u64;
-                self.of(life).tails = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
+                let known = self.lives.entry(life).or_default();
+                known.receipts.extend(&self.checkpointed.entry(life.rank).or_default()[..offset(at)]);
+                known.receipts.extend(receipts);
+                known.outcomes_end = known.receipts.end();
+                known.tails = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
             }
+            Fact::Noted(life, &Entry::Sent(sequence, letter)) => {
+                let sent = self.letters.entry((life.rank, letter.peer, sequence)).or_default();
+                sent.push(Letter { peer: life.rank, ..letter });
+            }
+            Fact::Noted(life, &Entry::Wrote(to, len)) => {
+                let known = self.of(life);
+                let writes = known.writes.entry(to).or_default();
+                let start = writes.last().map(|(end, _)| end).or(known.tails.get(&to)).unwrap_or(&ORIGIN);
+                writes.push((start + len, known.sights.len()));
+            }
+            Fact::Noted(life, Entry::Saw(sight)) => self.of(life).sights.push(sight.clone()),
             Fact::Receipt { life, receipt } => {
                 self.scratch.clear();
                 receipt.encode(&mut self.scratch);
-                self.of(life).end += self.scratch.len() as u64;
+                let known = self.lives.entry(life).or_default();
+                known.receipts.extend(&self.scratch);
+                if !matches!(receipt, Receipt::Forecast(_) | Receipt::Sent(_)) {
+                    known.outcomes_end = known.receipts.end();
+                }
             }
             Fact::Appended { life, to, at, bytes } => {
                 let known = self.of(life);
-                known.appends.entry(to).or_default().push((at + bytes.len() as u64, known.end));
+                let needed =
+                    if let Destination::Rank(_) = to { known.outcomes_end } else { known.receipts.end() };
+                known.appends.entry(to).or_default().push((at + bytes.len() as u64, needed));
             }
             Fact::Pinned { id, .. } => {
                 let known = self.of(Life { rank: id.rank, incarnation: id.incarnation });
-                known.pinned = known.end;
+                known.pinned = known.so_far();
             }
             Fact::Handed { logger, life, base, ref range } => {
                 let (has, _) = self.of(life).loggers.entry(logger).or_default();
@@ -96,4 +154,16 @@ impl Saved {
     fn of(&mut self, life: Life) -> &mut Dependencies {
         self.lives.entry(life).or_default()
     }
+}
+
+impl Dependencies {
+    /// The end of its receipts, and the number of its sights.
+    fn so_far(&self) -> (u64, usize) {
+        (self.receipts.end(), self.sights.len())
+    }
+}
+
+/// What goes with the first piece of a stream that reaches `end`.
+fn reaching<T: Copy>(pieces: &[(u64, T)], end: u64) -> T {
+    pieces[pieces.partition_point(|&(reached, _)| reached < end)].1
 }

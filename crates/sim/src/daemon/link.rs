@@ -1,7 +1,7 @@
 //! The memory that a rank shares with its daemon: an inbox, the sender log, reports and a pipe for output.
 
 use crate::dice::mix;
-use crate::workload::System;
+use crate::workload::{Entry, System};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::{Port, Report};
@@ -41,6 +41,9 @@ pub struct Link {
     /// The latest missed poll.
     pub note: Option<Call>,
     pub pipe: Vec<(Destination, Vec<u8>)>,
+    pub diary: Vec<Entry>,
+    /// The true time, in nanoseconds.
+    pub time: u64,
     clock: u64,
 }
 
@@ -125,6 +128,7 @@ impl Port for Link {
         if len > 0 {
             self.backlog += len;
             self.stream(to).bytes.extend(header.iter().chain(payload).take(len));
+            self.diary.push(Entry::Wrote(to, len as u64));
             self.events.push_back(RankEvent::Appended { to, len: len as u64 });
         }
         len
@@ -141,11 +145,21 @@ impl Port for Link {
 
 impl System for Link {
     fn print(&mut self, to: Destination, text: &[u8]) {
+        self.diary.push(Entry::Wrote(to, text.len() as u64));
         self.pipe.push((to, text.to_vec()));
     }
 
     fn clock(&mut self) -> u64 {
         self.clock = mix(self.clock, 1);
         self.clock
+    }
+
+    fn time(&mut self) -> u64 {
+        self.time += 100;
+        self.time
+    }
+
+    fn note(&mut self, entry: Entry) {
+        self.diary.push(entry);
     }
 }

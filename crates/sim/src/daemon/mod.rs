@@ -175,14 +175,20 @@ impl Daemon {
             Message::Want(ref want) if env.has(Bug::HideDivergence) => {
                 self.here.overheard.push(want.received)
             }
-            Message::Seal { .. } if env.has(Bug::SkipSeal) => {
-                return self.drive(env, |machine, now, world| {
-                    machine.clone().handle_message(from, message, body, now, world);
-                });
+            Message::Seal { .. } if env.has(Bug::SkipSeal) => return self.answer_and_forget(packet, env),
+            Message::Awaited { .. } if env.has(Bug::SkipFence) => return self.answer_and_forget(packet, env),
+            Message::Awaited { first, last, .. } if first.by.rank == last.source && first != last => {
+                env.count("inquests that came round");
             }
             _ => {}
         }
         self.drive(env, |machine, now, world| machine.handle_message(from, message, body, now, world));
+    }
+
+    fn answer_and_forget(&mut self, Packet { from, message, body, .. }: &Packet, env: &mut Env) {
+        self.drive(env, |machine, now, world| {
+            machine.clone().handle_message(*from, message, body, now, world)
+        });
     }
 
     fn flush(&mut self, env: &mut Env) {

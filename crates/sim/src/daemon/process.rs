@@ -15,10 +15,13 @@ use crate::{Moment, consensus};
 use regrow_protocol::machine::{RankEvent, diverged};
 use regrow_protocol::rank::Stall;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Life, ORIGIN};
+use regrow_protocol::{Life, ORIGIN, Time};
 use std::time::Duration;
 
 const SIGSEGV: i32 = 11;
+
+/// How long a choice waits for its forecast outcome, once it could have another.
+const HOLD_OUT: Duration = Duration::from_millis(2);
 
 /// A rank waits once this many of its events are unread, as it would for a full ring.
 const MOST_EVENTS: usize = 24;
@@ -51,6 +54,7 @@ pub struct Process {
     turn: u64,
     /// Missed polls in a row. The longer it has polled in vain, the less often it is simulated.
     misses: u32,
+    holds_out_until: Option<Time>,
 }
 
 impl Process {
@@ -71,6 +75,7 @@ impl Process {
             script: (life.incarnation > 0).then(|| script.to_vec()),
             turn: 0,
             misses: 0,
+            holds_out_until: None,
         };
         if from.is_none_or(|from| from.manifest.exit.is_none()) {
             let delay = env.dice.micros(100, 50_000);
@@ -101,6 +106,9 @@ impl Process {
 
     pub fn kill(&mut self, signal: i32, env: &mut Env) {
         self.state = State::Dead;
+        if self.program.engine.is_retracing() {
+            env.count("crashes while retracing");
+        }
         self.link.events.retain(|event| !matches!(event, RankEvent::Captured { .. }));
         env.observe(Fact::Crashed(self.life));
         let proposal =
@@ -114,9 +122,17 @@ impl Process {
         }
         self.state = State::Asleep;
         let before = self.program.progress();
-        match self.work(env) {
+        self.link.time = self.link.time.max(env.now.as_nanos() as u64);
+        let worked = self.work(env);
+        self.link.diary.drain(..).for_each(|entry| env.observe(Fact::Noted(self.life, &entry)));
+        let deadline = self.holds_out_until.unwrap_or(env.now + HOLD_OUT);
+        self.holds_out_until = self.program.engine.is_holding_out().then_some(deadline);
+        match worked {
             Ok(()) => {}
             Err(Stall::Pending) if self.link.has_mail() => self.wake(State::Asleep, env),
+            Err(Stall::Pending) if self.holds_out_until.is_some() => {
+                self.next_turn(State::Asleep, deadline.saturating_sub(env.now), env);
+            }
             Err(Stall::Pending) => {}
             Err(Stall::Diverged(how)) => self.stop(State::Dead, RankEvent::Halt(diverged(how))),
         }
@@ -140,6 +156,10 @@ impl Process {
     fn work(&mut self, env: &mut Env) -> Result<(), Stall> {
         if let Some(script) = self.script.take() {
             self.program.engine.resume(&mut self.link, script)?;
+        }
+        if self.holds_out_until.take_if(|deadline| env.now >= *deadline).is_some() {
+            env.count("choices that held out in vain");
+            self.program.engine.stop_holding_out();
         }
         if self.link.events.len() >= MOST_EVENTS {
             return Ok(());
@@ -183,6 +203,8 @@ impl Process {
         let capture = self.program.engine.capture(&mut self.link)?;
         if self.program.engine.is_replaying() {
             env.count("captures during replay");
+        } else if self.program.engine.is_retracing() {
+            env.count("captures while following forecasts");
         }
         self.stop(State::Captured, RankEvent::Captured { capture, image_len: 1000 });
         Ok(())

@@ -7,9 +7,9 @@
 use super::Daemon;
 use super::link::Link;
 use super::process::State;
-use crate::Bug;
 use crate::checkers::Fact;
 use crate::env::{Env, trace};
+use crate::{Bug, Moment};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
@@ -107,8 +107,8 @@ impl Daemon {
             if let RankEvent::Captured { .. } = event {
                 process.must_capture = false;
                 process.wake(State::Captured, env);
-            } else if let (RankEvent::Exited(_), Some(through)) = (&event, link.note) {
-                // As in the real daemon: the exit code may depend on a missed poll.
+            } else if let (RankEvent::Exited(_) | RankEvent::Effect, Some(through)) = (&event, link.note) {
+                // As in the real daemon: an effect or the exit code may depend on a missed poll.
                 self.pass(life, RankEvent::Report(Report::Receipt(Receipt::Missed { through })), env);
             }
             self.pass(life, event, env);
@@ -118,11 +118,19 @@ impl Daemon {
         true
     }
 
-    fn pass(&mut self, life: Life, event: RankEvent, env: &mut Env) {
+    fn pass(&mut self, life: Life, mut event: RankEvent, env: &mut Env) {
         trace!(env, "{:?} <- {life:?} {event:?}", self.here.id);
         match event {
             RankEvent::Report(Report::Receipt(ref receipt)) => env.observe(Fact::Receipt { life, receipt }),
             RankEvent::Report(Report::Throttle(_)) => env.count("throttles"),
+            RankEvent::Report(Report::Foreseen { ref mut forecasts, .. }) if env.has(Bug::IgnoreForeseen) => {
+                *forecasts = 0;
+            }
+            RankEvent::Report(Report::Awaiting { .. }) => env.reach(Moment::Await, self.here.node, life.rank),
+            RankEvent::Report(Report::NewGround) => {
+                env.observe(Fact::NewGround(life));
+                env.reach(Moment::NewGround, self.here.node, life.rank);
+            }
             RankEvent::Exited(_) => env.observe(Fact::Closed(life.rank)),
             RankEvent::Appended { to, len } => {
                 let stream = self.here.process(life).expect("it has just appended").link.stream(to);

@@ -45,6 +45,7 @@ impl World for Surroundings<'_> {
             }
             Message::Seal { by, .. } => self.reach(Moment::Seal, by.rank),
             Message::Taken { by, .. } => self.reach(Moment::Notice, by),
+            Message::InVain(wait) => self.reach(Moment::Verdict, wait.source),
             Message::Read { by, .. } => self.reach(Moment::Read, by.rank),
             _ => {}
         }
@@ -52,6 +53,9 @@ impl World for Surroundings<'_> {
     }
 
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+        if self.env.checkers.is_replaced(from) && matches!(stream, Destination::Rank(_)) {
+            self.env.count("payloads shipped by zombies");
+        }
         let message = Message::Payload { from, to: stream, at: range.start };
         let body = self.expose(from.rank, stream, range);
         self.env.transmit(self.here.peer(), to, message, body);
@@ -85,7 +89,10 @@ impl World for Surroundings<'_> {
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
         let process = hosted(self.here, rank);
         let fits = process.link.deliver(source, bytes, end);
-        if fits {
+        if fits && bytes.is_empty() {
+            self.env.count("verdicts");
+            process.wake(State::Asleep, self.env);
+        } else if fits {
             self.env.observe(Fact::Delivered { life: process.life, source, bytes, end: end.position });
             process.wake(State::Asleep, self.env);
         }

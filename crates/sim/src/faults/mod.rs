@@ -26,6 +26,8 @@ pub enum Fault {
     /// SIGKILL for any one rank.
     CrashAnyRank,
     CrashRank(Rank),
+    /// SIGKILL for most ranks at once, which then recover together.
+    CrashMany,
     /// The next rank to be started cannot be, on that machine.
     FailStart,
     ResetLinks,
@@ -64,6 +66,9 @@ pub enum Moment {
     Read,
     Restart,
     CatchUp,
+    Await,
+    Verdict,
+    NewGround,
     Forward,
     Settle,
 }
@@ -89,6 +94,7 @@ impl Fault {
             Fault::CutOff(Cut::Control) => "fault: machines cut off from the control plane",
             Fault::Partition => "fault: too many cut off, then healed",
             Fault::CrashAnyRank | Fault::CrashRank(_) => "fault: rank crashed",
+            Fault::CrashMany => "fault: many ranks crashed",
             Fault::FailStart => "fault: rank could not start",
             Fault::ResetLinks => "fault: links reset",
             Fault::DamageCopies => "fault: copies damaged",
@@ -102,7 +108,7 @@ impl Fault {
     }
 }
 
-const SURVIVABLE: [Fault; 23] = {
+const SURVIVABLE: [Fault; 26] = {
     use Fault::*;
     [
         LoseMachines,
@@ -122,6 +128,9 @@ const SURVIVABLE: [Fault; 23] = {
         CrashAnyRank,
         CrashAnyRank,
         CrashAnyRank,
+        CrashMany,
+        CrashMany,
+        CutOff(Cut::Control),
         ResetLinks,
         DamageCopies,
         FillDisks,
@@ -136,9 +145,9 @@ const IN_ANY_RUN: [Moment; 13] = {
     [Launch, Ship, Lease, Exit, Capture, Pin, Notice, Shorten, Deposit, Stored, Commit, FallBack, Durable]
 };
 
-const AFTER_A_FAULT: [Moment; 7] = {
+const AFTER_A_FAULT: [Moment; 10] = {
     use Moment::*;
-    [Seal, Fetch, Read, Restart, CatchUp, Forward, Settle]
+    [Seal, Fetch, Read, Restart, CatchUp, Await, Verdict, NewGround, Forward, Settle]
 };
 
 pub(crate) fn trigger(dice: &mut Dice) -> Trigger {
@@ -156,6 +165,23 @@ pub(crate) fn assortment(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
         let when =
             if in_recovery { Trigger::At(dice.pick(&AFTER_A_FAULT), dice.below(3)) } else { trigger(dice) };
         (when, dice.pick(&SURVIVABLE))
+    };
+    (0..count).map(draw).collect()
+}
+
+/// Restarts and zombies in quick succession, aimed at ranks that are retracing their steps.
+pub(crate) fn in_mid_forecast(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+    use Fault::*;
+    let kinds =
+        [CrashMany, CrashMany, CrashAnyRank, LoseMachines, Pause, CutOff(Cut::Control), CutOff(Cut::Control)];
+    let moments = [Moment::Restart, Moment::CatchUp, Moment::Await, Moment::Verdict, Moment::NewGround];
+    let count = dice.between(2, 8);
+    let draw = |index| {
+        let when = match index == 0 || dice.one_in(2) {
+            true => Trigger::At(Moment::Ship, dice.scale(1, 64) - 1),
+            false => Trigger::At(dice.pick(&moments), dice.below(2)),
+        };
+        (when, dice.pick(&kinds))
     };
     (0..count).map(draw).collect()
 }

@@ -145,6 +145,10 @@ impl Sim {
             Fault::Partition => self.partition(&victims, lasts),
             Fault::CrashAnyRank => return self.crash(rank),
             Fault::CrashRank(rank) => return self.crash(rank),
+            Fault::CrashMany => {
+                let ranks = 0..self.env.scenario.workload.ranks();
+                return ranks.filter(|&rank| !self.env.dice.one_in(4) && self.crash(rank)).count() > 1;
+            }
             // A few such failures in a row, or one with nowhere else to go, rightly halt a job.
             Fault::FailStart
                 if self.env.scenario.odd_platform || self.env.tally.contains_key(fault.name()) =>

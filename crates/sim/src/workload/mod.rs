@@ -1,14 +1,17 @@
 //! The programs that simulated ranks run: lists of [`Op`]s, interpreted over the real engine.
 
+mod diary;
 mod phases;
 mod program;
 mod rehearsal;
+mod wild;
 
+pub(crate) use diary::{Entry, Sight};
 pub(crate) use program::{Letter, Program, Received, Record, Step, System};
 pub(crate) use rehearsal::failure_free;
 
 use regrow_protocol::machine::Exit;
-use regrow_protocol::rank::{Address, HowMany, Pattern};
+use regrow_protocol::rank::{Address, HowMany, Pattern, Timing};
 use regrow_protocol::{Destination, Rank};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +25,25 @@ pub struct Workload {
     pub sensitive: bool,
     /// Beyond this many bytes of unmatched messages, the engine throttles.
     pub unmatched_limit: usize,
+    pub foresight: Foresight,
+}
+
+/// How the ranks forecast.
+#[derive(Clone, Copy, Debug)]
+pub struct Foresight {
+    pub timing: Timing,
+    pub evidence: u32,
+    /// How far `MPI_Wtime` may be from the true time.
+    pub slack: Duration,
+    /// The percentage of steps before which a wild forecast is written.
+    pub wild: u64,
+}
+
+impl Foresight {
+    pub const NONE: Foresight =
+        Foresight { timing: Timing::After, evidence: 8, slack: Duration::ZERO, wild: 0 };
+    pub const USUAL: Foresight =
+        Foresight { timing: Timing::Ahead, slack: Duration::from_millis(10), ..Foresight::NONE };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +83,14 @@ pub enum Op {
     Clock {
         coarse: bool,
     },
+    /// Like `Clock`, as a glance. A stray one is made only by some incarnations, and its result is ignored.
+    Peek {
+        stray: bool,
+    },
+    /// `MPI_Wtime`.
+    Time,
+    /// Forecasts that the next receive matches this source's message of this number, counted from 0.
+    Expect(Rank, u64),
     Print(Destination),
     /// Changes a file, for which it needs a lease.
     Effect,
@@ -83,7 +113,7 @@ impl Workload {
     pub fn of(ranks: impl IntoIterator<Item = Vec<Op>>) -> Workload {
         let ending = [Op::Fold, Op::Print(Destination::Stdout), Op::Finish, Op::Exit(Exit::Orderly(0))];
         let ops = ranks.into_iter().map(|ops| ops.into_iter().chain(ending).collect()).collect();
-        Workload { ops, sensitive: false, unmatched_limit: 1 << 20 }
+        Workload { ops, sensitive: false, unmatched_limit: 1 << 20, foresight: Foresight::NONE }
     }
 
     /// In each step, every rank sends to the next, receives from any, prints, and computes for 10 ms.

@@ -1,13 +1,14 @@
 //! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
 
-use super::{Op, Workload};
-use crate::dice::mix;
+use super::{Entry, Foresight, Op, Sight, Workload, wild};
+use crate::dice::{Dice, mix};
+use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::{
     Address, Answer, Buffer, Engine, HowMany, Pattern, Port, Query, Request, Sending, Stall, Status,
 };
-use regrow_protocol::receipt::Outcome;
-use regrow_protocol::{Destination, Mark, Rank};
+use regrow_protocol::receipt::{self, GLANCE_BITS, Outcome};
+use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,11 @@ pub trait System: Port {
 
     /// Something that differs from one reading to the next, and between incarnations.
     fn clock(&mut self) -> u64;
+
+    /// The true time, in nanoseconds.
+    fn time(&mut self) -> u64;
+
+    fn note(&mut self, entry: Entry);
 }
 
 /// What a program needs next.
@@ -85,8 +91,13 @@ pub struct Program {
     pub record: Record,
     ops: Arc<[Op]>,
     sensitive: bool,
+    foresight: Foresight,
     next: usize,
     call: Call,
+    /// The number of the latest call, by the program's own count.
+    number: receipt::Call,
+    /// What `MPI_Wtime` last showed.
+    shown: u64,
     /// Each with its place in the record, if it is a receive.
     open: Vec<(Request, Option<usize>)>,
     /// Requests to wait for before anything else.
@@ -95,14 +106,22 @@ pub struct Program {
     arrived: u64,
     latest_source: Rank,
     sent_to: Vec<u64>,
+    /// How many messages of each source are known to have a receive.
+    claimed: Vec<u64>,
     /// Added to the length of the next message, by a program that has diverged.
     padding: usize,
 }
 
 impl Program {
     pub fn new(workload: &Workload, rank: Rank) -> Program {
+        let foresight = workload.foresight;
+        let engine = Engine::new(workload.ranks(), workload.unmatched_limit);
         Program {
-            engine: Engine::new(workload.ranks(), workload.unmatched_limit),
+            engine: engine.with_timing(foresight.timing).with_evidence(foresight.evidence),
+            foresight,
+            number: ORIGIN,
+            shown: 0,
+            claimed: vec![0; workload.ops.len()],
             record: Record { state: rank.into(), ..Record::default() },
             ops: workload.ops[rank as usize].clone(),
             sensitive: workload.sensitive,
@@ -128,6 +147,10 @@ impl Program {
 
     /// Makes at most one call to the engine.
     pub fn step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
+        if matches!(self.call, Call::None) && system.clock() % 100 < self.foresight.wild {
+            let (dice, next) = (&mut Dice::new(system.clock()), self.engine.next_numbers());
+            self.engine.forecast(system, wild::draw(dice, next, &self.claimed, &self.ops[self.next..]));
+        }
         if let Some(&(request, place)) = self.due.last() {
             let (status, buffer) = self.call(|engine| engine.poll_wait(system, request))?;
             self.due.pop();
@@ -164,11 +187,20 @@ impl Program {
             Op::Wait => self.due.extend(self.open.pop()),
             Op::Complete { .. } if self.open.is_empty() => {}
             Op::Complete { how_many, blocking } => return self.complete(system, how_many, blocking),
-            Op::Clock { coarse } => {
-                let reading = system.clock();
-                let read = || (!coarse || reading.is_multiple_of(2)).then_some(Outcome::Number(reading));
-                let found = self.call(|engine| engine.poll_read(system, read))?;
-                self.notice(if let Some(Outcome::Number(time)) = found { time } else { 0 });
+            Op::Clock { coarse } => self.read_clock(system, coarse)?,
+            Op::Peek { stray: false } => {
+                self.begin_glance();
+                self.read_clock(system, true)?;
+            }
+            Op::Peek { stray: true } if matches!(self.call, Call::None) && system.clock() % 2 == 0 => {}
+            Op::Peek { stray: true } => {
+                self.begin_glance();
+                self.call(|engine| engine.poll_read(system, || Some(Outcome::Number(0))))?;
+            }
+            Op::Time => self.read_time(system)?,
+            Op::Expect(source, number) => {
+                let [receive, ..] = self.engine.next_numbers();
+                self.engine.forecast(system, Forecast::delivery(receive, source, ORIGIN + number));
             }
             Op::Print(to) => self.print(system, to),
             Op::Effect => step = Step::Effect,
@@ -199,9 +231,40 @@ impl Program {
     fn call<T>(&mut self, poll: impl FnOnce(&mut Engine<Bytes>) -> Result<T, Stall>) -> Result<T, Stall> {
         if let Call::None = self.call {
             self.engine.begin();
-            self.call = Call::Begun;
+            (self.call, self.number) = (Call::Begun, (self.number | GLANCE_BITS) + 1);
         }
         poll(&mut self.engine).inspect(|_| self.call = Call::None)
+    }
+
+    /// Makes the next `call` a glance.
+    fn begin_glance(&mut self) {
+        if let Call::None = self.call {
+            self.engine.begin_glance();
+            (self.call, self.number) = (Call::Begun, self.number + 1);
+        }
+    }
+
+    fn read_clock(&mut self, system: &mut impl System, coarse: bool) -> Result<(), Stall> {
+        let reading = system.clock();
+        let read = || (!coarse || reading.is_multiple_of(2)).then_some(Outcome::Number(reading));
+        let found = self.call(|engine| engine.poll_read(system, read))?;
+        self.notice(if let Some(Outcome::Number(time)) = found { time } else { 0 });
+        let call = self.number;
+        let answer = |outcome| Sight::Answer { call, choice: None, outcome, of: 0 };
+        system.note(Entry::Saw(found.map_or(Sight::Miss(call), answer)));
+        Ok(())
+    }
+
+    fn read_time(&mut self, system: &mut impl System) -> Result<(), Stall> {
+        let ([.., reading], now) = (self.engine.next_numbers(), system.time());
+        let slack = self.foresight.slack.as_nanos() as u64;
+        self.begin_glance();
+        let shown = self.call(|engine| engine.poll_time(system, now, slack))?;
+        let before = std::mem::replace(&mut self.shown, shown);
+        assert!(before <= shown, "MPI_Wtime never goes back");
+        system.note(Entry::Saw(Sight::Time { call: self.number, reading, before, shown }));
+        self.notice(shown);
+        Ok(())
     }
 
     fn send(
@@ -218,7 +281,9 @@ impl Program {
             let len = if self.sensitive && len > 0 { len + seed as usize % 4 } else { len };
             let len = len + std::mem::take(&mut self.padding);
             let payload: Vec<u8> = (0..).flat_map(|word| mix(seed, word).to_le_bytes()).take(len).collect();
-            self.record.sent.push(Letter { peer: to, context, tag, payload: Mark::START.after(&payload) });
+            let letter = Letter { peer: to, context, tag, payload: Mark::START.after(&payload) };
+            self.record.sent.push(letter);
+            system.note(Entry::Sent(ORIGIN + self.sent_to[to as usize] - 1, letter));
             self.call = Call::Sending(self.engine.start_send(address, len, synchronous), payload);
         }
         let Call::Sending(sending, payload) = &mut self.call else { unreachable!("one call at a time") };
@@ -230,6 +295,7 @@ impl Program {
 
     fn post(&mut self, system: &mut impl System, pattern: Pattern) -> (Request, Option<usize>) {
         self.record.receives.push((pattern, Received::Unseen));
+        pattern.source.into_iter().for_each(|source| self.claimed[source as usize] += 1);
         (self.engine.receive(system, pattern, Bytes::default()), Some(self.record.receives.len() - 1))
     }
 
@@ -239,17 +305,19 @@ impl Program {
         if status.cancelled {
             *received = Received::Cancelled;
             self.notice(1);
+            pattern.source.into_iter().for_each(|source| self.claimed[source as usize] -= 1);
+            // The wait is the call after the one that cancelled.
+            let call = self.number - GLANCE_BITS - 1;
+            system.note(Entry::Saw(Sight::Answer { call, choice: None, outcome: Outcome::Cancelled, of: 0 }));
             let posted = self.post(system, pattern);
             return self.due.push(posted);
         }
         let payload = Mark::START.after(&buffer.expect("a receive gives its buffer back").0);
         assert_eq!(payload.position - Mark::START.position, status.len, "a payload is whole");
-        *received = Received::Letter(Letter {
-            peer: status.source,
-            context: pattern.context,
-            tag: status.tag,
-            payload,
-        });
+        let letter = Letter { peer: status.source, context: pattern.context, tag: status.tag, payload };
+        *received = Received::Letter(letter);
+        system.note(Entry::Saw(Sight::Delivery { receive: ORIGIN + place as u64, letter }));
+        self.claimed[status.source as usize] += u64::from(pattern.source.is_none());
         let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest.into());
         self.arrived = self.arrived.wrapping_add(gist);
         self.latest_source = status.source;
@@ -266,6 +334,11 @@ impl Program {
         let answer = self.call(|engine| engine.poll_query(system, query))?;
         let found = if let Answer::Probed(status) = answer { Some(status) } else { None };
         self.notice(found.map_or(0, |status| mix(status.source.into(), status.len)));
+        let call = self.number;
+        system.note(Entry::Saw(found.map_or(Sight::Miss(call), |Status { source, tag, len, .. }| {
+            let payload = Mark { position: ORIGIN + len, ..Mark::START };
+            Sight::Probed { call, letter: Letter { peer: source, context: pattern.context, tag, payload } }
+        })));
         Ok(found)
     }
 
@@ -281,13 +354,19 @@ impl Program {
         }
         let requests: Vec<Request> = self.open.iter().map(|&(request, _)| request).collect();
         let query = Query { requests: &requests, how_many, probe: None, blocking };
-        let indices = match self.call(|engine| engine.poll_query(system, query))? {
-            Answer::One(index) => vec![index],
-            Answer::Several(indices) => indices,
-            Answer::All => (0..requests.len() as u32).collect(),
-            Answer::Missed => return Ok(self.miss(system)),
+        let [_, choice, _] = self.engine.next_numbers();
+        let (indices, outcome) = match self.call(|engine| engine.poll_query(system, query))? {
+            Answer::One(index) => (vec![index], Outcome::One(index)),
+            Answer::Several(indices) => (indices.clone(), Outcome::Several(indices)),
+            Answer::All => ((0..requests.len() as u32).collect(), Outcome::All),
+            Answer::Missed => {
+                system.note(Entry::Saw(Sight::Miss(self.number)));
+                return Ok(self.miss(system));
+            }
             Answer::Probed(_) => unreachable!("nothing was probed"),
         };
+        let choice = Some(choice).filter(|&choice| self.engine.next_numbers()[1] > choice);
+        system.note(Entry::Saw(Sight::Answer { call: self.number, choice, outcome, of: requests.len() }));
         for index in indices.into_iter().rev() {
             self.notice(index.into());
             self.due.push(self.open.remove(index as usize));

@@ -3,10 +3,13 @@
 //! It is a series of phases, each with its own context. In a phase every rank sends before it waits,
 //! and posts exactly the receives that its messages need, in one of many manners.
 
-use super::{Op, Workload};
+mod halo;
+
+use super::{Foresight, Op, Workload};
 use crate::dice::Dice;
-use regrow_protocol::rank::{Address, HowMany, Pattern};
+use regrow_protocol::rank::{Address, HowMany, Pattern, Timing};
 use regrow_protocol::{Destination, Rank};
+use std::time::Duration;
 
 #[derive(Clone, Copy)]
 struct Letter {
@@ -14,6 +17,12 @@ struct Letter {
     to: Rank,
     tag: i32,
     len: usize,
+}
+
+impl Letter {
+    fn send(&self, context: u64, synchronous: bool) -> Op {
+        Op::Send { address: Address { to: self.to, context, tag: self.tag }, len: self.len, synchronous }
+    }
 }
 
 struct Author<'a> {
@@ -30,27 +39,51 @@ struct Author<'a> {
 
 impl Workload {
     pub(crate) fn draw(dice: &mut Dice, ranks: u32, phases: usize, pace: usize, log_size: usize) -> Workload {
-        let mut author = Author {
-            ops: vec![Vec::new(); ranks as usize],
-            active: (0..ranks).collect(),
-            context: 0,
-            log_size,
-            pace,
-            has_effects: dice.one_in(3),
-            dice,
-        };
+        let mut author = Author { has_effects: dice.one_in(3), ..Author::new(dice, ranks, pace, log_size) };
         for left in (0..phases).rev() {
-            author.phase();
+            if author.dice.one_in(if left + 1 == phases { 3 } else { 24 }) {
+                author.halo();
+            } else {
+                author.phase();
+            }
             if author.active.len() > 2 && left < 10 && author.dice.one_in(8) {
                 author.active.remove(author.dice.below(author.active.len()));
             }
         }
-        let workload = Workload::of(author.ops);
-        Workload { sensitive: !dice.one_in(3), unmatched_limit: dice.scale(64, 8192), ..workload }
+        author.finish()
+    }
+
+    /// A few halos, with other phases between them.
+    pub(crate) fn draw_halos(dice: &mut Dice, ranks: u32) -> Workload {
+        let pace = dice.scale(5, 200);
+        let mut author = Author::new(dice, ranks, pace, 64);
+        for _ in 0..author.dice.between(1, 3) {
+            (0..author.dice.below(4)).for_each(|_| author.phase());
+            author.halo();
+        }
+        let workload = author.finish();
+        let foresight = Foresight { timing: Timing::Ahead, ..workload.foresight };
+        Workload { sensitive: true, foresight, ..workload }
     }
 }
 
 impl Author<'_> {
+    fn new(dice: &mut Dice, ranks: u32, pace: usize, log_size: usize) -> Author<'_> {
+        let (ops, active) = (vec![Vec::new(); ranks as usize], (0..ranks).collect());
+        Author { dice, ops, active, context: 0, log_size, pace, has_effects: false }
+    }
+
+    fn finish(self) -> Workload {
+        let (workload, dice) = (Workload::of(self.ops), self.dice);
+        let foresight = Foresight {
+            evidence: dice.scale(1, 8) as u32,
+            slack: Duration::from_millis(dice.pick(&[0, 10, 200, 200, 5000, 5000])),
+            wild: dice.pick(&[0, 0, 0, 2, 10, 30]),
+            ..if dice.one_in(8) { Foresight::NONE } else { Foresight::USUAL }
+        };
+        Workload { sensitive: !dice.one_in(3), unmatched_limit: dice.scale(64, 8192), foresight, ..workload }
+    }
+
     fn phase(&mut self) {
         self.context += 1;
         match self.dice.below(12) {
@@ -124,8 +157,7 @@ impl Author<'_> {
         let (from, to, context) = (self.anyone(), self.anyone(), self.context);
         let letters: Vec<_> = (0..self.dice.scale(5, 40)).map(|_| self.letter(from, to)).collect();
         for letter in &letters {
-            let address = Address { to, context, tag: letter.tag };
-            self.push(from, Op::Send { address, len: letter.len, synchronous: false });
+            self.push(from, letter.send(context, false));
         }
         if self.dice.one_in(2) {
             let time = self.dice.millis(20, 1500);
@@ -146,8 +178,12 @@ impl Author<'_> {
     }
 
     fn exchange(&mut self, letters: &[Letter]) {
-        // A forgotten receive may never be matched, so nobody may wait for its acknowledgement.
         let forgetful = self.dice.one_in(10);
+        self.exchange_with(letters, forgetful);
+    }
+
+    fn exchange_with(&mut self, letters: &[Letter], forgetful: bool) {
+        // A forgotten receive may never be matched, so nobody may wait for its acknowledgement.
         let synchronous = !forgetful && self.dice.one_in(3);
         for rank in self.active.clone() {
             let incoming: Vec<_> = letters.iter().copied().filter(|letter| letter.to == rank).collect();
@@ -161,9 +197,8 @@ impl Author<'_> {
             }
             for letter in letters.iter().filter(|letter| letter.from == rank) {
                 self.distract(rank);
-                let address = Address { to: letter.to, context: self.context, tag: letter.tag };
                 let synchronous = synchronous && self.dice.one_in(2);
-                self.push(rank, Op::Send { address, len: letter.len, synchronous });
+                self.push(rank, letter.send(self.context, synchronous));
                 if synchronous && self.dice.one_in(6) {
                     self.push(rank, Op::Forget);
                 }
@@ -180,8 +215,35 @@ impl Author<'_> {
         }
     }
 
-    /// A receive for each letter, in any order. All have the same wildcards, so each finds a message.
+    /// A receive for each letter, in an order in which each finds a message.
     fn patterns(&mut self, letters: &[Letter], context: u64, exact: bool) -> Vec<Pattern> {
+        if exact || !self.dice.one_in(3) {
+            return self.alike(letters, context, exact);
+        }
+        let mut letters = letters.to_vec();
+        self.dice.shuffle(&mut letters);
+        let mut patterns = Vec::new();
+        let mut add = |source, tag| patterns.push(Pattern { source, context, tag });
+        if self.dice.one_in(2) {
+            // Wildcards take all of one tag, from under the receives that name their source.
+            let tag = self.dice.below(3) as i32;
+            letters.extract_if(.., |letter| letter.tag == tag).for_each(|_| add(None, Some(tag)));
+        } else {
+            letters
+                .drain(..self.dice.between(0, letters.len()))
+                .for_each(|it| add(Some(it.from), Some(it.tag)));
+        }
+        // Once a single source is left, it makes no difference whether a receive names it.
+        let named = self.dice.between(0, letters.len());
+        for (index, letter) in letters.iter().enumerate() {
+            let is_alone = letters[index.min(named)..].iter().all(|other| other.from == letter.from);
+            add((index < named || is_alone && self.dice.one_in(2)).then_some(letter.from), None);
+        }
+        patterns
+    }
+
+    /// All have the same wildcards, so any order will do.
+    fn alike(&mut self, letters: &[Letter], context: u64, exact: bool) -> Vec<Pattern> {
         let (named, tagged) = (exact || self.dice.one_in(2), exact || self.dice.one_in(2));
         let pattern = |letter: &Letter| Pattern {
             source: named.then_some(letter.from),
@@ -207,13 +269,16 @@ impl Author<'_> {
                 }
                 _ => self.push(rank, Op::Post(pattern)),
             }
+            if self.dice.one_in(16) {
+                self.push(rank, Op::Peek { stray: true });
+            }
             self.push(rank, Op::Wait);
         }
     }
 
     /// Sometimes adds something that leaves the open requests alone.
     fn distract(&mut self, rank: Rank) {
-        match self.dice.below(24) {
+        match self.dice.below(28) {
             0 => self.push(rank, Op::Clock { coarse: false }),
             1 => self.push(rank, Op::Clock { coarse: true }),
             2 => self.push(rank, Op::Print(Destination::Stdout)),
@@ -229,6 +294,11 @@ impl Author<'_> {
                 self.push(rank, Op::Compute(time));
             }
             7 if self.has_effects => self.push(rank, Op::Effect),
+            8 => self.push(rank, Op::Peek { stray: false }),
+            9 | 10 => {
+                let readings = if self.dice.one_in(16) { 24 } else { 1 };
+                (0..readings).for_each(|_| self.push(rank, Op::Time));
+            }
             _ => {}
         }
     }

@@ -1,0 +1,67 @@
+//! New ground is new: once a restarted rank has stopped following forecasts, it has sent all that any
+//! predecessor has shipped, or ever will as a zombie.
+//!
+//! Otherwise the history would be one only by luck, if the rank happened to choose as its predecessor did.
+
+use super::{Common, Fact, Verdict, ensure};
+use regrow_protocol::{Destination, Life, ORIGIN, Rank};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Ground {
+    lives: BTreeMap<Life, Streams>,
+}
+
+#[derive(Default)]
+struct Streams {
+    shipped: BTreeMap<Rank, u64>,
+    /// Stands still once the ground is new.
+    retraced: BTreeMap<Destination, u64>,
+    is_on_new_ground: bool,
+}
+
+impl Ground {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        match *fact {
+            _ if common.diverges => {}
+            Fact::Started { life, tails, .. } => {
+                self.of(life).retraced = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
+            }
+            Fact::Appended { life, to, at, bytes }
+                if life.incarnation > 0 && !self.of(life).is_on_new_ground =>
+            {
+                self.of(life).retraced.insert(to, at + bytes.len() as u64);
+            }
+            Fact::NewGround(life) => {
+                self.of(life).is_on_new_ground = true;
+                let earlier = self.lives.range(Life { incarnation: 0, ..life }..life);
+                for (&earlier, streams) in earlier {
+                    streams.shipped.iter().try_for_each(|(&to, &end)| self.check(earlier, to, end))?;
+                }
+            }
+            Fact::Shipped { life, to: Destination::Rank(to), at, bytes } => {
+                let shipped = self.of(life).shipped.entry(to).or_default();
+                *shipped = (at + bytes.len() as u64).max(*shipped);
+                self.check(life, to, at + bytes.len() as u64)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check(&self, life: Life, to: Rank, shipped: u64) -> Verdict {
+        let later = self.lives.range(life..).skip(1).take_while(|(later, _)| later.rank == life.rank);
+        for (later, streams) in later.filter(|(_, streams)| streams.is_on_new_ground) {
+            let retraced = *streams.retraced.get(&Destination::Rank(to)).unwrap_or(&ORIGIN);
+            ensure!(
+                shipped <= retraced,
+                "{life:?} shipped up to {shipped} to rank {to}, and {later:?} broke new ground at {retraced}"
+            );
+        }
+        Ok(())
+    }
+
+    fn of(&mut self, life: Life) -> &mut Streams {
+        self.lives.entry(life).or_default()
+    }
+}

@@ -1,0 +1,42 @@
+//! What a program notes as it goes, so that a checker need not take the engine's word for what it observed.
+
+use super::Letter;
+use regrow_protocol::Destination;
+use regrow_protocol::receipt::{Call, Outcome};
+
+#[derive(Clone, Debug)]
+pub enum Entry {
+    /// It began its message of this sequence number to the letter's peer.
+    Sent(u64, Letter),
+    /// This many bytes went into the sender log, or were printed.
+    Wrote(Destination, u64),
+    Saw(Sight),
+}
+
+/// Something that timing decided.
+#[derive(Clone, Debug)]
+pub enum Sight {
+    Delivery {
+        receive: u64,
+        letter: Letter,
+    },
+    /// The answer of a call, with its number if it was a choice that can be forecast.
+    Answer {
+        call: Call,
+        choice: Option<u64>,
+        outcome: Outcome,
+        of: usize,
+    },
+    Probed {
+        call: Call,
+        letter: Letter,
+    },
+    Miss(Call),
+    /// What `MPI_Wtime` showed, and had shown the time before.
+    Time {
+        call: Call,
+        reading: u64,
+        before: u64,
+        shown: u64,
+    },
+}
