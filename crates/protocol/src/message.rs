@@ -145,7 +145,7 @@ pub struct Want {
     pub rewind: bool,
 }
 
-/// A restarted rank can follow its forecasts no further without more of `source`'s stream.
+/// A restarted rank can retrace its steps no further without more of `source`'s stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wait {
     pub by: Life,

@@ -4,6 +4,8 @@
 //! source has written no more, now ships to no predecessor, and has nothing left to retrace. A source that
 //! is itself waiting in this way passes the question on. If it comes round to where it began, each rank on
 //! the way would have had to get its message before the next, so none did.
+//!
+//! A rank that waits for what its receipts prove asks too. If that is in vain, some replay has diverged.
 
 use super::{Context, Peer, World};
 use crate::message::{Message, Wait};

@@ -29,7 +29,7 @@ pub enum State<B> {
         buffer: B,
     },
     /// A synchronous send that its receiver has not acknowledged.
-    Unacknowledged,
+    Unacknowledged(Rank),
     Complete {
         status: Status,
         buffer: Option<B>,
@@ -83,7 +83,16 @@ impl<B> Requests<B> {
     pub fn is_send(&self, request: Request) -> bool {
         match self.get(request) {
             State::Complete { status, buffer } => buffer.is_none() && !status.cancelled,
-            state => matches!(state, State::Unacknowledged),
+            state => matches!(state, State::Unacknowledged(_)),
+        }
+    }
+
+    /// The rank whose stream will complete a request, if that is known.
+    pub fn peer(&self, request: Request) -> Option<Rank> {
+        match *self.get(request) {
+            State::Filling { status, .. } => Some(status.source),
+            State::Unacknowledged(receiver) => Some(receiver),
+            _ => None,
         }
     }
 

@@ -16,6 +16,8 @@ use crate::rank::{Buffer, Port, Report, Request, Stall};
 use crate::receipt::{Outcome, Receipt, is_glance};
 
 const MISFIT: Stall = Stall::Diverged("a receive does not fit the message that it got the first time");
+const NEVER_SENT: Stall =
+    Stall::Diverged("it waits for a message that it got the first time, and that was not sent again");
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Retracing {
@@ -94,7 +96,7 @@ impl<B: Buffer> Engine<B> {
                 {
                     return Ok(Recorded::Missed);
                 }
-                (_, Some(Missing::Message)) => self.take_or_stall(port, None)?,
+                (_, Some(Missing::Message)) => self.take_needed(port, None)?,
                 (None, _) if is_glance(self.call) => return Ok(Recorded::Missed),
                 _ => return Err(OTHER_CALLS),
             }
@@ -105,7 +107,7 @@ impl<B: Buffer> Engine<B> {
     /// The forecasts that it could have used are then in force.
     pub(super) fn has_correction(&mut self, port: &mut impl Port) -> Result<bool, Stall> {
         while self.progress(port)? == Some(Missing::Message) {
-            self.take_or_stall(port, None)?;
+            self.take_needed(port, None)?;
         }
         match self.script.next_bound(self.call) {
             Some(Receipt::Decided { call, .. }) => Ok(call <= self.call),
@@ -190,17 +192,35 @@ impl<B: Buffer> Engine<B> {
                 self.break_new_ground(port);
             } else if self.need(followed)? {
                 break;
-            } else if let Err(stall) = self.take_or_stall(port, None) {
-                let retracing = self.retracing.as_mut().expect("taking breaks no ground");
-                if let Some((source, taken)) =
-                    awaiting.filter(|&it| retracing.awaiting.replace(it) != Some(it))
-                {
-                    port.report(Report::Awaiting { source, taken });
-                }
-                return Err(stall);
+            } else {
+                self.take_needed(port, None)?;
             }
         }
         Ok(())
+    }
+
+    /// Takes a piece for a call that cannot finish without the message that replay needs, or else without
+    /// the rest of `request`'s, or its acknowledgement.
+    ///
+    /// The daemon hears of every such wait, even if receipts prove that it ended. Forecasts leave no tally
+    /// of sends, so a source whose replay has diverged may be found out only by an inquest through here.
+    pub(super) fn take_needed(
+        &mut self,
+        port: &mut impl Port,
+        request: Option<Request>,
+    ) -> Result<(), Stall> {
+        let taken = self.take_or_stall(port, None);
+        let (Err(Stall::Pending), Some(retracing)) = (taken, &mut self.retracing) else { return taken };
+        let Some(source) = retracing.needs.or_else(|| self.mailbox.requests.peer(request?)) else {
+            return taken;
+        };
+        let wait = (source, self.mailbox.taken_from(source));
+        if retracing.exhausted == Some(wait) && self.script.remaining() > 0 {
+            return Err(NEVER_SENT);
+        } else if retracing.awaiting.replace(wait) != Some(wait) {
+            port.report(Report::Awaiting { source, taken: wait.1 });
+        }
+        taken
     }
 
     pub(super) fn break_new_ground(&mut self, port: &mut impl Port) {

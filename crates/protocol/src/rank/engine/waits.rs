@@ -45,7 +45,7 @@ impl<B: Buffer> Engine<B> {
                     continue;
                 }
             }
-            self.take_or_stall(port, None)?;
+            self.take_needed(port, Some(request))?;
         }
     }
 
@@ -145,18 +145,20 @@ impl<B: Buffer> Engine<B> {
         let named = named(query, outcome)?;
         self.follow_forecasts(port, &named)?;
         loop {
+            let incomplete =
+                named.iter().copied().find(|&request| !self.mailbox.requests.is_complete(request));
             let is_here = match *outcome {
                 Outcome::Probed { source, sequence } => {
                     let cleared = self.mailbox.clear_way(source, sequence, u64::MAX);
                     self.report_matches(port);
                     self.need(cleared)?
                 }
-                _ => named.iter().all(|&request| self.mailbox.requests.is_complete(request)),
+                _ => incomplete.is_none(),
             };
             if is_here {
                 return self.answer(outcome).ok_or(OTHER_CALLS);
             }
-            self.take_or_stall(port, None)?;
+            self.take_needed(port, incomplete)?;
         }
     }
 

@@ -124,7 +124,7 @@ impl<B: Buffer> Mailbox<B> {
         let peer = peer(&mut self.peers, to);
         let sequence = peer.next_leaving;
         peer.next_leaving += 1;
-        let request = synchronous.then(|| self.requests.insert(State::Unacknowledged))?;
+        let request = synchronous.then(|| self.requests.insert(State::Unacknowledged(to)))?;
         if peer.early.remove(&sequence) {
             self.requests.complete(request, Status::default(), None);
         } else {
