@@ -1,16 +1,43 @@
 //! Each checker fires: for every deliberate bug, some seed breaks the very promise that it should.
 
 use clap::ValueEnum;
-use regrow_sim::{Bug, Focus, Promise, Scenario, Sim};
+use regrow_protocol::rank::Pattern;
+use regrow_sim::workload::{Op, Workload};
+use regrow_sim::{Bug, Cut, Fault, Focus, Promise, Scenario, Sim, Trigger};
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Only the fence tells a source that has never sent to a rank, and has a stale roster, of its successor.
+fn zombie_with_a_late_source(seed: u64) -> Scenario {
+    let receive = [Op::Post(Pattern { source: None, context: 0, tag: None }), Op::Wait];
+    let late = Op::Compute(Duration::from_millis(300));
+    let waiter = [&[Op::Expect(1, 0)][..], &receive, &[Op::send(1, 0, 8)]].concat();
+    let source = [&[late, Op::send(0, 0, 8)][..], &receive].concat();
+    Scenario {
+        seed,
+        stale_rosters: 50,
+        failure_timeout: Duration::from_millis(50),
+        faults: vec![(Trigger::After(Duration::from_millis(100)), Fault::CutOff(Cut::Control))],
+        ..Scenario::calm(Workload::of([waiter, source]), 2)
+    }
+}
 
 fn assert_caught(bug: Bug) {
-    let focus = Focus { forecasts: matches!(bug, Bug::SkipFence | Bug::NeverPassOn), ..Focus::default() };
+    let draw = |seed| match bug {
+        Bug::SkipFence => zombie_with_a_late_source(seed),
+        Bug::NeverPassOn => Scenario::draw_with(seed, Focus { forecasts: true, ..Focus::default() }),
+        _ => Scenario::draw(seed),
+    };
     let is_caught = |seed| {
-        let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
+        let outcome = Sim::new(Scenario { bug: Some(bug), ..draw(seed) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
     };
     assert!((0..20_000).any(is_caught), "{bug:?} never broke {:?}", bug.breaks());
+}
+
+#[test]
+fn the_fence_keeps_a_late_source_from_a_zombie() {
+    (0..2000).for_each(|seed| assert_eq!(Sim::new(zombie_with_a_late_source(seed)).run().violation, None));
 }
 
 macro_rules! caught {

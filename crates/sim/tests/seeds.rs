@@ -21,6 +21,7 @@ fn every_promise_holds_under_every_fault() {
         "fault: machines cut off from the control plane",
         "fault: too many cut off, then healed",
         "fault: rank crashed",
+        "fault: many ranks crashed",
         "fault: rank could not start",
         "fault: links reset",
         "fault: copies damaged",
@@ -53,6 +54,28 @@ fn every_promise_holds_under_every_fault() {
         "runs with the real control plane",
         "throttles",
         "zombies dismissed",
+    ] {
+        assert!(summary.tally.contains_key(what), "no seed had: {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_whatever_is_forecast() {
+    let summary =
+        run(0..400, |seed| Scenario::draw_with(seed, Focus { forecasts: true, ..Focus::default() }));
+    for what in [
+        "foreseen deliveries",
+        "foreseen choices",
+        "foreseen readings",
+        "corrected deliveries",
+        "corrected choices",
+        "corrected readings",
+        "choices that held out in vain",
+        "captures while following forecasts",
+        "crashes while retracing",
+        "payloads shipped by zombies",
+        "verdicts",
+        "inquests that came round",
     ] {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");
     }

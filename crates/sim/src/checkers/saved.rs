@@ -96,7 +96,10 @@ impl Saved {
         match *fact {
             Fact::Started { life, at, receipts, tails, .. } => {
                 let known = self.lives.entry(life).or_default();
-                known.receipts.extend(&self.checkpointed.entry(life.rank).or_default()[..offset(at)]);
+                // A bug that forges digests changes the length of a `Printed` receipt.
+                let mut covered = self.checkpointed.get(&life.rank).cloned().unwrap_or_default();
+                covered.resize(offset(at), 0);
+                known.receipts.extend(&covered);
                 known.receipts.extend(receipts);
                 known.outcomes_end = known.receipts.end();
                 known.tails = tails.iter().map(|tail| (tail.stream, tail.end)).collect();

@@ -147,7 +147,8 @@ impl Program {
 
     /// Makes at most one call to the engine.
     pub fn step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
-        if matches!(self.call, Call::None) && system.clock() % 100 < self.foresight.wild {
+        let is_between_calls = matches!(self.call, Call::None) && self.op() != Op::Linger;
+        if is_between_calls && system.clock() % 100 < self.foresight.wild {
             let (dice, next) = (&mut Dice::new(system.clock()), self.engine.next_numbers());
             self.engine.forecast(system, wild::draw(dice, next, &self.claimed, &self.ops[self.next..]));
         }

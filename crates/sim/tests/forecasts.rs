@@ -1,0 +1,113 @@
+//! One story for each trap that writing receipts ahead sets.
+
+use regrow_protocol::Rank;
+use regrow_protocol::machine::Peer;
+use regrow_protocol::message::Message;
+use regrow_protocol::rank::{HowMany, Pattern};
+use regrow_sim::workload::{Foresight, Op, Workload};
+use regrow_sim::{Cut, Scenario, Story};
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn receive(source: Option<Rank>) -> [Op; 2] {
+    [Op::Post(Pattern { source, context: 0, tag: None }), Op::Wait]
+}
+
+fn sensitive(ranks: impl IntoIterator<Item = Vec<Op>>) -> Scenario {
+    Scenario::calm(Workload { sensitive: true, ..Workload::of(ranks) }, 3)
+}
+
+/// A ring in which each rank reads the clock, and drains both of its neighbours' messages with `Waitany`.
+fn halo(steps: usize) -> Story {
+    let step = |rank: Rank| {
+        let neighbours = [(rank + 1) % 4, (rank + 3) % 4];
+        let posts = neighbours.map(|source| receive(Some(source))[0]);
+        let drain = Op::Complete { how_many: HowMany::One, blocking: true };
+        let work = [drain, Op::Fold, Op::Compute(SECOND / 1000), Op::Time];
+        [&posts[..], &neighbours.map(|to| Op::send(to, 0, 40)), &work].concat()
+    };
+    let mut scenario = sensitive((0..4).map(|rank| step(rank).repeat(steps)));
+    scenario.workload.foresight = Foresight { slack: SECOND / 10, ..Foresight::USUAL };
+    Story::new(scenario)
+}
+
+fn withhold_acknowledgements(job: &mut Story) {
+    job.lose_messages(|from, to, message| from != to && matches!(message, Message::Saved { .. }));
+}
+
+#[test]
+fn a_halo_runs_on_by_its_saved_forecasts_and_no_further() {
+    let mut job = halo(1000);
+    job.run_steps(400);
+    withhold_acknowledgements(&mut job);
+    job.run_steps(10).run_for(SECOND);
+    assert!(job.steps_of(0) < 600, "the clock is forecast only a little way ahead");
+    job.heal().finish().assert_same_as_failure_free().assert_restarted_only(&[]);
+}
+
+#[test]
+fn neighbours_that_die_together_retrace_steps_that_only_forecasts_record() {
+    let mut job = halo(1000);
+    job.run_steps(400);
+    job.lose_messages(|from, to, message| from != to && matches!(message, Message::Receipts { .. }));
+    job.run_steps(10).lose_machines_of([1, 2]).heal();
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[1, 2]);
+}
+
+#[test]
+fn a_zombie_that_runs_on_by_its_forecasts_makes_no_orphan() {
+    let mut job = halo(3000);
+    let zombie = job.machine_of(1);
+    job.run_steps(400).cut_off([zombie], Cut::Control).await_incarnation(1, 1);
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[1]);
+}
+
+#[test]
+fn a_rank_may_be_captured_and_lost_again_while_it_retraces() {
+    let mut job = halo(1000);
+    job.run_steps(600).crash(1).await_incarnation(1, 1).run_until(|job| job.steps_of(1) > 300);
+    job.checkpoint(1).lose_machines_of([0, 1]);
+    job.finish().assert_same_as_failure_free();
+    assert_eq!((job.count("captures during replay"), job.count("restarts from a checkpoint")), (1, 1));
+}
+
+#[test]
+fn a_forecast_whose_correction_was_lost_is_given_up() {
+    let waiter = [&[Op::Expect(2, 0)][..], &receive(None), &[Op::send(2, 0, 8)]].concat();
+    let sender = vec![Op::Compute(SECOND), Op::send(0, 0, 8)];
+    let mut job = Story::new(sensitive([waiter, sender, receive(Some(0)).into()]));
+    let home = Peer::Machine(job.machine_of(0));
+    job.run_for(SECOND / 2);
+    job.lose_messages(move |from, _, message| from == home && matches!(message, Message::Receipts { .. }));
+    job.run_for(SECOND).lose_machines_of([0]).finish().assert_same_as_failure_free();
+    assert!(job.count("verdicts") > 0);
+}
+
+#[test]
+fn ranks_whose_forecasts_wait_for_each_other_are_freed() {
+    let passer = |rank: Rank| {
+        let expect = Op::Expect((rank + 1) % 3, 0);
+        [&[expect][..], &receive(None), &[Op::send((rank + 2) % 3, 0, 8)]].concat()
+    };
+    let last = [&passer(0)[..], &receive(None)].concat();
+    let starter = vec![Op::Compute(10 * SECOND), Op::send(0, 0, 8)];
+    let mut job = Story::new(sensitive([last, passer(1), passer(2), starter]));
+    job.run_for(SECOND).crash(0).crash(1).crash(2).finish().assert_same_as_failure_free();
+    assert!(job.count("inquests that came round") > 0);
+}
+
+#[test]
+fn a_replay_that_diverges_among_forecasts_halts_rather_than_hangs() {
+    let pause = [Op::Fold, Op::Compute(SECOND)];
+    let ask = [&[Op::Expect(1, 0), Op::Diverge, Op::send(1, 0, 8)][..], &pause, &[Op::send(1, 0, 8)]];
+    let asker = [&ask.concat()[..], &receive(Some(1)), &[Op::Compute(9 * SECOND)]].concat();
+    let answerer = [&receive(Some(0))[..], &[Op::Fold], &receive(Some(0)), &[Op::send(0, 0, 8)]].concat();
+    let answerer = [&answerer[..], &[Op::Compute(9 * SECOND)]].concat();
+    // Whether the replay is longer, shorter or only different depends on the seed.
+    for seed in 0..16 {
+        let mut job = Story::new(Scenario { seed, ..sensitive([asker.clone(), answerer.clone()]) });
+        job.run_until(|job| job.steps_of(1) == 1).checkpoint(1).run_for(2 * SECOND);
+        job.crash(0).crash(1).finish().assert_reported(70, "diverged");
+    }
+}
