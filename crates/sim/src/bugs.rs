@@ -54,10 +54,10 @@ pub enum Bug {
     IgnoreForeseen,
     /// A restarted rank is told that it waits in vain, without its source being asked.
     VerdictUnasked,
-    /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
-    SkipFence,
     /// A source that is itself waiting does not pass the question on.
     NeverPassOn,
+    /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
+    SkipFence,
 }
 
 impl Bug {

@@ -42,6 +42,8 @@ pub struct Env {
     pub network: Network,
     pub checkers: Checkers,
     pub censor: Option<Censor>,
+    /// A machine that a story keeps from hearing of rosters.
+    pub uninformed: Option<Node>,
     /// The moment that the next fault is waiting for, and how many more of them to let pass.
     pub ambush: Option<(Moment, usize)>,
     pub fails_next_start: bool,
@@ -70,6 +72,7 @@ impl Env {
             network: Network::new(scenario.weather, scenario.latency),
             checkers: Checkers::new(&scenario),
             censor: None,
+            uninformed: None,
             ambush: None,
             fails_next_start: false,
             may_finish: false,

@@ -188,9 +188,15 @@ impl Story {
         self
     }
 
+    /// Until `heal`.
+    pub fn withhold_rosters_from(&mut self, machine: MachineId) -> &mut Story {
+        self.0.env.uninformed = Some(node(machine));
+        self
+    }
+
     /// Ends every pause, cut and loss of messages, empties full disks, and brings the console back.
     pub fn heal(&mut self) -> &mut Story {
-        self.0.env.censor = None;
+        (self.0.env.censor, self.0.env.uninformed) = (None, None);
         self.0.console.revive(&mut self.0.env);
         for node in 0..self.0.daemons.len() {
             self.0.daemons[node].here.vault.is_full = false;

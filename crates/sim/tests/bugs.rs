@@ -1,43 +1,16 @@
 //! Each checker fires: for every deliberate bug, some seed breaks the very promise that it should.
 
 use clap::ValueEnum;
-use regrow_protocol::rank::Pattern;
-use regrow_sim::workload::{Op, Workload};
-use regrow_sim::{Bug, Cut, Fault, Focus, Promise, Scenario, Sim, Trigger};
+use regrow_sim::{Bug, Focus, Promise, Scenario, Sim};
 use std::collections::BTreeSet;
-use std::time::Duration;
-
-/// Only the fence tells a source that has never sent to a rank, and has a stale roster, of its successor.
-fn zombie_with_a_late_source(seed: u64) -> Scenario {
-    let receive = [Op::Post(Pattern { source: None, context: 0, tag: None }), Op::Wait];
-    let late = Op::Compute(Duration::from_millis(300));
-    let waiter = [&[Op::Expect(1, 0)][..], &receive, &[Op::send(1, 0, 8)]].concat();
-    let source = [&[late, Op::send(0, 0, 8)][..], &receive].concat();
-    Scenario {
-        seed,
-        stale_rosters: 50,
-        failure_timeout: Duration::from_millis(50),
-        faults: vec![(Trigger::After(Duration::from_millis(100)), Fault::CutOff(Cut::Control))],
-        ..Scenario::calm(Workload::of([waiter, source]), 2)
-    }
-}
 
 fn assert_caught(bug: Bug) {
-    let draw = |seed| match bug {
-        Bug::SkipFence => zombie_with_a_late_source(seed),
-        Bug::NeverPassOn => Scenario::draw_with(seed, Focus { forecasts: true, ..Focus::default() }),
-        _ => Scenario::draw(seed),
-    };
+    let focus = Focus { forecasts: bug == Bug::NeverPassOn, ..Focus::default() };
     let is_caught = |seed| {
-        let outcome = Sim::new(Scenario { bug: Some(bug), ..draw(seed) }).run();
+        let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
     };
     assert!((0..20_000).any(is_caught), "{bug:?} never broke {:?}", bug.breaks());
-}
-
-#[test]
-fn the_fence_keeps_a_late_source_from_a_zombie() {
-    (0..2000).for_each(|seed| assert_eq!(Sim::new(zombie_with_a_late_source(seed)).run().violation, None));
 }
 
 macro_rules! caught {
@@ -51,7 +24,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            assert_eq!([$(Bug::$bug),*], Bug::value_variants());
+            // The last takes more luck than seeds have, and has a story in forecasts.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::SkipFence], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -81,6 +55,5 @@ caught! {
     redundancy_that_never_returns_is_caught: NeverSettle,
     sending_before_a_forecast_is_saved_is_caught: IgnoreForeseen,
     a_verdict_without_asking_is_caught: VerdictUnasked,
-    a_verdict_without_a_fence_is_caught: SkipFence,
     a_cycle_that_is_never_found_is_caught: NeverPassOn,
 }

@@ -5,7 +5,7 @@ use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::{HowMany, Pattern};
 use regrow_sim::workload::{Foresight, Op, Workload};
-use regrow_sim::{Cut, Scenario, Story};
+use regrow_sim::{Bug, Cut, Scenario, Story};
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -61,6 +61,28 @@ fn a_zombie_that_runs_on_by_its_forecasts_makes_no_orphan() {
     let zombie = job.machine_of(1);
     job.run_steps(400).cut_off([zombie], Cut::Control).await_incarnation(1, 1);
     job.finish().assert_same_as_failure_free().assert_restarted_only(&[1]);
+}
+
+/// The source has never sent to the rank, and has not heard that it was replaced.
+fn late_source_and_zombie(bug: Option<Bug>) {
+    let waiter = [&[Op::Expect(1, 0)][..], &receive(None), &[Op::send(1, 0, 8)]].concat();
+    let source = [&[Op::Compute(3 * SECOND), Op::send(0, 0, 8)][..], &receive(None)].concat();
+    let mut job = Story::new(Scenario { bug, ..sensitive([waiter, source]) });
+    let (zombie, uninformed) = (job.machine_of(0), job.machine_of(1));
+    job.run_for(SECOND).withhold_rosters_from(uninformed).cut_off([zombie], Cut::Control);
+    job.run_until(|job| job.count("verdicts") > 0).run_for(3 * SECOND).heal();
+    job.finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn a_source_that_has_given_its_verdict_feeds_no_zombie() {
+    late_source_and_zombie(None);
+}
+
+#[test]
+#[should_panic(expected = "NewGroundIsNew")]
+fn a_verdict_without_a_fence_is_caught() {
+    late_source_and_zombie(Some(Bug::SkipFence));
 }
 
 #[test]
