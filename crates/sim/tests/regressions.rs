@@ -47,3 +47,13 @@ fn a_deserted_job_ends_with_the_code_of_the_rank_that_failed() {
         assert!(end.report.contains("without calling MPI_Finalize"), "{}", end.report);
     }
 }
+
+#[test]
+fn loggers_free_the_receipts_of_a_rank_that_writes_no_more() {
+    let mut workload = Workload::of([vec![Op::Clock { coarse: false }; 2000], vec![]]);
+    workload.linger(1);
+    let mut scenario = Scenario { transfer: Duration::from_millis(500), ..Scenario::calm(workload, 2) };
+    scenario.limits.receipts_per_checkpoint = 64;
+    let outcome = Sim::new(scenario).run();
+    assert_eq!((outcome.violation, outcome.tally.get("jobs seen at rest")), (None, Some(&1)));
+}

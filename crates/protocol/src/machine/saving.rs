@@ -44,6 +44,8 @@ pub struct Saving {
     /// Where each forecast ends that is not yet needed, and how many came before those.
     forecasts: VecDeque<u64>,
     forecasts_passed: u64,
+    /// When `span.base` last moved. Loggers free their copies when they next get a batch.
+    trimmed: Option<Time>,
     loggers: Vec<Logger>,
     scratch: Vec<u8>,
 }
@@ -58,6 +60,7 @@ impl Saving {
             forecasts_passed: 0,
             log: inherited.into(),
             saved: if life.incarnation == 0 { base } else { 0 },
+            trimmed: None,
             loggers: Vec::new(),
             scratch: Vec::new(),
         }
@@ -121,10 +124,13 @@ impl Saving {
         }
     }
 
-    pub fn trim(&mut self, checkpoint: &DurableCheckpoint) {
+    pub fn trim(&mut self, checkpoint: &DurableCheckpoint, now: Time) {
         let covered = checkpoint.receipts() - self.span.base;
         self.log.drain(..covered as usize);
         self.span.base += covered;
+        if covered > 0 {
+            self.trimmed = Some(now);
+        }
     }
 
     /// From now on only this set's acknowledgements count. What is saved stays saved.
@@ -149,7 +155,9 @@ impl Saving {
             prompt += usize::from(!is_late(logger));
             let window = logger.acknowledged.max(self.span.base) + cx.config.limits.receipts_in_flight;
             let has_news = logger.sent.max(self.span.base) < end.min(window);
-            if has_news && (is_awaited || idle_for(STANDBY)) || logger.acknowledged < end && idle_for(RETRY) {
+            let is_behind =
+                logger.acknowledged < end || self.trimmed.is_some() && logger.heard <= self.trimmed;
+            if has_news && (is_awaited || idle_for(STANDBY)) || is_behind && idle_for(RETRY) {
                 self.send(index, end.min(window), cx.now, cx.config.limits.batch, cx.world);
             }
         }

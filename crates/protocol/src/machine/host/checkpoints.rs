@@ -75,7 +75,7 @@ impl Host {
     pub(super) fn forget_covered(&mut self, durable: &DurableCheckpoint, cx: &mut Context<impl World>) {
         // A sender that still needs more will ask again.
         self.schedule.need = Pressure::None;
-        self.saving.trim(durable);
+        self.saving.trim(durable, cx.now);
         self.incoming.cover(durable, cx);
     }
 
