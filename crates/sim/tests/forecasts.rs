@@ -63,28 +63,6 @@ fn a_zombie_that_runs_on_by_its_forecasts_makes_no_orphan() {
     job.finish().assert_same_as_failure_free().assert_restarted_only(&[1]);
 }
 
-/// The source has never sent to the rank, and has not heard that it was replaced.
-fn late_source_and_zombie(bug: Option<Bug>) {
-    let waiter = [&[Op::Expect(1, 0)][..], &receive(None), &[Op::send(1, 0, 8)]].concat();
-    let source = [&[Op::Compute(3 * SECOND), Op::send(0, 0, 8)][..], &receive(None)].concat();
-    let mut job = Story::new(Scenario { bug, ..sensitive([waiter, source]) });
-    let (zombie, uninformed) = (job.machine_of(0), job.machine_of(1));
-    job.run_for(SECOND).withhold_rosters_from(uninformed).cut_off([zombie], Cut::Control);
-    job.run_until(|job| job.count("verdicts") > 0).run_for(3 * SECOND).heal();
-    job.finish().assert_same_as_failure_free();
-}
-
-#[test]
-fn a_source_that_has_given_its_verdict_feeds_no_zombie() {
-    late_source_and_zombie(None);
-}
-
-#[test]
-#[should_panic(expected = "NewGroundIsNew")]
-fn a_verdict_without_a_fence_is_caught() {
-    late_source_and_zombie(Some(Bug::SkipFence));
-}
-
 #[test]
 fn a_rank_may_be_captured_and_lost_again_while_it_retraces() {
     let mut job = halo(1000);
@@ -106,17 +84,47 @@ fn a_forecast_whose_correction_was_lost_is_given_up() {
     assert!(job.count("verdicts") > 0);
 }
 
-#[test]
-fn ranks_whose_forecasts_wait_for_each_other_are_freed() {
+/// Each of three ranks forecasts a message from the next. It is a fourth that at last sets rank 1 going.
+fn circle(bug: Option<Bug>) -> Story {
     let passer = |rank: Rank| {
         let expect = Op::Expect((rank + 1) % 3, 0);
         [&[expect][..], &receive(None), &[Op::send((rank + 2) % 3, 0, 8)]].concat()
     };
-    let last = [&passer(0)[..], &receive(None)].concat();
-    let starter = vec![Op::Compute(10 * SECOND), Op::send(0, 0, 8)];
-    let mut job = Story::new(sensitive([last, passer(1), passer(2), starter]));
-    job.run_for(SECOND).crash(0).crash(1).crash(2).finish().assert_same_as_failure_free();
+    let first = [&passer(1)[..], &receive(None)].concat();
+    let second = [&passer(0)[..], &[Op::send(3, 0, 8)]].concat();
+    let starter = [&[Op::Compute(10 * SECOND), Op::send(1, 0, 8)][..], &receive(Some(0))].concat();
+    let mut job = Story::new(Scenario { bug, ..sensitive([second, first, passer(2), starter]) });
+    job.run_for(SECOND);
+    job
+}
+
+#[test]
+fn ranks_whose_forecasts_wait_for_each_other_are_freed() {
+    let mut job = circle(None);
+    job.crash(0).crash(1).crash(2).finish().assert_same_as_failure_free();
     assert!(job.count("inquests that came round") > 0);
+}
+
+/// Rank 1 passes on the question of rank 0's successor, of which its roster knows nothing.
+fn circle_with_a_zombie(bug: Option<Bug>) {
+    let mut job = circle(bug);
+    let (zombie, uninformed) = (job.machine_of(0), job.machine_of(1));
+    job.lose_messages(|_, _, message| matches!(message, Message::Awaited { first, .. } if first.by.rank > 0));
+    job.crash(1).crash(2).await_incarnation(1, 1).await_incarnation(2, 1);
+    job.withhold_rosters_from(uninformed).cut_off([zombie], Cut::Control);
+    job.run_until(|job| job.count("verdicts") > 0).lose_messages(|_, _, _| false);
+    job.run_for(10 * SECOND).heal().finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn a_source_that_has_been_asked_feeds_no_zombie() {
+    circle_with_a_zombie(None);
+}
+
+#[test]
+#[should_panic(expected = "NewGroundIsNew")]
+fn a_verdict_without_a_fence_is_caught() {
+    circle_with_a_zombie(Some(Bug::SkipFence));
 }
 
 #[test]

@@ -126,7 +126,9 @@ impl Daemon {
             }
             Event::Relay(life) => self.relay(life, env),
             Event::Vault(event) => self.handle_vault(event, env),
-            Event::Roster(_) if env.uninformed == Some(self.here.node) => env.tell(self.here.node, TICK, event),
+            Event::Roster(_) if env.uninformed == Some(self.here.node) => {
+                env.tell(self.here.node, TICK, event)
+            }
             Event::Roster(roster) => self.take_roster(roster, env),
             Event::NewConsole => {
                 env.network.sites[self.here.node].console = Some(env.now);
