@@ -2,7 +2,7 @@
 //! is made by forging what a machine hears, says or stores.
 
 use crate::packet::{Content, Packet};
-use crate::process::Checkpoint;
+use crate::process::{Checkpoint, peer_of};
 use regrow_protocol::message::{Message, Offer, Pressure};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Mark};
@@ -43,6 +43,16 @@ pub enum Bug {
     CommitEarly,
     /// A checkpoint that falls back keeps the tails that it had for its round.
     FallBackWithShortTails,
+    /// A send does not wait for the forecasts that have stood in for receipts.
+    IgnoreForeseen,
+    /// A source says that a wait is in vain, however much it has sent.
+    OverlookSent,
+    /// A source says that a wait is in vain, though it has steps left to retrace.
+    AnswerWhileRetracing,
+    /// A source says that a wait is in vain, and goes on shipping to the asker's predecessor.
+    SkipTheFence,
+    /// A source that is itself waiting does not pass the question on.
+    NeverPassOn,
 }
 
 impl Bug {
@@ -64,6 +74,8 @@ impl Bug {
             (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
             (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
             (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
+            (Bug::OverlookSent, Message::Awaited { last, .. }) => last.taken = u64::MAX,
+            (Bug::NeverPassOn, Message::Awaited { hops: 1.., .. }) => return Vec::new(),
             // A receiver says what has arrived only when it is asked.
             (Bug::TrimEarly, &mut Message::Payload { from, to, at }) => {
                 let offer =
@@ -81,6 +93,6 @@ impl Bug {
 
 pub(crate) fn leave_the_tail_out(checkpoint: &mut Checkpoint) {
     for tail in &mut checkpoint.manifest.tails {
-        tail.base = Mark::START.after(&checkpoint.memory.sent);
+        tail.base = Mark::START.after(&checkpoint.memory.sent[peer_of(tail.stream)]);
     }
 }

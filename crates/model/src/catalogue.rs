@@ -2,7 +2,7 @@
 
 use crate::Fault::*;
 use crate::Scenario;
-use crate::Step::*;
+use crate::Step::{self, *};
 use crate::Victim::*;
 
 /// Names each scenario after its constant.
@@ -12,6 +12,10 @@ macro_rules! catalogue {
         pub const ALL: &[(&str, Scenario)] = &[$((stringify!($name), $name)),*];
     };
 }
+
+const ANSWERER: &[Step] = &[Foretell, Post(None), Wait, SendTo(1), Finish];
+const ASKER: &[Step] = &[SendTo(0), Post(Some(0)), Wait, Finish];
+const BOTH_FORETELL: &[&[Step]] = &[ANSWERER, &[Foretell, SendTo(0), Post(Some(0)), Wait, Finish]];
 
 catalogue! {
     /// A rank that was wrongly given up goes on making receipts, over a network that misbehaves.
@@ -55,6 +59,13 @@ catalogue! {
         Scenario::new(&[&[Send, Receive, Checkpoint], &[Send, Receive, Checkpoint]], &[Crash(0)])
             .calm(2).replicas(1, 2).in_rounds();
 
+    /// A rank dies before or after its forecast, or the correction, is saved.
+    FORECAST_LOST = Scenario::new(&[ANSWERER, ASKER], &[Die(HomeOf(0))]).replicas(2, 3).brisk();
+    /// A zombie runs on by its forecast, fed by a source that has not heard of its successor.
+    FORECAST_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..FORECAST_LOST }.calm(1);
+    /// Both retrace at once, and their forecasts may wait for each other.
+    FORECAST_CYCLE = Scenario::new(BOTH_FORETELL, &[Crash(0), Crash(1)]).calm(1).replicas(1, 2).brisk();
+
     // These take up to a few minutes each.
     LARGE_RECEIPTS = Scenario::new(&[&[Choose, Choose]], &[Move(0), Move(0), Replace(HomeOf(0))]);
     LARGE_CHECKPOINTS =
@@ -79,4 +90,35 @@ catalogue! {
         Scenario::new(&[&[Choose, Send], &[Receive]], &[Die(HomeOf(1)), Die(HomeOf(0))])
         .calm(2)
         .replicas(3, 5);
+    LARGE_FORECAST_ZOMBIE = FORECAST_ZOMBIE.calm(0).mishaps(1);
+    LARGE_FORECAST_UNHURRIED = Scenario::new(&[ANSWERER, ASKER], &[Die(HomeOf(0))]).replicas(2, 3);
+    LARGE_FORECAST_TWICE = Scenario { faults: &[Move(0), Crash(0)], ..FORECAST_ZOMBIE };
+    LARGE_FORECAST_CYCLE = FORECAST_CYCLE.replicas(2, 2);
+    LARGE_FORECAST_BOTH_LOST = Scenario { faults: &[Die(HomeOf(0)), Crash(1)], ..FORECAST_CYCLE }.replicas(2, 3);
+    LARGE_FORECAST_TWO_ZOMBIES = Scenario { faults: &[Move(0), Move(1)], ..FORECAST_CYCLE }.replicas(2, 2);
+    LARGE_FORECAST_CHECKPOINT = Scenario {
+        programs: &[&[Foretell, Post(None), Checkpoint, Wait, SendTo(1), Checkpoint, Finish], ASKER],
+        faults: &[Crash(0), Crash(0)],
+        ..FORECAST_CYCLE
+    };
+    LARGE_FORECAST_POLL =
+        Scenario { programs: &[&[Foretell, Post(None), Poll, SendTo(1), Wait, Finish], ASKER], ..FORECAST_LOST };
+    /// Two sources race for wildcards that `Waitany` drains.
+    LARGE_FORECAST_RACE = Scenario::new(
+        &[
+            &[Foretell, Post(None), Post(Some(1)), WaitAny, SendTo(2), WaitAny, Finish],
+            &[SendTo(0), SendTo(0), Finish],
+            &[SendTo(0), Finish],
+        ],
+        &[Die(HomeOf(0))],
+    ).calm(1).replicas(2, 3).brisk();
+    /// A question goes round three ranks.
+    LARGE_FORECAST_CIRCLE = Scenario::new(
+        &[
+            &[Foretell, Post(Some(1)), Wait, SendTo(2), Finish],
+            &[Foretell, SendTo(0), Post(Some(2)), Wait, Finish],
+            &[Foretell, Post(Some(0)), Wait, SendTo(1), Finish],
+        ],
+        &[Crash(1), Crash(2), Crash(0)],
+    ).calm(1).replicas(1, 3).brisk();
 }

@@ -1,13 +1,16 @@
-//! Checks sealing, trimming and recovery in every order of events, at a small size.
+//! Checks sealing, trimming, recovery and forecasts in every order of events, at a small size.
 //!
 //! What is checked is the real [`Machine`](regrow_protocol::machine::Machine) under the real
-//! [`Ledger`](regrow_control::Ledger). Only ranks, disks and the network are models. Where the
+//! [`Ledger`](regrow_control::Ledger). Disks and the network are models, and so are ranks, except
+//! that those which forecast run the real [`Engine`](regrow_protocol::rank::Engine). Where the
 //! simulator samples long runs, this visits every state of short ones. `journal/model-checking.md`
 //! says exactly what "every" covers.
 #![forbid(unsafe_code)]
 
 mod bug;
 pub mod catalogue;
+mod engine;
+mod guesses;
 mod node;
 mod packet;
 mod process;

@@ -1,7 +1,7 @@
 //! One daemon: the real [`Machine`], in a [`World`] that is plain data.
 
 use crate::packet::{Content, Packet};
-use crate::process::{Checkpoint, Process, offset};
+use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
 use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEvent, VaultEvent, World};
 use regrow_protocol::message::Message;
@@ -59,7 +59,7 @@ pub struct Output {
 struct Surroundings<'a> {
     site: &'a mut Site,
     output: &'a mut Output,
-    bug: Option<Bug>,
+    scenario: &'a Scenario,
 }
 
 impl Node {
@@ -70,6 +70,9 @@ impl Node {
         limits.between_rounds = never;
         if scenario.in_rounds {
             (limits.between_rounds, limits.short_tails, limits.busy_receiver) = (Duration::ZERO, 0, 0);
+        }
+        if scenario.is_brisk {
+            limits.batch = Limits::default().batch;
         }
         let config = Config {
             me,
@@ -86,50 +89,63 @@ impl Node {
             pinned: BTreeMap::new(),
             fetched: BTreeMap::new(),
         };
-        Node { machine: Machine::new(config), site, now: Time::ZERO }
+        Node { machine: Machine::new(config), site, now: RECEIPT_TIME }
     }
 
     /// Does one round of the daemon's loop, in which it also hears all that it says to itself.
     pub fn handle(&mut self, input: &Input, scenario: &Scenario) -> Output {
         let mut output = Output::default();
         match input {
-            Input::Packet(packet) => self.receive(packet.clone(), scenario.bug, &mut output),
+            Input::Packet(packet) => self.receive(packet.clone(), scenario, &mut output),
             Input::Roster(roster) => self.learn(roster, scenario, &mut output),
             &Input::Step(rank) => self.step(rank, scenario, &mut output),
             &Input::Rot(id) => drop(self.site.vault.insert(id, None)),
             Input::Timeout => self.now += TIMEOUT,
         }
         loop {
-            let world = &mut Surroundings { site: &mut self.site, output: &mut output, bug: scenario.bug };
+            let world = &mut Surroundings { site: &mut self.site, output: &mut output, scenario };
             self.machine.flush(self.now, world);
             for (rank, process) in world.site.processes.clone() {
-                if !process.is_replaying() {
+                if process.memory.driver.is_none() && !process.is_replaying() {
                     self.machine.handle_rank(rank, RankEvent::Report(Report::CaughtUp), self.now, world);
                 }
             }
             self.machine.tick(self.now, world);
             let is_looped = |packet: &Packet| packet.to == self.site.me && packet.message().is_some();
             let Some(index) = output.packets.iter().position(is_looped) else { return output };
-            self.receive(output.packets.remove(index), scenario.bug, &mut output);
+            self.receive(output.packets.remove(index), scenario, &mut output);
         }
     }
 
     fn step(&mut self, rank: Rank, scenario: &Scenario, output: &mut Output) {
         let process = self.site.processes.get_mut(&rank);
-        let Some(event) = process.and_then(|process| process.step(scenario.programs[rank as usize])) else {
-            return;
-        };
-        if let RankEvent::Report(Report::Receipt(_)) = event {
+        let events = process.map_or_else(Vec::new, |process| process.step(scenario));
+        if events.iter().any(|event| matches!(event, RankEvent::Report(Report::Receipt(_)))) {
             self.now += RECEIPT_TIME;
         }
-        let world = &mut Surroundings { site: &mut self.site, output, bug: scenario.bug };
+        events.into_iter().for_each(|event| self.relay(rank, event, scenario, output));
+    }
+
+    fn relay(&mut self, rank: Rank, mut event: RankEvent, scenario: &Scenario, output: &mut Output) {
+        let mut now = self.now;
+        match &mut event {
+            // So that the inquest begins at once.
+            RankEvent::Report(Report::Awaiting { .. }) => now = now.saturating_sub(RECEIPT_TIME),
+            RankEvent::Report(Report::Foreseen { forecasts, .. })
+                if scenario.bug == Some(Bug::IgnoreForeseen) =>
+            {
+                *forecasts = 0;
+            }
+            _ => {}
+        }
+        let world = &mut Surroundings { site: &mut self.site, output, scenario };
         if let (Some(Bug::SendUnsaved), &RankEvent::Appended { to, .. }) = (scenario.bug, &event) {
             let process = world.process(rank).clone();
             let home = self.machine.roster().ranks[process.peer() as usize].machine;
             let payload = Message::Payload { from: process.life, to, at: ORIGIN };
-            world.send(Peer::Machine(home), &payload, &process.memory.sent);
+            world.send(Peer::Machine(home), &payload, &process.memory.sent[peer_of(to)]);
         }
-        self.machine.handle_rank(rank, event, self.now, world);
+        self.machine.handle_rank(rank, event, now, world);
     }
 
     fn learn(&mut self, roster: &Arc<Roster>, scenario: &Scenario, output: &mut Output) {
@@ -139,7 +155,7 @@ impl Node {
         {
             *self = Node::new(self.site.me, scenario);
         }
-        let world = &mut Surroundings { site: &mut self.site, output, bug: scenario.bug };
+        let world = &mut Surroundings { site: &mut self.site, output, scenario };
         self.machine.handle_roster(roster.clone(), self.now, world);
         if scenario.bug == Some(Bug::SettleEarly) {
             for (rank, placement) in (0..).zip(&roster.ranks) {
@@ -149,12 +165,12 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, packet: Packet, bug: Option<Bug>, output: &mut Output) {
-        let packets = match bug {
+    fn receive(&mut self, packet: Packet, scenario: &Scenario, output: &mut Output) {
+        let packets = match scenario.bug {
             Some(bug) => bug.forge(packet, self.machine.roster()),
             None => vec![packet],
         };
-        let world = &mut Surroundings { site: &mut self.site, output, bug };
+        let world = &mut Surroundings { site: &mut self.site, output, scenario };
         for packet in packets {
             world.dispatch(&mut self.machine, packet, self.now);
         }
@@ -165,14 +181,26 @@ impl Surroundings<'_> {
     fn dispatch(&mut self, machine: &mut Machine, Packet { from, content, .. }: Packet, now: Time) {
         let reason = "the model says so".to_string();
         match content {
-            Content::Message(seal @ Message::Seal { .. }, _) if self.bug == Some(Bug::SkipTheSeal) => {
+            Content::Message(seal @ Message::Seal { .. }, _)
+                if self.scenario.bug == Some(Bug::SkipTheSeal) =>
+            {
                 machine.clone().handle_message(Peer::Machine(from), &seal, &[], now, self);
+            }
+            Content::Message(question @ Message::Awaited { last, .. }, _)
+                if matches!(self.scenario.bug, Some(Bug::SkipTheFence | Bug::AnswerWhileRetracing)) =>
+            {
+                let mut copy = machine.clone();
+                if self.scenario.bug == Some(Bug::AnswerWhileRetracing) {
+                    copy.handle_rank(last.source, RankEvent::Report(Report::NewGround), now, self);
+                    machine.handle_message(Peer::Machine(from), &question, &[], now, self);
+                }
+                copy.handle_message(Peer::Machine(from), &question, &[], now, self);
             }
             Content::Message(message, body) => {
                 machine.handle_message(Peer::Machine(from), &message, &body, now, self);
             }
             Content::Deposit(id, checkpoint) => {
-                let is_written = self.bug != Some(Bug::SkipTheSync) || from == self.site.me;
+                let is_written = self.scenario.bug != Some(Bug::SkipTheSync) || from == self.site.me;
                 self.site.vault.insert(id, is_written.then_some(checkpoint));
                 machine.handle_vault(VaultEvent::Arrived(id), now, self);
             }
@@ -205,9 +233,10 @@ impl Surroundings<'_> {
         self.site.processes.get_mut(&rank).expect("the machine acts only on ranks that it has started")
     }
 
-    fn read(&mut self, rank: Rank, range: Range<u64>) -> Vec<u8> {
-        self.output.read_freed |= !range.is_empty() && offset(range.start) < self.process(rank).freed;
-        self.process(rank).memory.sent[offset(range.start)..offset(range.end)].to_vec()
+    fn read(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> Vec<u8> {
+        let peer = peer_of(stream);
+        self.output.read_freed |= !range.is_empty() && offset(range.start) < self.process(rank).freed[peer];
+        self.process(rank).memory.sent[peer][offset(range.start)..offset(range.end)].to_vec()
     }
 }
 
@@ -215,38 +244,46 @@ impl World for Surroundings<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         let Peer::Machine(to) = to else { unreachable!("no rank prints") };
         let mut message = message.clone();
-        if let (Some(Bug::HideDamage), Message::Sealed { checkpoint, .. }) = (self.bug, &mut message) {
+        if let (Some(Bug::HideDamage), Message::Sealed { checkpoint, .. }) = (self.scenario.bug, &mut message)
+        {
             checkpoint.take_if(|id| self.site.vault.get(id) == Some(&None));
         }
         self.post(to, Content::Message(message, body.to_vec()));
     }
 
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
-        let body = self.read(from.rank, range.clone());
+        let body = self.read(from.rank, stream, range.clone());
+        let process = self.process(from.rank);
+        if process.memory.driver.is_some() {
+            let shipped = &mut process.shipped[peer_of(stream)];
+            *shipped = offset(range.end).max(*shipped);
+        }
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &body);
     }
 
-    fn digest(&mut self, rank: Rank, _: Destination, start: Mark, end: u64) -> Mark {
-        start.after(&self.read(rank, start.position..end))
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Mark {
+        start.after(&self.read(rank, stream, start.position..end))
     }
 
-    fn free(&mut self, rank: Rank, _: Destination, end: u64) {
-        self.process(rank).freed = offset(end);
+    fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
+        self.process(rank).freed[peer_of(stream)] = offset(end);
     }
 
     fn leave_output(&mut self, _: Rank, _: Destination, _: Range<u64>) -> bool {
         unreachable!("no rank prints")
     }
 
-    fn deliver(&mut self, rank: Rank, _: Rank, bytes: &[u8], _: Mark) -> bool {
-        self.process(rank).memory.arrived.extend(bytes);
+    fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
+        self.process(rank).deliver(source, bytes, end);
         true
     }
 
     fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
         let fetched = self.site.fetched.remove(&life.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
-        self.site.processes.insert(life.rank, Process::start(life, fetched.as_ref(), receipts));
+        self.site
+            .processes
+            .insert(life.rank, Process::start(life, fetched.as_ref(), receipts, self.scenario));
         self.site.pinned.extend(fetched.map(|fetched| (life.rank, fetched)));
         true
     }
@@ -268,14 +305,14 @@ impl World for Surroundings<'_> {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let mut checkpoint =
             Checkpoint { manifest: manifest.clone(), memory: self.process(id.rank).memory.clone() };
-        if self.bug == Some(Bug::LeaveTheTailOut) {
+        if self.scenario.bug == Some(Bug::LeaveTheTailOut) {
             bug::leave_the_tail_out(&mut checkpoint);
         }
         self.site.pinned.insert(id.rank, checkpoint);
     }
 
     fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
-        if self.bug != Some(Bug::FallBackWithShortTails) || id.basis != Basis::SelfContained {
+        if self.scenario.bug != Some(Bug::FallBackWithShortTails) || id.basis != Basis::SelfContained {
             self.site.pinned.get_mut(&id.rank).expect("what is repinned was pinned").manifest =
                 manifest.clone();
         }

@@ -23,15 +23,36 @@ pub enum Content {
 }
 
 /// Packets of one kind between two machines. They keep their order among themselves, barring mishaps.
-pub type Lane = (MachineId, MachineId, Discriminant<Content>, Option<Discriminant<Message>>);
+/// Each question of an inquest has a lane to itself, where it may wait for its answer.
+pub type Lane = (MachineId, MachineId, Discriminant<Content>, Option<Discriminant<Message>>, Option<Message>);
 
 impl Packet {
     pub fn lane(&self) -> Lane {
-        (self.from, self.to, discriminant(&self.content), self.message().map(discriminant))
+        (
+            self.from,
+            self.to,
+            discriminant(&self.content),
+            self.message().map(discriminant),
+            self.question().cloned(),
+        )
     }
 
     pub fn message(&self) -> Option<&Message> {
         if let Content::Message(message, _) = &self.content { Some(message) } else { None }
+    }
+
+    pub fn question(&self) -> Option<&Message> {
+        self.message().filter(|message| matches!(message, Message::Awaited { .. }))
+    }
+
+    /// Whether it may be delayed even in a brisk scenario.
+    pub fn bears_on_forecasts(&self) -> bool {
+        use Message::*;
+        match &self.content {
+            Content::Message(Receipts { .. }, body) => !body.is_empty(),
+            Content::Message(Payload { .. } | Awaited { .. } | InVain(_), _) => true,
+            _ => false,
+        }
     }
 
     /// Whether this is the answer to `request`, and so arrives at once, barring mishaps.
@@ -49,6 +70,7 @@ impl Packet {
     pub fn addressee(&self) -> Option<Rank> {
         let to = match self.message()? {
             Message::Want(want) => return Some(want.of.rank),
+            Message::Awaited { last, .. } => return Some(last.source),
             Message::Offer(offer) => offer.to,
             Message::Payload { to, .. } => *to,
             _ => return None,

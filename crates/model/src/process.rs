@@ -1,24 +1,31 @@
 //! A rank and its sender log, cut down to what recovery must preserve.
 
-use crate::Step;
+use crate::engine::{Driver, Inbox, Link};
+use crate::{Scenario, Step};
 use regrow_protocol::machine::{Manifest, RankEvent};
-use regrow_protocol::rank::{Capture, Report};
+use regrow_protocol::rank::{Capture, Report, Stall};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{Destination, Incarnation, Life, Mark, ORIGIN, Rank};
 
 /// What a receipt records: the incarnation that first made it.
 pub type Choice = Incarnation;
 
+pub const MOST_RANKS: usize = 3;
+
+/// By peer.
+pub type Streams = [Vec<u8>; MOST_RANKS];
+
 /// What a capture holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Memory {
     pub step: usize,
     pub choices: Vec<Choice>,
-    /// The whole stream to the peer, freed or not.
-    pub sent: Vec<u8>,
-    /// The whole stream from the peer, and how much of it the program has used.
-    pub arrived: Vec<u8>,
+    /// The whole stream to each peer, freed or not.
+    pub sent: Streams,
+    /// The whole stream from each peer, and how much of it a program without an engine has used.
+    pub arrived: Streams,
     used: usize,
+    pub driver: Option<Box<Driver>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,7 +42,12 @@ pub struct Process {
     pub restored_at: usize,
     pub inherited: Vec<Choice>,
     /// How much of `memory.sent` is no longer in the sender log.
-    pub freed: usize,
+    pub freed: [usize; MOST_RANKS],
+    /// For a rank with an engine: what it has yet to take, how much it has shipped, and how much it had
+    /// sent when it broke new ground.
+    inbox: Inbox,
+    pub shipped: [usize; MOST_RANKS],
+    pub ground: Option<[usize; MOST_RANKS]>,
     pub is_capture_wanted: bool,
 }
 
@@ -44,19 +56,39 @@ pub fn offset(position: u64) -> usize {
     (position - ORIGIN) as usize
 }
 
+pub fn peer_of(stream: Destination) -> usize {
+    let Destination::Rank(rank) = stream else { unreachable!("no rank prints") };
+    rank as usize
+}
+
 impl Process {
-    pub fn start(life: Life, checkpoint: Option<&Checkpoint>, script: &[u8]) -> Process {
-        let memory = checkpoint.map(|checkpoint| checkpoint.memory.clone()).unwrap_or_default();
+    pub fn start(
+        life: Life,
+        checkpoint: Option<&Checkpoint>,
+        mut script: &[u8],
+        scenario: &Scenario,
+    ) -> Process {
+        let mut memory = checkpoint.map(|checkpoint| checkpoint.memory.clone()).unwrap_or_default();
+        if scenario.programs[life.rank as usize].last() == Some(&Step::Finish) {
+            let driver = memory.driver.get_or_insert_with(|| Box::new(Driver::new(scenario.programs.len())));
+            driver.script = Some(std::mem::take(&mut script).to_vec()).filter(|_| life.incarnation > 0);
+        }
         let to_replay = Receipt::all(script).map(|(receipt, _)| match receipt {
             Receipt::Delivery { source, .. } => source,
             other => panic!("no rank made {other:?}"),
         });
-        let tail = checkpoint.and_then(|checkpoint| checkpoint.manifest.tails.first());
+        let mut freed = [0; MOST_RANKS];
+        for tail in checkpoint.iter().flat_map(|checkpoint| &checkpoint.manifest.tails) {
+            freed[peer_of(tail.stream)] = offset(tail.base.position);
+        }
         Process {
             life,
             restored_at: memory.step,
             inherited: memory.choices.iter().copied().chain(to_replay).collect(),
-            freed: tail.map_or(0, |tail| offset(tail.base.position)),
+            freed,
+            inbox: Inbox::new(),
+            shipped: [0; MOST_RANKS],
+            ground: None,
             is_capture_wanted: false,
             memory,
         }
@@ -75,23 +107,58 @@ impl Process {
         self.memory.choices.len() < self.inherited.len()
     }
 
+    pub fn deliver(&mut self, source: Rank, bytes: &[u8], end: Mark) {
+        self.memory.arrived[source as usize].extend(bytes);
+        let piece = (source, bytes.to_vec(), end);
+        // A verdict may come any number of times.
+        if self.memory.driver.is_some() && !self.inbox.contains(&piece) {
+            self.inbox.push_back(piece);
+        }
+    }
+
     /// Takes the next step if it can, and returns what the daemon has to hear of it.
-    pub fn step(&mut self, program: &[Step]) -> Option<RankEvent> {
+    pub fn step(&mut self, scenario: &Scenario) -> Vec<RankEvent> {
+        let program = scenario.programs[self.life.rank as usize];
+        let Memory { driver: Some(driver), sent, step: next, .. } = &mut self.memory else {
+            return Vec::from_iter(self.step_without_engine(program));
+        };
+        let mut link = Link { inbox: &mut self.inbox, sent, events: Vec::new(), ground: &mut self.ground };
+        while let Some(&step) = program.get(*next) {
+            if step == Step::Checkpoint && !std::mem::take(&mut self.is_capture_wanted) {
+                *next += 1;
+                continue;
+            }
+            match driver.step(step, scenario.forecasts(self.life.rank), self.life.incarnation, &mut link) {
+                Ok(()) => *next += 1,
+                Err(Stall::Pending) => break,
+                Err(Stall::Diverged(how)) => return vec![RankEvent::Halt(how.into())],
+            }
+            // Nothing can tell a step that the daemon does not hear of from the start of the next.
+            if !link.events.is_empty() {
+                break;
+            }
+        }
+        link.events
+    }
+
+    fn step_without_engine(&mut self, program: &[Step]) -> Option<RankEvent> {
+        let peer = self.peer() as usize;
         let event = match *program.get(self.memory.step)? {
             Step::Choose => self.choose(),
-            Step::Receive if self.memory.used == self.memory.arrived.len() => return None,
+            Step::Receive if self.memory.used == self.memory.arrived[peer].len() => return None,
             Step::Receive => {
                 self.memory.used += 1;
                 self.choose()
             }
             Step::Send => {
                 let digest = self.memory.choices.iter().fold(0, |digest, choice| digest * 5 + choice);
-                self.memory.sent.push(digest as u8);
+                self.memory.sent[peer].push(digest as u8);
                 Some(RankEvent::Appended { to: Destination::Rank(self.peer()), len: 1 })
             }
             Step::Checkpoint if self.is_replaying() => None,
             Step::Checkpoint if !self.is_capture_wanted => return None,
             Step::Checkpoint => Some(self.capture()),
+            step => unreachable!("{step:?} needs an engine"),
         };
         self.memory.step += 1;
         event
@@ -107,7 +174,7 @@ impl Process {
 
     fn capture(&mut self) -> RankEvent {
         self.is_capture_wanted = false;
-        let Memory { arrived, choices, .. } = &self.memory;
+        let (arrived, choices) = (&self.memory.arrived[self.peer() as usize], &self.memory.choices);
         let taken = Vec::from_iter((!arrived.is_empty()).then(|| (self.peer(), Mark::START.after(arrived))));
         let capture = Capture { taken, unreplayed: 0, deliveries: choices.len() as u64 };
         RankEvent::Captured { capture, image_len: 1 }

@@ -1,10 +1,11 @@
 //! What must hold in every state. It is judged from what ranks are given, never from a machine's insides.
 
 use crate::node::Node;
-use crate::process::{Choice, Process};
+use crate::process::{Choice, MOST_RANKS, Process, Streams};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{Incarnation, Life, Rank};
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Property {
@@ -16,6 +17,8 @@ pub enum Property {
     FreedIsNotNeeded,
     /// What a receiver has is what its sender's newest incarnation sends.
     StreamsAgree,
+    /// Whatever any incarnation ships, even as a zombie, every later one sends before it breaks new ground.
+    NewGroundIsNew,
     /// Once faults stop, every rank finishes its program and regains its k copies. None halts.
     RecoveryIsPossible,
 }
@@ -27,6 +30,8 @@ pub struct Promised {
     saved: BTreeMap<(Rank, usize), (Choice, Incarnation)>,
     /// The steps at which durable checkpoints were taken.
     durable: BTreeSet<(Life, usize)>,
+    shipped: BTreeMap<Life, Streams>,
+    grounds: BTreeMap<Life, [usize; MOST_RANKS]>,
 }
 
 /// The receipts that a node counts as saved, and the checkpoints that it has just found durable.
@@ -34,15 +39,24 @@ pub struct Promised {
 pub struct Claims {
     saved: Vec<(Life, Vec<Choice>)>,
     durable: Vec<(Life, usize)>,
+    /// Of ranks with an engine.
+    shipped: Vec<(Life, Streams)>,
+    grounds: Vec<(Life, [usize; MOST_RANKS])>,
 }
 
 impl Claims {
     pub fn of(node: &Node, durable: Vec<(Life, usize)>) -> Claims {
         let saved = node.machine.statuses().map(|status| {
             let history = node.site.processes[&status.life.rank].history();
-            (status.life, history[..status.receipts_saved as usize].to_vec())
+            let has_engine = node.site.processes[&status.life.rank].memory.driver.is_some();
+            (status.life, history[..if has_engine { 0 } else { status.receipts_saved as usize }].to_vec())
         });
-        Claims { saved: saved.collect(), durable }
+        let processes = node.site.processes.values();
+        let shipped = processes.clone().filter(|process| process.shipped != [0; MOST_RANKS]).map(|process| {
+            (process.life, std::array::from_fn(|to| process.memory.sent[to][..process.shipped[to]].to_vec()))
+        });
+        let grounds = processes.filter_map(|process| Some((process.life, process.ground?)));
+        Claims { saved: saved.collect(), durable, shipped: shipped.collect(), grounds: grounds.collect() }
     }
 }
 
@@ -58,6 +72,21 @@ impl Promised {
                 *by = life.incarnation.min(*by);
             }
         }
+        promised.shipped.extend(claims.shipped.iter().cloned());
+        promised.grounds.extend(claims.grounds.iter().copied());
+        for (life, streams) in &promised.shipped {
+            for (_, ground) in
+                promised.grounds.range(life..).filter(|(later, _)| later.rank == life.rank && *later != life)
+            {
+                require(
+                    zip(streams, ground).all(|(stream, &sent)| stream.len() <= sent),
+                    Property::NewGroundIsNew,
+                )?;
+            }
+            for (_, others) in promised.shipped.iter().filter(|(other, _)| other.rank == life.rank) {
+                require(zip(streams, others).all(|(one, other)| agree(one, other)), Property::StreamsAgree)?;
+            }
+        }
         Ok(promised)
     }
 
@@ -65,9 +94,13 @@ impl Promised {
         let is_newest = |process: &&&Process| !roster.has_replaced(process.life);
         for process in processes.iter().filter(is_newest) {
             for sender in processes.iter().filter(|sender| sender.life.rank != process.life.rank) {
-                require(sender.freed <= process.memory.arrived.len(), Property::FreedIsNotNeeded)?;
-                let agree = std::iter::zip(&sender.memory.sent, &process.memory.arrived).all(|(a, b)| a == b);
-                require(agree || !is_newest(&sender), Property::StreamsAgree)?;
+                let (to, arrived) =
+                    (process.life.rank as usize, &process.memory.arrived[sender.life.rank as usize]);
+                require(sender.freed[to] <= arrived.len(), Property::FreedIsNotNeeded)?;
+                require(
+                    agree(&sender.memory.sent[to], arrived) || !is_newest(&sender),
+                    Property::StreamsAgree,
+                )?;
             }
             let is_earlier =
                 |rank, incarnation| rank == process.life.rank && incarnation < process.life.incarnation;
@@ -84,6 +117,10 @@ impl Promised {
         }
         Ok(())
     }
+}
+
+fn agree(one: &[u8], other: &[u8]) -> bool {
+    zip(one, other).all(|(a, b)| a == b)
 }
 
 pub fn require(holds: bool, property: Property) -> Result<(), Property> {

@@ -3,7 +3,9 @@
 use crate::Bug;
 use regrow_protocol::Rank;
 
-/// One step of a rank's program. There are at most two ranks, so each has one peer.
+/// One step of a rank's program.
+///
+/// One that ends with `Finish` runs the real engine. Any other has one peer, for `Send` and `Receive`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Makes a receipt. Every incarnation that is free to choose chooses differently.
@@ -14,6 +16,18 @@ pub enum Step {
     Receive,
     /// Answers the daemon's request for a capture, which follows any new receipt. Replay skips it.
     Checkpoint,
+    /// Forecasts all of the program's receives and choices. Every possible forecast is tried.
+    Foretell,
+    /// Posts a receive from this source, or from any.
+    Post(Option<Rank>),
+    /// Waits for the latest receive.
+    Wait,
+    WaitAny,
+    /// Asks once whether any receive is complete.
+    Poll,
+    /// Sends a byte that depends on all that timing has decided.
+    SendTo(Rank),
+    Finish,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,9 +72,13 @@ pub struct Scenario {
     pub bystanders_learn: bool,
     /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
     pub in_rounds: bool,
+    /// Only payloads, receipts, inquests and rosters take time. All else arrives, or is decided, at once.
+    pub is_brisk: bool,
     /// The faults exceed k-1, so the job may halt. It still may not go on from the wrong state.
     pub may_halt: bool,
     pub bug: Option<Bug>,
+    /// Which of its [`guesses`](Scenario::guesses) a search is for.
+    pub guess: usize,
 }
 
 impl Scenario {
@@ -74,8 +92,10 @@ impl Scenario {
             mishaps: 0,
             bystanders_learn: false,
             in_rounds: false,
+            is_brisk: false,
             may_halt: false,
             bug: None,
+            guess: 0,
         }
     }
 
@@ -97,6 +117,10 @@ impl Scenario {
 
     pub const fn in_rounds(self) -> Scenario {
         Scenario { in_rounds: true, ..self }
+    }
+
+    pub const fn brisk(self) -> Scenario {
+        Scenario { is_brisk: true, ..self }
     }
 
     pub const fn may_halt(self) -> Scenario {

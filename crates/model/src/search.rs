@@ -12,6 +12,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 /// How much a search saw.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Coverage {
+    pub searches: usize,
     pub states: usize,
     pub transitions: u64,
     /// The distinct states of single machines.
@@ -35,7 +36,21 @@ struct Search {
 }
 
 impl Scenario {
+    /// Makes one search for each of its guesses.
     pub fn check(self) -> Result<Coverage, Counterexample> {
+        (0..self.guesses()).try_fold(Coverage::default(), |sum, guess| {
+            let more = Scenario { guess, ..self }.search()?;
+            Ok(Coverage {
+                searches: sum.searches + 1,
+                states: sum.states + more.states,
+                transitions: sum.transitions + more.transitions,
+                machine_states: sum.machine_states + more.machine_states,
+                recoveries: sum.recoveries + more.recoveries,
+            })
+        })
+    }
+
+    fn search(self) -> Result<Coverage, Counterexample> {
         let steps = Steps::new(self);
         let mut search =
             Search { steps, seen: FxHashSet::default(), path: Vec::new(), coverage: Coverage::default() };
@@ -47,7 +62,14 @@ impl Scenario {
             }),
             Err(broken) => Err(Counterexample {
                 broken,
-                story: search.path.iter().map(|&action| search.tell(action)).collect(),
+                story: (0..self.programs.len() as u32)
+                    .flat_map(|rank| {
+                        self.forecasts(rank)
+                            .into_iter()
+                            .map(move |it| format!("rank {rank} foretells {it:?}"))
+                    })
+                    .chain(search.path.iter().map(|&action| search.tell(action)))
+                    .collect(),
             }),
         }
     }

@@ -9,6 +9,7 @@ use crate::properties::{Claims, Promised};
 use crate::table::{Id, Table};
 use crate::{Property, Scenario};
 use regrow_control::{Berth, Command, Ledger};
+use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Machine, Proposal};
 use regrow_protocol::{MachineId, Rank};
 use rustc_hash::FxHashMap;
@@ -103,6 +104,14 @@ impl Steps {
         }
         let mut next = self.nodes[node].clone();
         let output = next.handle(&self.inputs[input], &self.scenario);
+        let is_reply =
+            |packet: &Packet| matches!(packet.message(), Some(Message::Awaited { .. } | Message::InVain(_)));
+        let unanswered = match &self.inputs[input] {
+            Input::Packet(packet) if packet.question().is_some() && !output.packets.iter().any(is_reply) => {
+                Some(packet.clone())
+            }
+            _ => None,
+        };
         let (answers, others): (Vec<_>, Vec<_>) = output.packets.into_iter().partition(
             |packet| matches!(&self.inputs[input], Input::Packet(request) if packet.answers(request)),
         );
@@ -114,7 +123,8 @@ impl Steps {
             node: next,
             is_idle: next == node && answers.is_empty() && others.is_empty(),
             answers: answers.into_iter().map(|packet| self.flight(packet)).collect(),
-            others: others.into_iter().map(|packet| self.flight(packet)).collect(),
+            // Clocks stand still, so a question that stays on its way stands for its repeats.
+            others: others.into_iter().chain(unanswered).map(|packet| self.flight(packet)).collect(),
             commands: proposals.into_iter().map(|asked| self.commands.id(Command::Propose(asked))).collect(),
             claims,
             read_freed: output.read_freed,

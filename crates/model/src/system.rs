@@ -206,7 +206,17 @@ impl System {
             }
         }
         self.sweep(steps);
-        Ok(())
+        self.hurried(steps).map_or(Ok(()), |action| self.apply(action, steps))
+    }
+
+    /// Something that happens at once, because the scenario is brisk.
+    fn hurried(&self, steps: &mut Steps) -> Option<Action> {
+        steps.scenario.is_brisk.then_some(())?;
+        let is_due =
+            |&&flight: &&Flight| !steps.packet(flight).bears_on_forecasts() && !self.is_idle(flight, steps);
+        let delivery =
+            self.network.iter().find(is_due).map(|&flight| Action::Deliver { flight, mishap: None });
+        delivery.or(self.proposed.first().map(|&command| Action::Decide { command }))
     }
 
     pub fn check(&self, steps: &Steps) -> Result<(), Property> {
@@ -303,9 +313,10 @@ impl System {
         else {
             return false;
         };
+        let is_question = steps.packet(flight).question().is_some();
         let (roster, process) = (self.roster(steps), steps.nodes[node].site.processes.get(&rank));
         roster.ranks[rank as usize].machine == machine_id(flight.to.into())
-            && process.is_none_or(|process| roster.has_replaced(process.life))
+            && (is_question || process.is_none_or(|process| roster.has_replaced(process.life)))
     }
 
     fn is_home(&self, machine: usize, steps: &Steps) -> bool {

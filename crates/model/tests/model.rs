@@ -41,6 +41,9 @@ holds! {
     a_round_counts_for_both_ranks_or_for_neither: ROUND;
     a_rank_may_fall_back_from_a_round_that_is_committed: IMPATIENT_ROUND;
     checkpoints_may_depend_on_each_other: CYCLE;
+    any_forecast_may_be_lost_or_lose_its_correction: FORECAST_LOST;
+    a_zombie_ships_nothing_by_forecast_that_its_successor_does_not_retrace: FORECAST_ZOMBIE;
+    forecasts_never_wait_for_each_other_for_ever: FORECAST_CYCLE;
 }
 
 caught! {
@@ -62,5 +65,9 @@ caught! {
     forgetting_a_commit_is_caught: ROUND, ForgetCommit breaks DurableIsKept;
     committing_early_is_caught: ROUND, CommitEarly breaks FreedIsNotNeeded;
     falling_back_with_short_tails_is_caught: ROUND, FallBackWithShortTails breaks FreedIsNotNeeded;
+    sending_before_a_forecast_is_saved_is_caught: FORECAST_LOST.may_halt(), IgnoreForeseen breaks NewGroundIsNew;
+    a_verdict_on_what_has_been_sent_is_caught: FORECAST_LOST.may_halt(), OverlookSent breaks NewGroundIsNew;
+    a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerWhileRetracing breaks NewGroundIsNew;
+    a_cycle_that_is_never_found_is_caught: FORECAST_CYCLE, NeverPassOn breaks RecoveryIsPossible;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
 }
