@@ -7,6 +7,7 @@ mod commands;
 mod endings;
 mod faults;
 mod files;
+mod forecasts;
 mod install;
 mod limits;
 mod models;

@@ -1,0 +1,14 @@
+//! Receipts that are written ahead leave no orphans, though nothing says how far they came true.
+
+use regrow_tests::{Job, Program, assert_no_orphans};
+
+#[test]
+fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
+    let options = "-n 5 --machines 7 --spares 2 --receipts ahead --checkpoint-every 1s";
+    let mut job = Job::run(options, &Program::new("foreseen.c", ""));
+    job.wait_for_checkpoints(1).wait_for_progress().kill_machines(&["m1", "m2"]).wait_for_recovery();
+    job.wait_until("redundancy to return", |status| status.can_lose > 0);
+    job.wait_for_progress().pause_machine("m3").wait_for_recovery();
+    job.resume_machines().wait_for_progress().tell("enough");
+    assert_no_orphans(&job.finish());
+}
