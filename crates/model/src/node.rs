@@ -21,7 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(11);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
-    Packet(Packet),
+    Packet(Box<Packet>),
     Roster(Arc<Roster>),
     Step(Rank),
     Rot(CheckpointId),
@@ -96,7 +96,7 @@ impl Node {
     pub fn handle(&mut self, input: &Input, scenario: &Scenario) -> Output {
         let mut output = Output::default();
         match input {
-            Input::Packet(packet) => self.receive(packet.clone(), scenario, &mut output),
+            Input::Packet(packet) => self.receive(Packet::clone(packet), scenario, &mut output),
             Input::Roster(roster) => self.learn(roster, scenario, &mut output),
             &Input::Step(rank) => self.step(rank, scenario, &mut output),
             &Input::Rot(id) => drop(self.site.vault.insert(id, None)),

@@ -108,7 +108,7 @@ impl Steps {
             |packet: &Packet| matches!(packet.message(), Some(Message::Awaited { .. } | Message::InVain(_)));
         let unanswered = match &self.inputs[input] {
             Input::Packet(packet) if packet.question().is_some() && !output.packets.iter().any(is_reply) => {
-                Some(packet.clone())
+                Some(Packet::clone(packet))
             }
             _ => None,
         };
@@ -154,7 +154,7 @@ impl Steps {
 
     pub fn flight(&mut self, packet: Packet) -> Flight {
         let (lane, to) = (self.lanes.id(packet.lane()) as u16, index_of(packet.to) as u16);
-        Flight { input: self.inputs.id(Input::Packet(packet)), lane, to }
+        Flight { input: self.inputs.id(Input::Packet(Box::new(packet))), lane, to }
     }
 
     pub fn packet(&self, flight: Flight) -> &Packet {
