@@ -4,7 +4,7 @@ use regrow_protocol::Destination;
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::Pattern;
 use regrow_sim::workload::{Op, Workload};
-use regrow_sim::{Scenario, Sim, Story};
+use regrow_sim::{Scenario, Sim, Story, Weather};
 use std::time::Duration;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -56,4 +56,15 @@ fn loggers_free_the_receipts_of_a_rank_that_writes_no_more() {
     scenario.limits.receipts_per_checkpoint = 64;
     let outcome = Sim::new(scenario).run();
     assert_eq!((outcome.violation, outcome.tally.get("jobs seen at rest")), (None, Some(&1)));
+}
+
+#[test]
+fn receipts_that_overtake_each_other_raise_no_storm() {
+    let workload = Workload::of([vec![Op::Clock { coarse: false }; 500]]);
+    let weather = Weather { overtaken: 40, repeated: 20, ..Weather::default() };
+    let mut scenario = Scenario { weather, ..Scenario::calm(workload, 3) };
+    scenario.limits.batch = 8;
+    let outcome = Sim::new(scenario).run();
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.events < 2_000_000, "a thousand batches took {} events", outcome.events);
 }

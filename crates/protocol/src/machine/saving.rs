@@ -29,6 +29,8 @@ struct Logger {
     waiting_since: Option<Time>,
     /// When the latest batch that it acknowledged was sent.
     heard: Option<Time>,
+    /// When the last batch was sent that the latest rewind made up for.
+    rewound: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -138,7 +140,15 @@ impl Saving {
         self.writer.set = set.version;
         let logger = |&machine: &MachineId| {
             let sent = self.loggers.iter().find(|old| old.machine == machine).map_or(0, |old| old.sent);
-            Logger { machine, sent, acknowledged: 0, last_sent: None, waiting_since: None, heard: None }
+            Logger {
+                machine,
+                sent,
+                acknowledged: 0,
+                last_sent: None,
+                waiting_since: None,
+                heard: None,
+                rewound: None,
+            }
         };
         self.loggers = set.members.iter().map(logger).collect();
     }
@@ -185,8 +195,9 @@ impl Saving {
         }
         logger.acknowledged = logger.acknowledged.max(end);
         logger.heard = logger.heard.max(Some(sent));
-        if gap {
-            logger.sent = logger.acknowledged;
+        // Every batch behind a missing one reports the gap, and to rewind for each would feed on itself.
+        if gap && Some(sent) > logger.rewound {
+            (logger.sent, logger.rewound) = (logger.acknowledged, logger.last_sent);
         }
         logger.waiting_since = (logger.acknowledged < logger.sent).then_some(sent);
         let acknowledged = self.acknowledged_by(k);

@@ -193,7 +193,8 @@ impl Program {
                 self.begin_glance();
                 self.read_clock(system, true)?;
             }
-            Op::Peek { stray: true } if matches!(self.call, Call::None) && system.clock().is_multiple_of(2) => {}
+            Op::Peek { stray: true }
+                if matches!(self.call, Call::None) && system.clock().is_multiple_of(2) => {}
             Op::Peek { stray: true } => {
                 self.begin_glance();
                 self.call(|engine| engine.poll_read(system, || Some(Outcome::Number(0))))?;
