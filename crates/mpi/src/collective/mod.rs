@@ -23,6 +23,10 @@ pub use spread::{allgather_bytes, broadcast, highest, swap_between_groups};
 /// How many peers a rank hears from at once, when it must hear from many.
 const WINDOW: usize = 16;
 
+/// How many members pool what they know in one round of a barrier or a short allreduce. A round's messages
+/// to one machine share a write, so a few more of them cost far less than another round. A power of two.
+const RADIX: usize = 4;
+
 /// 1, 2, 4 and so on, below `limit`.
 fn powers_of_two_below(limit: usize) -> impl DoubleEndedIterator<Item = usize> {
     (0..limit.next_power_of_two().trailing_zeros()).map(|exponent| 1 << exponent)

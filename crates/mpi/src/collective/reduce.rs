@@ -4,15 +4,19 @@
 //! Six members give `((0 1) (2 3)) (4 5)`. Short operands go through the tree whole. Long ones are halved
 //! at each level, so that a rank moves them twice in all. Either way each item meets the same operands
 //! in the same order. So the bits do not depend on the count or the root, and no operation need commute.
+//! The shortest are swapped among several members at once, each of which then works out that part of the tree.
 
 use std::ops::Range;
 
-use super::{Link, powers_of_two_below};
+use super::{Link, RADIX, powers_of_two_below};
 use crate::op::Reducer;
 use crate::scratch::Scratch;
 
 /// From here on, halving saves more in bytes than it costs in twice the rounds.
 const LONG_OPERAND: usize = 16 << 10;
+
+/// Up to here, the rounds of an allreduce cost more than its bytes.
+const TINY_OPERAND: usize = 2 << 10;
 
 /// One member's view of a reduction of `len` bytes.
 #[derive(Clone, Copy)]
@@ -32,6 +36,9 @@ impl<'a> Tree<'a> {
 
     /// Leaves the result in every member's `operand`.
     pub async fn allreduce(self, operand: &mut [u8]) {
+        if self.len <= TINY_OPERAND {
+            return self.allreduce_widely(operand).await;
+        }
         let Some(seat) = self.sit_down(operand).await else {
             self.link.receive(self.link.rank() - 1, operand).await;
             return;
@@ -109,6 +116,59 @@ impl<'a> Tree<'a> {
                 self.link.receive(self.holder(seat), &mut operand[run]).await;
             }
         }
+    }
+
+    /// Each round joins `RADIX` subtrees. Members that share a seat take part like any other.
+    async fn allreduce_widely(self, operand: &mut [u8]) {
+        let seat = self.seat_of(self.link.rank());
+        let around = |width: usize| seat / width * width..(seat / width + 1) * width;
+        let members = |seats: Range<usize>| self.holder(seats.start)..self.holder(seats.end);
+
+        let mut width = self.seats.min(RADIX);
+        let mut values = self.swap(members(around(width)).map(|member| member..member + 1), operand).await;
+        for shared in 0..self.shared_seats.saturating_sub(around(width).start).min(width) {
+            let left = values.remove(shared);
+            self.reducer.combine(&left, &mut values[shared]);
+        }
+        self.join(values, operand);
+        while width < self.seats {
+            let part = width;
+            width = self.seats.min(part * RADIX);
+            let subtrees = around(width).step_by(part).map(|first| members(first..first + part));
+            self.join(self.swap(subtrees, operand).await, operand);
+        }
+    }
+
+    /// The operand of each group, which all of its members have. Where groups differ in size, some send twice.
+    async fn swap(self, groups: impl Iterator<Item = Range<usize>> + Clone, operand: &[u8]) -> Vec<Scratch> {
+        let rank = self.link.rank();
+        let own = groups.clone().find(|group| group.contains(&rank)).expect("a member is in its own subtree");
+        let place = rank - own.start;
+        for group in groups.clone().filter(|group| *group != own) {
+            group.skip(place).step_by(own.len()).for_each(|to| self.link.send(to, operand));
+        }
+        let mut values = Vec::with_capacity(2 * RADIX);
+        for group in groups {
+            let mut value = Scratch::zeroed(self.len);
+            if group == own {
+                value.copy_from_slice(operand);
+            } else {
+                self.link.receive(group.start + place % group.len(), &mut value).await;
+            }
+            values.push(value);
+        }
+        values
+    }
+
+    /// Combines a power of two of neighbouring subtrees.
+    fn join(self, mut values: Vec<Scratch>, result: &mut [u8]) {
+        for bit in powers_of_two_below(values.len()) {
+            for subtree in values.chunks_mut(2 * bit) {
+                let (left, right) = subtree.split_at_mut(bit);
+                self.reducer.combine(&left[bit - 1], &mut right[bit - 1]);
+            }
+        }
+        result.copy_from_slice(values.last().expect("a tree has a seat"));
     }
 
     fn is_long(self) -> bool {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::blocks::Blocks;
-use super::{Link, powers_of_two_below};
+use super::{Link, RADIX, powers_of_two_below};
 use crate::datatype::Data;
 use crate::scratch::Scratch;
 
@@ -26,9 +26,12 @@ pub fn children(member: usize, size: usize) -> impl DoubleEndedIterator<Item = u
 
 /// Dissemination.
 pub async fn barrier(link: Link<'_>) {
-    for distance in powers_of_two_below(link.size()) {
-        link.send(link.rank() + distance, &[]);
-        link.receive(link.rank() + link.size() - distance, &mut []).await;
+    for reach in powers_of_two_below(link.size()).step_by(RADIX.ilog2() as usize) {
+        let distances = (reach..link.size().min(reach * RADIX)).step_by(reach);
+        distances.clone().for_each(|distance| link.send(link.rank() + distance, &[]));
+        for distance in distances {
+            link.receive(link.rank() + link.size() - distance, &mut []).await;
+        }
     }
 }
 
