@@ -53,8 +53,6 @@ pub struct Courier {
     pub spiller: Spiller,
     pub view: View,
     pub news: News,
-    /// The loopback buffer that is not being filled.
-    pub spare: Vec<u8>,
     pub last_work: Time,
 }
 
@@ -188,6 +186,7 @@ impl Courier {
                 }
                 self.view = view;
                 self.site.roster = self.view.roster.clone();
+                self.site.has_spare_core = crate::cores::are_to_spare(&self.view.roster, self.site.me);
                 self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
                 for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
                     self.peers.forget(id);
@@ -235,6 +234,9 @@ impl Courier {
             next = rank + 1;
             if (tenant.has_news() || tenant.stirred) && !self.machine.is_congested(rank) {
                 tenant.attend(&mut self.news, &self.site.registry);
+                if self.site.has_spare_core {
+                    tenant.log.prepare();
+                }
                 has_worked |= self.pass_on_news(rank, now);
             }
         }
@@ -261,21 +263,17 @@ impl Courier {
 
     /// Hands over what this machine has sent to itself. Says whether there was anything.
     fn loop_back(&mut self, now: Time) -> bool {
-        if self.site.loopback.is_empty() {
-            return false;
+        let had_any = !self.site.loopback.is_empty();
+        while let Some((message, body)) = self.site.loopback.pop() {
+            self.machine.handle_message(
+                Peer::Machine(self.site.me),
+                &message,
+                body.bytes(),
+                now,
+                world!(self),
+            );
         }
-        let mut frames = std::mem::replace(&mut self.site.loopback, std::mem::take(&mut self.spare));
-        let mut rest = &frames[..];
-        while let Some((len, after)) = rest.split_first_chunk() {
-            let frame;
-            (frame, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
-            let (message, body) = Message::decode(frame).expect("this machine encoded it");
-            self.machine.handle_message(Peer::Machine(self.site.me), &message, body, now, world!(self));
-        }
-        frames.clear();
-        frames.shrink_to(1 << 20);
-        self.spare = frames;
-        true
+        had_any
     }
 
     fn wake_ranks(&mut self) {

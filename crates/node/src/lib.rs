@@ -6,16 +6,19 @@
 //! | member | gossip and consensus, apart so that a busy machine is never taken for a dead one |
 //! | listener | authenticates callers |
 //! | spiller, and the vault's | everything that waits for a disk |
+//! | preparer | backs growing sender logs with memory |
 //! | watchdog | ends the daemon if the courier is stuck |
 
 mod checkpoint;
 mod clients;
+mod cores;
 mod courier;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod life;
 mod links;
 mod log;
+mod loopback;
 mod member;
 mod platform;
 mod process;

@@ -1,6 +1,8 @@
 //! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
 
 use crate::checkpoint::{Fetched, Pinned};
+use crate::log::Part;
+use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
 use crate::tenant::{Premises, Tenant};
@@ -18,6 +20,9 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+
+/// More is likely to follow a piece this long, so its receiver starts on it before the round is over.
+const LONG_PIECE: usize = 16 << 10;
 
 /// Counts from the job's creation.
 #[derive(Clone, Copy)]
@@ -38,12 +43,13 @@ pub struct Site {
     pub member: Member,
     pub vault: Vault,
     pub roster: Arc<Roster>,
+    /// Whether work in the background can be done without stopping a rank or the courier.
+    pub has_spare_core: bool,
     pub tenants: BTreeMap<Rank, Tenant>,
     pub fetched: BTreeMap<Rank, Fetched>,
     pub console: Option<MachineId>,
     pub sent: Sent,
-    /// Frames from this machine to itself, each after its length.
-    pub loopback: Vec<u8>,
+    pub loopback: Loopback,
 }
 
 /// The site with its two meshes, which are lent out separately while their frames are handled.
@@ -82,10 +88,10 @@ impl Site {
         rank: Rank,
         stream: Destination,
         range: Range<u64>,
-        visit: impl FnMut(&[u8]),
+        visit: impl FnMut(Part),
     ) {
         let Some(extents) = tenants.get(&rank).and_then(|tenant| tenant.log.stream(stream)) else { return };
-        if let Err(error) = extents.read(range, visit) {
+        if let Err(error) = extents.visit(range, visit) {
             // Crashing is the one failure that the other machines are certain to handle.
             panic!("cannot read the sender log of rank {rank} back from the store: {error}");
         }
@@ -105,13 +111,6 @@ impl Surroundings<'_> {
             body(&site.tenants, frame);
         };
         match to {
-            Peer::Machine(machine) if machine == site.me => {
-                let start = site.loopback.len() + 4;
-                site.loopback.resize(start, 0);
-                fill(&mut site.loopback);
-                let len = (site.loopback.len() - start) as u32;
-                site.loopback[start - 4..start].copy_from_slice(&len.to_le_bytes());
-            }
             Peer::Machine(machine) => {
                 let fill = |frame: &mut Vec<u8>| {
                     let start = frame.len();
@@ -141,17 +140,30 @@ impl Surroundings<'_> {
 
 impl World for Surroundings<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        if to == Peer::Machine(self.site.me) {
+            return self.site.loopback.push(message.clone(), Part::Elsewhere(body));
+        }
         self.frame(to, message, |_, frame| frame.extend_from_slice(body));
     }
 
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
-        self.frame(to, &Message::Payload { from, to: stream, at: range.start }, |tenants, frame| {
-            Site::read(tenants, from.rank, stream, range, |bytes| frame.extend_from_slice(bytes));
+        let mut at = range.start;
+        if to == Peer::Machine(self.site.me) {
+            return Site::read(&self.site.tenants, from.rank, stream, range, |part| {
+                let message = Message::Payload { from, to: stream, at };
+                at += part.bytes().len() as u64;
+                self.site.loopback.push(message, part);
+            });
+        }
+        self.frame(to, &Message::Payload { from, to: stream, at }, |tenants, frame| {
+            Site::read(tenants, from.rank, stream, range, |part| frame.extend_from_slice(part.bytes()));
         });
     }
 
     fn digest(&mut self, rank: Rank, stream: Destination, mut mark: Mark, end: u64) -> Mark {
-        Site::read(&self.site.tenants, rank, stream, mark.position..end, |bytes| mark = mark.after(bytes));
+        Site::read(&self.site.tenants, rank, stream, mark.position..end, |part| {
+            mark = mark.after(part.bytes())
+        });
         mark
     }
 
@@ -166,7 +178,7 @@ impl World for Surroundings<'_> {
         let left: io::Result<()> = range.clone().step_by(PART as usize).try_for_each(|start| {
             let mut bytes = Vec::new();
             Site::read(&self.site.tenants, rank, stream, start..range.end.min(start + PART), |part| {
-                bytes.extend(part)
+                bytes.extend(part.bytes())
             });
             self.site.job.leave_output(rank, stream, start, &bytes)
         });
@@ -177,7 +189,12 @@ impl World for Surroundings<'_> {
     }
 
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
-        self.tenant(rank).is_some_and(|tenant| tenant.link.deliver(source, bytes, end))
+        let Some(tenant) = self.tenant(rank) else { return false };
+        let is_delivered = tenant.link.deliver(source, bytes, end);
+        if bytes.len() >= LONG_PIECE {
+            tenant.link.wake_rank();
+        }
+        is_delivered
     }
 
     fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {

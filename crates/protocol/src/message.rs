@@ -7,6 +7,9 @@ use crate::roster::Committed;
 use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Round, Time};
 use serde::{Deserialize, Serialize};
 
+/// Nearly every frame is a payload for a rank. Those begin with this, which no other does, and have fixed fields.
+const BETWEEN_RANKS: u8 = 0xff;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     /// The body is the stream's bytes from `at`.
@@ -180,11 +183,22 @@ pub struct ReceiptLog {
 impl Message {
     /// Appends the message to `frame`. Its body, if any, goes after it.
     pub fn encode(&self, frame: &mut Vec<u8>) {
-        postcard::to_io(self, frame).expect("a Vec accepts every write");
+        if let Message::Payload { from, to: Destination::Rank(to), at } = *self {
+            frame.push(BETWEEN_RANKS);
+            frame.extend_from_slice([from.rank, from.incarnation, to].map(u32::to_le_bytes).as_flattened());
+            frame.extend_from_slice(&at.to_le_bytes());
+        } else {
+            postcard::to_io(self, frame).expect("a Vec accepts every write");
+        }
     }
 
     /// Splits a frame into its message and body.
     pub fn decode(frame: &[u8]) -> Option<(Message, &[u8])> {
-        postcard::take_from_bytes(frame).ok()
+        let [BETWEEN_RANKS, rest @ ..] = frame else { return postcard::take_from_bytes(frame).ok() };
+        let (names, rest) = rest.split_first_chunk::<12>()?;
+        let (at, body) = rest.split_first_chunk()?;
+        let [rank, incarnation, to] = std::array::from_fn(|n| u32::from_le_bytes(names.as_chunks().0[n]));
+        let (from, at) = (Life { rank, incarnation }, u64::from_le_bytes(*at));
+        Some((Message::Payload { from, to: Destination::Rank(to), at }, body))
     }
 }

@@ -1,12 +1,13 @@
 //! The daemon's end of the link to one rank.
 
-use crate::layout::{Header, INBOX, Mapping, Setup, VERSION};
+use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -37,6 +38,22 @@ impl Pages {
         // SAFETY: `log` checks the bounds, and any bytes are valid.
         unsafe { std::slice::from_raw_parts(self.mapping.log(offset, span.len as usize), span.len as usize) }
     }
+
+    /// Backs a range of the log with memory, in huge pages where the kernel has them. Its bytes stay as they are.
+    pub fn prepare(&self, range: Range<u64>) {
+        const MADV_COLLAPSE: i32 = 25;
+        let end = self.mapping.log_len().min(range.end as usize);
+        for offset in (range.start as usize..end).step_by(HUGE_PAGE) {
+            let len = HUGE_PAGE.min(end - offset);
+            // Collapsing needs a page to start from, and works even where shared memory gets no huge pages unasked.
+            for (advice, len) in
+                [(libc::MADV_POPULATE_WRITE, 1), (MADV_COLLAPSE, len), (libc::MADV_POPULATE_WRITE, len)]
+            {
+                // SAFETY: `log` checks the bounds, and no advice here changes a byte. Any may be refused.
+                unsafe { libc::madvise(self.mapping.log(offset, len).cast(), len, advice) };
+            }
+        }
+    }
 }
 
 impl DaemonEnd {
@@ -55,7 +72,7 @@ impl DaemonEnd {
         file.write_all_at(&VERSION.to_le_bytes(), std::mem::offset_of!(Header, version) as u64)?;
         file.write_all_at(&encoded, std::mem::offset_of!(Header, setup) as u64)?;
 
-        let mapping = Arc::new(Mapping::new(file.as_fd())?);
+        let mapping = Arc::new(Mapping::among_others(file.as_fd())?);
         // SAFETY: the mapping is new, and is kept beside the rings.
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
         let end = DaemonEnd {

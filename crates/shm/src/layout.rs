@@ -17,6 +17,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const HEADER: usize = 4 << 10;
 const EMPTY_PAGES: usize = 4 << 10;
@@ -24,13 +25,16 @@ const EMPTY_PAGES: usize = 4 << 10;
 pub const INBOX: usize = if cfg!(loom) { 64 } else { 1 << 20 };
 const OUTBOX: usize = 1 << 20;
 pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
-const LOG_START: usize = OUTBOX_START + OUTBOX;
+/// The log is aligned to this, in the file and in memory, so that huge pages can back it.
+pub const HUGE_PAGE: usize = 2 << 20;
+const LOG_START: usize = (OUTBOX_START + OUTBOX).next_multiple_of(HUGE_PAGE);
 
 /// Away from the program's own mappings, which must land in the same places in every incarnation.
 const ASIDE: usize = 0x2400 << 32;
+const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow01");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow02");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,14 +124,27 @@ impl Setup {
 }
 
 impl Mapping {
+    /// A rank's one mapping.
     pub fn new(file: BorrowedFd) -> io::Result<Mapping> {
+        Mapping::near(file, |_| ASIDE)
+    }
+
+    /// One of a daemon's many. The kernel would not align them.
+    pub fn among_others(file: BorrowedFd) -> io::Result<Mapping> {
+        static MAPPED: AtomicUsize = AtomicUsize::new(0);
+        Mapping::near(file, |len| {
+            ASIDE + MAPPED.fetch_add(len.next_multiple_of(HUGE_PAGE), Relaxed) % ASIDE_SPAN
+        })
+    }
+
+    fn near(file: BorrowedFd, address: impl FnOnce(usize) -> usize) -> io::Result<Mapping> {
         let len = rustix::fs::fstat(file)?.st_size as usize;
         if len < LOG_START {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
-        let start = unsafe { mmap(ASIDE as *mut _, len, access, MapFlags::SHARED, file, 0) }?;
+        let start = unsafe { mmap(address(len) as *mut _, len, access, MapFlags::SHARED, file, 0) }?;
         Ok(Mapping { start: start.cast(), len })
     }
 
@@ -147,6 +164,10 @@ impl Mapping {
             unsafe { Ring::new(&self.header().rings[index], self.start.add(offset), capacity) }
         };
         [ring(0, HEADER, EMPTY_PAGES), ring(1, HEADER + EMPTY_PAGES, INBOX), ring(2, OUTBOX_START, OUTBOX)]
+    }
+
+    pub fn log_len(&self) -> usize {
+        self.len - LOG_START
     }
 
     /// The address of `len` bytes of the sender log.

@@ -19,7 +19,7 @@ mod sync;
 
 pub use board::{Board, Turn};
 pub use daemon_end::{DaemonEnd, Pages};
-pub use layout::Setup;
+pub use layout::{HUGE_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd};
 pub use record::{Record, Span};
 pub use ring::Corrupt;

@@ -4,12 +4,14 @@
 //! which stops the sender.
 
 mod page;
+mod prepare;
 mod spill;
 
-pub use page::{Extents, LargeFile, Page, Place};
+pub use page::{Extents, LargeFile, Page, Part, Place};
 pub use spill::Spiller;
 
 use page::{Borrowed, Pool};
+use prepare::Frontier;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::{Destination, ORIGIN, Rank, Time};
 use regrow_shm::{Corrupt, DaemonEnd, Setup, Span};
@@ -38,6 +40,9 @@ pub struct Log {
     pool: Arc<Pool>,
     /// The pages that the rank has been given and has not begun, in the order in which it will.
     ready: VecDeque<u32>,
+    /// The pool had plenty when the rank was last supplied, and only supplying it takes any away.
+    has_plenty: bool,
+    frontier: Frontier,
     streams: BTreeMap<Destination, Stream>,
     /// The bytes kept for ranks, and for the console.
     backlog: u64,
@@ -56,6 +61,8 @@ impl Log {
             pages: setup.pages as usize,
             pool: Arc::new(Pool { pages: link.pages(), free: Mutex::new((0..setup.pages).rev().collect()) }),
             ready: VecDeque::new(),
+            has_plenty: false,
+            frontier: Frontier::default(),
             streams: BTreeMap::new(),
             backlog: 0,
             output: 0,
@@ -87,6 +94,7 @@ impl Log {
         let stream = self.streams.entry(Destination::Rank(to)).or_insert_with(Stream::new);
         if stream.open.is_none() {
             let index = self.ready.pop_front().filter(|&index| index == span.page).ok_or(Corrupt)?;
+            self.frontier.reach((u64::from(index) + 1) * u64::from(self.page_size));
             stream.open = Some((Page::new(Place::Shared(Borrowed { pool: self.pool.clone(), index })), 0));
         }
         if stream
@@ -99,6 +107,11 @@ impl Log {
         self.backlog += u64::from(span.len);
         self.spillable.extend(stream.advance(span.len, self.page_size));
         Ok(())
+    }
+
+    /// Has memory made ready for the pages that the rank will need next, if they have never been used.
+    pub fn prepare(&mut self) {
+        self.frontier.prepare(&self.pool.pages, self.backlog);
     }
 
     pub fn append_output(&mut self, to: Destination, mut bytes: &[u8]) {
@@ -142,7 +155,9 @@ impl Log {
     ) -> Pressure {
         let wanted = READY.min(self.pages / 16).max(1);
         let budget = self.pages as u64 * u64::from(self.page_size);
-        if self.ready.len() == wanted && self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2) {
+        let is_small = self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2);
+        let is_easy = self.has_plenty && self.backlog <= budget / 2 && self.output < OUTPUT_IN_MEMORY;
+        if self.ready.len() == wanted && (is_small || is_easy) {
             return Pressure::None;
         }
         let free = {
@@ -157,6 +172,7 @@ impl Log {
         // A whole budget that only awaits checkpoints means that those are the bottleneck. Spilling
         // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
         let reserve = (self.pages / 16).clamp(1, 4 * READY);
+        self.has_plenty = free >= reserve.max(self.pages / 8);
         let shortage = if free < reserve && received() < budget { reserve - free } else { 0 };
         self.spill_as_needed(shortage, spiller, now);
         if self.ready.is_empty() && self.spill.under_way.load(Relaxed) == 0 {

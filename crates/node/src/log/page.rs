@@ -38,6 +38,12 @@ pub enum Place {
 
 pub struct Page(pub RwLock<Place>);
 
+/// Some bytes of a page.
+pub enum Part<'a> {
+    Shared(&'a Pages, Span),
+    Elsewhere(&'a [u8]),
+}
+
 #[derive(Clone)]
 struct Extent {
     /// Where it starts in its stream.
@@ -76,6 +82,15 @@ impl Drop for LargeFile {
     }
 }
 
+impl Part<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        match *self {
+            Part::Shared(pages, span) => pages.bytes(span),
+            Part::Elsewhere(bytes) => bytes,
+        }
+    }
+}
+
 impl Page {
     pub fn new(place: Place) -> Arc<Page> {
         Arc::new(Page(RwLock::new(place)))
@@ -83,23 +98,26 @@ impl Page {
 
     /// Passes `len` bytes from `offset` to `visit`, in one or more parts.
     pub fn read(&self, offset: u64, len: u64, visit: &mut impl FnMut(&[u8])) -> io::Result<()> {
+        self.visit(offset, len, &mut |part| visit(part.bytes()))
+    }
+
+    fn visit(&self, offset: u64, len: u64, visit: &mut impl FnMut(Part)) -> io::Result<()> {
         match &*self.0.read().unwrap() {
-            Place::Spilled(slot) => visit(&slot.read()?[offset as usize..][..len as usize]),
+            Place::Spilled(slot) => visit(Part::Elsewhere(&slot.read()?[offset as usize..][..len as usize])),
             Place::File(file) => {
                 let mut buffer = vec![0; len.min(READ_AT_ONCE) as usize];
                 for done in (0..len).step_by(READ_AT_ONCE as usize) {
                     let part = &mut buffer[..(len - done).min(READ_AT_ONCE) as usize];
                     file.file().read_exact_at(part, offset + done)?;
-                    visit(part);
+                    visit(Part::Elsewhere(part));
                 }
             }
-            Place::Heap(bytes) => visit(&bytes[offset as usize..][..len as usize]),
+            Place::Heap(bytes) => visit(Part::Elsewhere(&bytes[offset as usize..][..len as usize])),
             Place::Shared(page) => {
-                visit(page.pool.pages.bytes(Span {
-                    page: page.index,
-                    offset: offset as u32,
-                    len: len as u32,
-                }));
+                visit(Part::Shared(
+                    &page.pool.pages,
+                    Span { page: page.index, offset: offset as u32, len: len as u32 },
+                ));
             }
         }
         Ok(())
@@ -138,7 +156,11 @@ impl Extents {
     }
 
     pub fn read(&self, range: Range<u64>, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-        self.parts(range).try_for_each(|(page, offset, len)| page.read(offset, len, &mut visit))
+        self.visit(range, |part| visit(part.bytes()))
+    }
+
+    pub fn visit(&self, range: Range<u64>, mut visit: impl FnMut(Part)) -> io::Result<()> {
+        self.parts(range).try_for_each(|(page, offset, len)| page.visit(offset, len, &mut visit))
     }
 
     /// Like `read`, without a copy on the way for what is in a file.

@@ -10,6 +10,9 @@ use regrow_protocol::MachineId;
 use std::mem::replace;
 use std::net::Shutdown;
 
+/// This much is written without waiting for a flush: it is still in the cache, and the peer can start on it.
+const WRITE_AT: usize = 128 << 10;
+
 pub(super) struct Link {
     pub peer: MachineId,
     pub stream: TcpStream,
@@ -66,7 +69,14 @@ impl Link {
     }
 
     pub fn queue(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let before = self.outbox.queued();
         self.outbox.queue(fill);
+        if before < WRITE_AT && self.outbox.queued() >= WRITE_AT && !self.full && !self.paused {
+            // The flush that follows meets the same full socket, or the same error.
+            if let Err(error) = self.outbox.write_to(&self.stream) {
+                self.write_error.get_or_insert(error);
+            }
+        }
         self.list_for_writing()
     }
 
