@@ -77,6 +77,23 @@ Those 1.6 million states take 7 s in all. These were run once:
 With one mishap added, `LARGE_CHECKPOINTS` did not finish in 420 s. Nor did `LARGE_STALE_ROSTERS` with one mishap and
 no calm step. Two ranks cost most, because their recoveries are nearly independent and their states multiply.
 
+Those figures are from before [rounds](log-tails.md), and in those scenarios each rank still checkpoints alone. In these, two ranks do
+so in a round, with k = 1 on two machines unless it says otherwise. The first three run with the tests.
+
+| Scenario | What goes wrong | States | Transitions |
+|---|---|---:|---:|
+| `ROUND` | the receiver and the sender crash, before or after the commit | 129,954 | 532,984 |
+| `IMPATIENT_ROUND` | the sender's timeouts fire at any moment, and then it crashes | 7,274 | 24,311 |
+| `CYCLE` | each leaves out what the other has captured; one crashes | 10,302 | 35,633 |
+| `LARGE_ROUND` | k = 2; the sender crashes | 113,678 | 572,685 |
+| `LARGE_CYCLE` | both of a cycle crash | 1,904,006 | 9,147,755 |
+| `LARGE_IMPATIENT_ROUND` | the timeouts fire, and both crash | 263,275 | 1,131,109 |
+| `LARGE_ROUND_ON_NEW_SET` | k = 2 on three machines; a partner dies, and the sender crashes | 1,777,420 | 9,960,236 |
+| `LARGE_ROUND_WITH_ZOMBIE` | k = 2 on three machines; the sender becomes a zombie | 3,423,168 | 23,044,018 |
+
+With k = 2 and both crashing, the search did not finish in 600 s on an overloaded machine. The first version of `ROUND` passed with no
+provisional checkpoint in it at all, since the receiver had no reason to join. Its four deliberate bugs went unnoticed, which showed that.
+
 ## Deliberate bugs
 
 Each is made by forging what a machine hears, says or stores. `tests/model.rs` demands the counterexample.
@@ -84,8 +101,8 @@ Each is made by forging what a machine hears, says or stores. `tests/model.rs` d
 | Bug | Breaks |
 |---|---|
 | one logger counts for all; a seal that does not seal; one answer counts for all; a partly copied log is trusted; settling early; retiring on a stale roster | `SavedIsKept` |
-| one vault counts for all; a seal that does not seal; what recovery found is not stored again; damage is hidden | `DurableIsKept` |
-| a sender frees what has merely arrived; a checkpoint leaves out the tail | `FreedIsNotNeeded` |
+| one vault counts for all; a seal that does not seal; what recovery found is not stored again; damage is hidden; a commit is forgotten | `DurableIsKept` |
+| a sender frees what has merely arrived; a checkpoint leaves out the tail; an uncommitted checkpoint is trusted; committing early; falling back with short tails | `FreedIsNotNeeded` |
 | a send passes its unsaved receipt | `StreamsAgree` |
 | a vault acknowledges what it never wrote; settling before the checkpoint is copied | `RecoveryIsPossible` |
 

@@ -49,7 +49,8 @@ held 8 times the ranks' budgets early in the run and 24 times later. Checkpoints
 grow to five budgets while it waited for one, all of that was the tail of the next, and the next took longer still.
 
 A log now stops spilling once a whole budget of it has been received and only awaits checkpoints. The spill file is for
-receivers that are slow, computing or being recovered, and for pages that a slow deposit still refers to.
+receivers that are slow, computing or being recovered, and for pages that a slow deposit still refers to. Since [rounds](log-tails.md),
+only a checkpoint that is taken alone or falls back has such a tail.
 
 ## Counters
 
