@@ -129,7 +129,7 @@ pub struct JobOptions {
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
     /// `ahead` forecasts receipts, so that sends seldom wait for them. `after` is for measuring that gain
-    #[arg(long, value_name = "WHEN", default_value = "after",
+    #[arg(long, value_name = "WHEN", default_value = "ahead",
           value_parser = PossibleValuesParser::new(["ahead", "after"])
               .map(|word| if word == "ahead" { Timing::Ahead } else { Timing::After }))]
     pub receipts: Timing,
