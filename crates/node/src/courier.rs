@@ -77,10 +77,10 @@ impl Courier {
         self.peers.tick(Instant::now());
         self.clients.mesh.tick(Instant::now());
         let interval = self.site.job.description().checkpoint_every;
-        self.site
-            .tenants
-            .values_mut()
-            .for_each(|tenant| tenant.warm_staging(&self.site.vault, now, interval));
+        for tenant in self.site.tenants.values_mut() {
+            tenant.tick();
+            tenant.warm_staging(&self.site.vault, now, interval);
+        }
         while now < end {
             let has_worked = self.round(now);
             now = self.site.clock.now();

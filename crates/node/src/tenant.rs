@@ -25,6 +25,10 @@ use std::time::Duration;
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
 
+/// Up to this much output in two ticks is read only once a tick. Its receipt holds the rank's next send,
+/// so a rank that prints in every step would otherwise wait for its loggers in each.
+const TRICKLE: usize = 32 << 10;
+
 /// How far the program has come, which decides what its death means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -71,6 +75,10 @@ pub struct Tenant {
     pub stirred: bool,
     /// Until the first capture.
     warming: Option<Warming>,
+    /// Its pipes may hold something.
+    has_unread: bool,
+    /// How much they gave in this tick, and in the last.
+    printed: [usize; 2],
     process: Option<Process>,
     board: Board<File>,
     pid: u32,
@@ -147,6 +155,8 @@ impl Tenant {
             staging,
             pinned: checkpoint.map(Fetched::pin),
             stirred: false,
+            has_unread: false,
+            printed: [0; 2],
             pid,
             board,
             warming: job.protection.then(Warming::default),
@@ -170,14 +180,17 @@ impl Tenant {
         self.process.iter().for_each(Process::kill);
     }
 
+    pub fn tick(&mut self) {
+        self.printed = [0, self.printed[0]];
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.is_some()
     }
 
     /// Whether `attend` has something to do that no further event will announce.
     pub fn has_news(&mut self) -> bool {
-        self.process.is_some() && (self.link.look() || self.stirred && self.may_read())
-            || self.link.inbox_has_emptied()
+        self.process.is_some() && (self.link.look() || self.may_read()) || self.link.inbox_has_emptied()
     }
 
     pub fn attend(&mut self, news: &mut News, registry: &Registry) {
@@ -185,11 +198,13 @@ impl Tenant {
             self.link.forget_inbox_was_full();
             news.events.push(RankEvent::InboxHasRoom);
         }
+        let is_stirred = std::mem::take(&mut self.stirred);
+        self.has_unread |= is_stirred;
         let Some(process) = &mut self.process else { return };
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
-            if self.stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
-        let with_output = death.is_some() || self.stirred && self.may_read();
+            if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        let with_output = death.is_some() || self.may_read();
         if let Err(Corrupt) = self.listen(with_output, news, registry) {
             tracing::warn!(
                 "rank {} has overwritten the memory that it shares with its daemon",
@@ -227,7 +242,8 @@ impl Tenant {
     }
 
     fn may_read(&self) -> bool {
-        !self.is_capturing && !self.log.is_output_full()
+        let has_trickled = self.printed[0] > 0 && self.printed[0] + self.printed[1] < TRICKLE;
+        self.has_unread && !has_trickled && !self.is_capturing && !self.log.is_output_full()
     }
 
     /// Output may depend on any receipt made before it was written. So the pipes are read first,
@@ -235,7 +251,8 @@ impl Tenant {
     fn listen(&mut self, with_output: bool, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
         let mut output = [Vec::new(), Vec::new()];
         if with_output {
-            self.stirred = self.read_pipes(&mut output);
+            self.has_unread = self.read_pipes(&mut output);
+            self.printed[0] += output[0].len() + output[1].len();
         }
         let missed = if with_output { self.link.missed() } else { self.missed };
         let mut is_paused = false;
