@@ -19,7 +19,7 @@ pub fn checkpoint(bytes: &[u8]) {
 
     let Ok(fetched) = Fetched::open(file) else { return };
     for (tail, (_, extents)) in fetched.manifest.tails.iter().zip(fetched.tails()) {
-        extents.read(tail.base.position..tail.end, |_| {}).expect("a tail is inside the file");
+        extents.visit(tail.base.position..tail.end, |_| {}).expect("a tail is inside the file");
     }
     let pinned = fetched.pin();
     assert_eq!(pinned.len(), u64::from(size));
@@ -41,7 +41,7 @@ pub fn sender_log(mut bytes: &[u8]) {
             return;
         }
         let (start, to) = (std::mem::replace(end, *end + u64::from(span.len)), Destination::Rank(to));
-        log.stream(to).expect("it was appended to").read(start..*end, |_| {}).expect("it is in memory");
+        log.stream(to).expect("it was appended to").visit(start..*end, |_| {}).expect("it is in memory");
         if frees {
             log.free(to, *end);
         }

@@ -155,15 +155,11 @@ impl Extents {
         self.range.start = self.range.start.max(position);
     }
 
-    pub fn read(&self, range: Range<u64>, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-        self.visit(range, |part| visit(part.bytes()))
-    }
-
     pub fn visit(&self, range: Range<u64>, mut visit: impl FnMut(Part)) -> io::Result<()> {
         self.parts(range).try_for_each(|(page, offset, len)| page.visit(offset, len, &mut visit))
     }
 
-    /// Like `read`, without a copy on the way for what is in a file.
+    /// Like `visit`, without a copy on the way for what is in a file.
     pub fn read_into(&self, position: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         for (page, offset, len) in self.parts(position..position + buffer.len() as u64) {
             let mut part = buffer.split_off_mut(..len as usize).expect("the parts add up");
