@@ -43,12 +43,8 @@ impl<'a> Loads<'a> {
         let mut homes = Vec::with_capacity(count);
         while homes.len() < count {
             let fitting = self.hosts.iter_mut().filter(|host| fits(host.id, host.machine));
-            let spreads = cfg!(feature = "spread-replay");
-            let host = fitting.min_by_key(|host| {
-                let replaying = homes.iter().filter(|&&home| spreads && home == host.id).count();
-                (host.suspect, replaying, host.ranks, !holders.contains(&host.id))
-            })?;
-            let taken = if host.ranks == 0 && !spreads { count - homes.len() } else { 1 };
+            let host = fitting.min_by_key(|host| (host.suspect, host.ranks, !holders.contains(&host.id)))?;
+            let taken = if host.ranks == 0 { count - homes.len() } else { 1 };
             host.ranks += taken;
             homes.extend(std::iter::repeat_n(host.id, taken));
         }
