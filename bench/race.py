@@ -15,6 +15,7 @@ from workloads import ROOT
 
 # A run of this many intervals has time for its third checkpoint to become durable.
 INTERVALS = 3.4
+MOST_TOUCHED, TOUCHERS = 96 << 30, 16
 
 
 def add_options(parser):
@@ -33,6 +34,22 @@ def get_ready(options):
     options.tools = options.build / "bench"
     if (cores := min(len(os.sched_getaffinity(0)), options.cores or math.inf)) < Shape().ranks:
         say(f"Plain MPI spins, so its figures mean nothing with {Shape().ranks} ranks on {cores} cores.")
+
+
+def touch_memory():
+    """A virtual machine's host backs each page on its first use, which would slow whichever contender came first."""
+    available = next(line for line in Path("/proc/meminfo").read_text().splitlines() if "MemAvailable" in line)
+    share = min(MOST_TOUCHED, int(available.split()[1]) * 1024 * 4 // 5) // TOUCHERS
+    # Each holds its share until all have theirs, or it would be given the pages that another had just freed.
+    script = f"import mmap; held = mmap.mmap(-1, {share}, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); print(); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    touchers = [subprocess.Popen([sys.executable, "-uc", script], **pipes) for _ in range(TOUCHERS)]
+    for toucher in touchers:
+        toucher.stdout.readline()
+    for toucher in touchers:
+        toucher.stdin.write(b"\n"), toucher.stdin.close()
+    for toucher in touchers:
+        toucher.wait()
 
 
 def say(text):

@@ -3,10 +3,11 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -32,6 +33,7 @@ struct partners {
     size_t bytes;
     long generation;
     struct header *held[COPIES][SLOTS];
+    int own_files[SLOTS];
     struct transfer outward[COPIES], inward[COPIES];
     atomic_int transfers;
 };
@@ -46,7 +48,7 @@ static void in_background(void *(*work)(void *), void *argument) {
     pthread_detach(thread);
 }
 
-static void give_way(void) { setpriority(PRIO_PROCESS, gettid(), 19); }
+static void give_way(void) { sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0}); }
 
 /* So that checkpoints take no page faults. */
 static void *prefault(void *argument) {
@@ -62,10 +64,9 @@ static void *prefault(void *argument) {
 static void *ship(void *argument) {
     struct transfer *t = argument;
     struct partners *p = t->partners;
-    const char *own = (char *)p->held[0][p->generation % SLOTS];
     give_way();
-    for (size_t at = sizeof(long), sent; at < p->bytes; at += sent)
-        MUST((ssize_t)(sent = send(t->socket, own + at, p->bytes - at, MSG_NOSIGNAL)) > 0);
+    for (off_t at = sizeof(long); (size_t)at < p->bytes;)
+        MUST(sendfile(t->socket, p->own_files[p->generation % SLOTS], &at, p->bytes - at) > 0);
     p->transfers--;
     return NULL;
 }
@@ -111,7 +112,8 @@ struct partners *meet_partners(const char *directory, int ranks_per_machine, con
             MUST(file >= 0 && !ftruncate(file, p->bytes));
             p->held[copy][slot] = mmap(NULL, p->bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
             MUST(p->held[copy][slot] != MAP_FAILED);
-            close(file);
+            if (copy) close(file);
+            else p->own_files[slot] = file;
         }
         if (copy) connect_copy(p, copy);
     }
