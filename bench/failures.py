@@ -86,6 +86,8 @@ class RegrowTarget:
     def recover(self, fault, pids, progress):
         before = self.status["ranks"]
         resumed = self.run.until(lambda: progress.resumed(fault), 0.1)
+        # The stall must not count as work that a later failure has to replay.
+        self.deliveries.append((resumed, self.deliveries[-1][1]))
         hit = [rank["rank"] for rank in before if rank["machine"] == self.victim]
         ranks = self.look()["ranks"]
         restarted = [new["rank"] for old, new in zip(before, ranks) if new["incarnation"] != old["incarnation"]]

@@ -14,7 +14,7 @@ from measure import Failed, Run
 from workloads import ROOT
 
 # A run of this many intervals has time for its third checkpoint to become durable.
-INTERVALS = 3.4
+INTERVALS = 3.5
 MOST_TOUCHED, TOUCHERS = 96 << 30, 16
 
 

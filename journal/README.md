@@ -17,11 +17,13 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
 | [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
+| [Replay](replay.md) | a lost machine's ranks replay together on one spare; where a stall goes |
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
+| [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
