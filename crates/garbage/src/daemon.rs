@@ -3,8 +3,9 @@
 
 use crate::{decode_all, encode};
 use regrow_control::{Berth, Command, Ledger};
+use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::{Config, Exit, Limits, Machine, Manifest, Peer, RankEvent, VaultEvent, World};
-use regrow_protocol::message::{Message, Pressure};
+use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{self, Proposal};
@@ -29,6 +30,8 @@ enum Step {
     NeighbourSends(u8),
     NeighbourIsFull,
     CheckpointFallsDue,
+    Asked { first: Wait, last: Wait, hops: u32 },
+    Verdict(Wait),
 }
 
 enum Answer {
@@ -66,6 +69,10 @@ pub fn feed(bytes: &[u8]) {
                 let life = Life { rank: 0, incarnation: world.ledger.roster().ranks[0].incarnation };
                 world.propose(Proposal::Crashed { life, signal: 9, progress: 0 });
             }
+            Step::Asked { first, last, hops } => {
+                world.send(Peer::Machine(ME), &Message::Awaited { first, last, of: 0, hops }, &[]);
+            }
+            Step::Verdict(wait) => world.send(Peer::Machine(ME), &Message::InVain(wait), &[]),
             Step::CheckpointFallsDue => now += CHECKPOINT_EVERY,
         }
     }
@@ -74,19 +81,43 @@ pub fn feed(bytes: &[u8]) {
 
 pub fn samples() -> Vec<Vec<u8>> {
     let taken = vec![(1, Mark::START.after(&[0; 9]))];
-    vec![encode(&[
-        Step::NeighbourSends(9),
-        Step::Report(Report::Receipt(Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN })),
-        Step::Appended { to_itself: false, len: 5 },
-        Step::CheckpointFallsDue,
-        Step::Captured { capture: Capture { taken, unreplayed: 0, deliveries: 1 }, image_len: 1 },
-        Step::NeighbourIsFull,
-        Step::Report(Report::Throttle(1)),
-        Step::Crash,
-        Step::NeighbourSends(9),
-        Step::Effect,
-        Step::Exit,
-    ])]
+    let wait =
+        |rank: Rank| Wait { by: Life { rank, incarnation: 1 - rank }, source: 1 - rank, taken: ORIGIN };
+    let forecasts = |deliveries| {
+        encode(&[
+            Step::Report(Report::Receipt(Receipt::Forecast(Forecast::delivery(ORIGIN, 1, ORIGIN)))),
+            Step::Report(Report::Foreseen { forecasts: 1, deliveries }),
+            Step::Appended { to_itself: true, len: 5 },
+            Step::Captured {
+                capture: Capture { taken: Vec::new(), unreplayed: 0, deliveries },
+                image_len: 1,
+            },
+            Step::Report(Report::Receipt(Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN })),
+            Step::Crash,
+            Step::Report(Report::Awaiting { source: 1, taken: ORIGIN }),
+            Step::CheckpointFallsDue,
+            Step::Asked { first: wait(1), last: wait(1), hops: 0 },
+            Step::Verdict(wait(0)),
+            Step::Report(Report::NewGround),
+        ])
+    };
+    vec![
+        forecasts(1),
+        forecasts(u64::MAX),
+        encode(&[
+            Step::NeighbourSends(9),
+            Step::Report(Report::Receipt(Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN })),
+            Step::Appended { to_itself: false, len: 5 },
+            Step::CheckpointFallsDue,
+            Step::Captured { capture: Capture { taken, unreplayed: 0, deliveries: 1 }, image_len: 1 },
+            Step::NeighbourIsFull,
+            Step::Report(Report::Throttle(1)),
+            Step::Crash,
+            Step::NeighbourSends(9),
+            Step::Effect,
+            Step::Exit,
+        ]),
+    ]
 }
 
 fn start() -> (Machine, Alone) {

@@ -4,7 +4,7 @@ use crate::encode;
 use regrow_control::View;
 use regrow_job::{RankReport, Reply, Request};
 use regrow_protocol::machine::{Manifest, Tail};
-use regrow_protocol::message::{Message, ReceiptLog};
+use regrow_protocol::message::{Message, ReceiptLog, Wait};
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, Life, Mark, ORIGIN};
 use regrow_shm::Record;
@@ -36,7 +36,10 @@ pub fn message(bytes: &[u8]) {
 pub fn message_samples() -> Vec<Vec<u8>> {
     let receipts = Some(ReceiptLog { writer: 1, end: ORIGIN, base: ORIGIN });
     let payload = Message::Payload { from: LIFE, to: Destination::Stdout, at: ORIGIN };
+    let wait = Wait { by: LIFE, source: 0, taken: ORIGIN };
     vec![
+        encode(&Message::Awaited { first: wait, last: wait, of: 1, hops: 2 }),
+        encode(&Message::InVain(wait)),
         encode(&(payload, "tide")),
         encode(&Message::Sealed { by: LIFE, receipts, checkpoint: None, durable: None }),
         vec![0; 40],

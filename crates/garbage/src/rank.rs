@@ -1,24 +1,45 @@
-//! A live [`Engine`] that is given arbitrary receipts to replay, and arbitrary streams of envelopes.
+//! A live [`Engine`] that is given arbitrary receipts and forecasts to replay, and arbitrary streams of envelopes.
 
 use crate::{decode_all, encode};
-use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall};
+use regrow_protocol::forecast::{Forecast, Outcomes, Turn};
+use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall, Timing};
 use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::{Mark, ORIGIN, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 const RANKS: u8 = 3;
+const SLACK: u64 = 10_000_000;
 
 #[derive(Serialize, Deserialize)]
 enum Step {
-    Arrive { source: u8, bytes: Vec<u8> },
-    Receive { source: Option<u8>, tag: Option<i32> },
-    SendSynchronously { to: u8 },
+    Arrive {
+        source: u8,
+        bytes: Vec<u8>,
+    },
+    Receive {
+        source: Option<u8>,
+        tag: Option<i32>,
+    },
+    SendSynchronously {
+        to: u8,
+    },
     Wait,
-    Query { how_many: u8, probes: bool, blocking: bool },
+    Query {
+        how_many: u8,
+        probes: bool,
+        blocking: bool,
+    },
     Cancel,
     Read,
     Capture,
+    /// Reads `MPI_Wtime` this many times, this many microseconds apart.
+    Time {
+        readings: u8,
+        apart: u16,
+    },
+    StopHoldingOut,
+    Forget,
 }
 
 struct Sink;
@@ -58,7 +79,8 @@ pub fn feed(bytes: &[u8]) {
 fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
     let link = &mut Link { inbox: VecDeque::new(), ends: [Mark::START; _] };
     let rank = |byte: u8| Rank::from(byte % RANKS);
-    let (mut engine, mut requests) = (Engine::new(RANKS.into(), 100), Vec::new());
+    let mut engine = Engine::new(RANKS.into(), 100).with_timing(Timing::Ahead).with_evidence(1);
+    let (mut requests, mut now) = (Vec::new(), 0);
     engine.resume(link, receipts)?;
     for step in decode_all(steps) {
         if let Step::Wait | Step::Query { .. } | Step::Cancel | Step::Read = step {
@@ -87,6 +109,15 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
             Step::Cancel => requests.last().map_or(Ok(()), |&request| engine.poll_cancel(link, request))?,
             Step::Read => drop(engine.poll_read(link, || Some(Outcome::Number(1)))?),
             Step::Capture => drop(engine.capture(link)?),
+            Step::Time { readings, apart } => {
+                for _ in 0..readings {
+                    now += 1000 * u64::from(apart);
+                    engine.begin_glance();
+                    engine.poll_time(link, now, SLACK)?;
+                }
+            }
+            Step::Forget => requests.pop().into_iter().for_each(|request| engine.forget(request)),
+            Step::StopHoldingOut => engine.stop_holding_out(),
         }
     }
     Ok(())
@@ -113,5 +144,34 @@ pub fn samples() -> Vec<Vec<u8>> {
         Step::Wait,
         Step::Capture,
     ]);
-    [receipts, Vec::new()].map(|receipts| [encode(&receipts), steps.clone()].concat()).into()
+    let samples = [receipts, Vec::new()].map(|receipts| [encode(&receipts), steps.clone()].concat());
+    let forecasts = [100_000, u64::MAX].map(|time| forecast_sample(time, envelope(b"send", 0).repeat(6)));
+    [samples, forecasts].concat()
+}
+
+/// Follows forecasts of each kind until a verdict comes, and then goes on long enough to make its own.
+fn forecast_sample(time: u64, bytes: Vec<u8>) -> Vec<u8> {
+    let forecast = |outcomes| Receipt::Forecast(Forecast { first: ORIGIN, outcomes });
+    let cycle = [1, 2].map(|source| Turn { source, sequence: ORIGIN, stride: 1 }).into();
+    let receipts = encode(&[
+        forecast(Outcomes::Deliveries { count: 9, lead: 0, cycle }),
+        forecast(Outcomes::Choices { count: 2 }),
+        forecast(Outcomes::Intervals(vec![100_000; 6])),
+        Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Time(time) },
+    ]);
+    let start = encode(&[
+        Step::Time { readings: 2, apart: 100 },
+        Step::Arrive { source: 1, bytes },
+        Step::Arrive { source: 2, bytes: Vec::new() },
+    ]);
+    let lap = encode(&[
+        Step::Receive { source: None, tag: None },
+        Step::Query { how_many: 0, probes: false, blocking: true },
+        Step::StopHoldingOut,
+        Step::Wait,
+        Step::Time { readings: 40, apart: 100 },
+        Step::SendSynchronously { to: 1 },
+        Step::Forget,
+    ]);
+    [encode(&receipts), start, lap.repeat(6)].concat()
 }

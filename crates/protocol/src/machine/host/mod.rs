@@ -107,7 +107,7 @@ impl Host {
         let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
         for (receipt, _) in Receipt::all(script) {
             match receipt {
-                Receipt::Delivery { .. } => deliveries += 1,
+                Receipt::Delivery { .. } => deliveries = deliveries.saturating_add(1),
                 Receipt::Printed(mark) if mark.position > printed.position => printed = mark,
                 _ => {}
             }

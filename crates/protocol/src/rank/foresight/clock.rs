@@ -111,7 +111,7 @@ impl Clock {
         }
         self.moved = Some(now);
         let fits = |&(_, guess): &(Serial, u64)| {
-            is_near(guess, interval) && now.abs_diff(self.shown + guess) < slack
+            is_near(guess, interval) && now.abs_diff(self.shown.saturating_add(guess)) < slack
         };
         let reading = match forecast.filter(fits) {
             Some((serial, guess)) => {
@@ -119,7 +119,8 @@ impl Clock {
                 Reading::Foreseen(serial)
             }
             None => {
-                self.shown += self.steered(interval, now.saturating_sub(self.shown));
+                let steered = self.steered(interval, now.saturating_sub(self.shown));
+                self.shown = self.shown.saturating_add(steered);
                 Reading::Exact
             }
         };
@@ -149,7 +150,7 @@ impl Clock {
         self.past.push_back(interval as u32);
         if self.lag > 0 {
             let next = if reading == Reading::Exact { self.usual(0, self.lag) } else { interval };
-            let drift = (now as i64 - self.shown as i64) / (16 * self.lag as i64);
+            let drift = now.wrapping_sub(self.shown) as i64 / (16 * self.lag as i64);
             self.unplanned.push(self.steered(next, next.saturating_add_signed(drift)) as u32);
         }
         self.until_review -= 1;
