@@ -112,13 +112,13 @@ catalogue! {
         ],
         &[Die(HomeOf(0))],
     ).calm(1).replicas(2, 3).brisk();
-    /// A question goes round three ranks.
+    /// A question goes round three ranks. The first has a zombie, of which the second may not have heard.
     LARGE_FORECAST_CIRCLE = Scenario::new(
         &[
-            &[Foretell, Post(Some(1)), Wait, SendTo(2), Finish],
-            &[Foretell, SendTo(0), Post(Some(2)), Wait, Finish],
-            &[Foretell, Post(Some(0)), Wait, SendTo(1), Finish],
+            &[Foretell, Post(Some(1)), Wait, SendTo(1), SendTo(2), Finish],
+            &[Foretell, Post(Some(2)), Wait, SendTo(0), Finish],
+            &[Foretell, SendTo(1), Post(Some(0)), Wait, Finish],
         ],
-        &[Crash(1), Crash(2), Crash(0)],
-    ).calm(1).replicas(1, 3).brisk();
+        &[Crash(1), Crash(2), Move(0)],
+    ).calm(1).replicas(1, 4).laggard(1);
 }

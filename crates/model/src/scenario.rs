@@ -74,6 +74,8 @@ pub struct Scenario {
     pub in_rounds: bool,
     /// Only payloads, receipts, inquests and rosters take time. All else arrives, or is decided, at once.
     pub is_brisk: bool,
+    /// In a brisk scenario, the only machine that hears of rosters late. Without one, any may.
+    pub laggard: Option<usize>,
     /// The faults exceed k-1, so the job may halt. It still may not go on from the wrong state.
     pub may_halt: bool,
     pub bug: Option<Bug>,
@@ -93,6 +95,7 @@ impl Scenario {
             bystanders_learn: false,
             in_rounds: false,
             is_brisk: false,
+            laggard: None,
             may_halt: false,
             bug: None,
             guess: 0,
@@ -121,6 +124,10 @@ impl Scenario {
 
     pub const fn brisk(self) -> Scenario {
         Scenario { is_brisk: true, ..self }
+    }
+
+    pub const fn laggard(self, machine: usize) -> Scenario {
+        Scenario { laggard: Some(machine), ..self.brisk() }
     }
 
     pub const fn may_halt(self) -> Scenario {

@@ -50,7 +50,8 @@ impl Scenario {
         })
     }
 
-    fn search(self) -> Result<Coverage, Counterexample> {
+    /// Makes the search for its own `guess` alone.
+    pub fn search(self) -> Result<Coverage, Counterexample> {
         let steps = Steps::new(self);
         let mut search =
             Search { steps, seen: FxHashSet::default(), path: Vec::new(), coverage: Coverage::default() };

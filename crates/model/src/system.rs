@@ -216,7 +216,14 @@ impl System {
             |&&flight: &&Flight| !steps.packet(flight).bears_on_forecasts() && !self.is_idle(flight, steps);
         let delivery =
             self.network.iter().find(is_due).map(|&flight| Action::Deliver { flight, mishap: None });
-        delivery.or(self.proposed.first().map(|&command| Action::Decide { command }))
+        let &(version, input) = steps.consensus[self.consensus].rosters.last()?;
+        let must_hear = |&(machine, node): &(usize, Id)| {
+            steps.scenario.laggard.is_some_and(|laggard| laggard != machine)
+                && self.is_home(machine, steps)
+                && steps.nodes[node].machine.roster().version < version
+        };
+        let news = self.live().find(must_hear).map(|(machine, _)| Action::Local { machine, input });
+        delivery.or(self.proposed.first().map(|&command| Action::Decide { command })).or(news)
     }
 
     pub fn check(&self, steps: &Steps) -> Result<(), Property> {

@@ -1,7 +1,7 @@
 //! Every property holds in each small scenario, and each deliberate bug breaks the one that it should.
 
 use regrow_model::catalogue::*;
-use regrow_model::{Bug, Property};
+use regrow_model::{Bug, Property, Scenario};
 
 macro_rules! holds {
     ($($test:ident: $scenario:expr;)*) => {$(
@@ -70,4 +70,12 @@ caught! {
     a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerWhileRetracing breaks NewGroundIsNew;
     a_cycle_that_is_never_found_is_caught: FORECAST_CYCLE, NeverPassOn breaks RecoveryIsPossible;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
+}
+
+#[test]
+#[ignore = "it takes a minute or more"]
+fn passing_a_question_on_without_a_fence_is_caught() {
+    // The first and third ranks forecast rightly, and the second a message that is never sent.
+    let circle = Scenario { guess: 16, ..LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence) };
+    assert_eq!(circle.search().expect_err("the bug went unnoticed").broken, Property::NewGroundIsNew);
 }
