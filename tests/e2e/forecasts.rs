@@ -12,3 +12,11 @@ fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
     job.resume_machines().wait_for_progress().tell("enough");
     assert_no_orphans(&job.finish());
 }
+
+#[test]
+fn a_restarted_rank_stops_waiting_for_a_forecast_message_that_was_never_sent() {
+    let mut job = Job::run("-n 3 --machines 3 -k 2 --receipts ahead", &Program::new("stood_up.c", ""));
+    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
+    job.tell("enough");
+    job.finish().assert_passed();
+}
