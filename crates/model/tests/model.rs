@@ -73,7 +73,7 @@ caught! {
 }
 
 #[test]
-#[ignore = "it takes a minute or more"]
+#[ignore = "it takes half a minute"]
 fn passing_a_question_on_without_a_fence_is_caught() {
     // The first and third ranks forecast rightly, and the second a message that is never sent.
     let circle = Scenario { guess: 16, ..LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence) };

@@ -84,6 +84,16 @@ fn a_forecast_whose_correction_was_lost_is_given_up() {
     assert!(job.count("verdicts") > 0);
 }
 
+#[test]
+fn a_wildcard_gets_what_was_just_probed_whatever_was_forecast() {
+    let probe = Op::Probe { pattern: Pattern { source: None, context: 0, tag: None }, blocking: true };
+    // At an odd place in a program, the receive that follows a probe has the same wildcards.
+    let prober = [&[Op::Expect(2, 0), probe, Op::Compute(2 * SECOND), Op::Wait][..], &receive(None)].concat();
+    let forecast = vec![Op::Compute(SECOND / 2), Op::send(0, 0, 8)];
+    let mut job = Story::new(sensitive([prober, vec![Op::send(0, 0, 8)], forecast]));
+    job.run_for(SECOND).crash(0).finish().assert_same_as_failure_free();
+}
+
 /// Each of three ranks forecasts a message from the next. It is a fourth that at last sets rank 1 going.
 fn circle(bug: Option<Bug>) -> Story {
     let passer = |rank: Rank| {

@@ -152,6 +152,15 @@ pub trait Port {
     fn missed(&mut self, call: Call);
 }
 
+impl Pattern {
+    /// Whether it accepts every message that `narrower` does.
+    fn includes(self, narrower: Pattern) -> bool {
+        self.context == narrower.context
+            && (self.source.is_none() || self.source == narrower.source)
+            && (self.tag.is_none() || self.tag == narrower.tag)
+    }
+}
+
 impl Answer {
     pub fn index(&self) -> Option<usize> {
         if let Answer::One(index) = *self { Some(index as usize) } else { None }

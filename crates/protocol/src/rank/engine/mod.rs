@@ -51,6 +51,8 @@ pub struct Engine<B> {
     missed: Option<Call>,
     /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
     told_of_miss: Call,
+    /// The message that the latest probe of any source found, until a receive is posted that accepts it.
+    probed: Option<Pattern>,
     sends: Tally,
     /// Whether a send has begun since the last receipt.
     has_sent: bool,
@@ -76,6 +78,7 @@ impl<B: Buffer> Engine<B> {
             call: ORIGIN,
             missed: None,
             told_of_miss: 0,
+            probed: None,
             sends: Tally::default(),
             has_sent: false,
             acknowledgements: VecDeque::new(),
@@ -132,6 +135,10 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {
+        // Programs expect a wildcard to get what they have just probed. Replay must not give it a
+        // message from elsewhere, by a forecast whose correction was lost.
+        let probed = self.probed.take_if(|probed| pattern.includes(*probed));
+        let pattern = Pattern { source: probed.unwrap_or(pattern).source, ..pattern };
         let expected = self.expect(port, pattern);
         self.mailbox.post(pattern, expected, buffer)
     }

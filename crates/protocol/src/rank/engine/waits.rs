@@ -3,7 +3,7 @@
 use super::retracing::{Missing, Recorded};
 use super::{Engine, OTHER_CALLS, PIECES_PER_POLL};
 use crate::rank::foresight::Timing;
-use crate::rank::{Answer, Buffer, HowMany, Port, Query, Request, Stall, Status};
+use crate::rank::{Answer, Buffer, HowMany, Pattern, Port, Query, Request, Stall, Status};
 use crate::receipt::{Outcome, Receipt};
 
 /// The most requests that one answer names, which bounds the size of a receipt.
@@ -56,6 +56,9 @@ impl<B: Buffer> Engine<B> {
             Some(answer) => answer,
             None => self.decide_query(port, query, in_order)?,
         };
+        if let (Some(Pattern { source: None, context, .. }), Answer::Probed(found)) = (query.probe, &answer) {
+            self.probed = Some(Pattern { source: Some(found.source), context, tag: Some(found.tag) });
+        }
         if in_order.is_some() {
             self.choices.made(query.requests.len());
             if self.timing == Timing::Ahead
