@@ -21,6 +21,7 @@ input, and a step of the search is a table look-up. That gives 80,000 to 330,000
 | `DurableIsKept` | no incarnation starts before a checkpoint that an earlier one counted as durable |
 | `FreedIsNotNeeded` | no sender has freed what the receiver's newest incarnation lacks |
 | `StreamsAgree` | what a receiver has is what its sender's newest incarnation sends |
+| `NewGroundIsNew` | whatever any incarnation ships, even a zombie, every later one has sent again before it breaks new ground |
 | `RecoveryIsPossible` | no rank halts; and from each state where nothing more would happen by itself, with zombies dead and timeouts firing, every program finishes and settles on one set |
 
 ## What "every state" covers, and what it does not
@@ -34,7 +35,7 @@ input, and a step of the search is a table look-up. That gives 80,000 to 330,000
   the worst case for sealing, except in the scenarios about stale rosters.
 - **Clocks** stand still, but for 50 ms at each receipt, so that standby loggers get it too. Timeouts fire only
   in the final run to recovery, on one schedule. Retries that race with faults are left to the simulator.
-- **Ranks** are programs of up to five steps, not the real `Engine`. They take no checkpoint during replay,
+- **Ranks** are programs of up to five steps, not the real `Engine`, except [where they forecast](#forecasts). They take no checkpoint during replay,
   never exit or print, and ask for no lease. Windows never fill. A vault writes and syncs in one step.
 - **Consensus** is taken to be right. Each machine is a rack of its own. The start of the job is fault-free.
 - States are remembered by a 64-bit fingerprint. Two of 26 million share one with a chance of 1 in 50,000.
@@ -94,6 +95,38 @@ so in a round, with k = 1 on two machines unless it says otherwise. The first th
 With k = 2 and both crashing, the search did not finish in 600 s on an overloaded machine. The first version of `ROUND` passed with no
 provisional checkpoint in it at all, since the receiver had no reason to join. Its four deliberate bugs went unnoticed, which showed that.
 
+## Forecasts
+
+Here each rank runs the real `Engine` too. Its first step forecasts all of its receives and choices, and there is one search for
+**every forecast** that it could write: for each receive no message, any that an acceptable source sends, or one that is never sent; and
+the choices or not. A rank's sends depend on all that it has seen, and all incarnations must ship the same bytes.
+
+Two real engines that recover at once were too many states: the smallest scenario had 862,000, and three others did not finish in 40 s. So
+these scenarios are *brisk*. Payloads, batches of receipts, questions, verdicts and rosters take any time, and all else (offers, seals,
+checkpoints, decisions) arrives at once, since the scenarios above cover that. A question that gets no answer stays on its way, which
+stands for its repeats. Not covered: readings of the clock, holding out, `Waitsome`, synchronous sends, probes and cancels. Those are left
+to the simulator.
+
+No property failed. k = 2 unless it says otherwise. The first three run with the tests. Times are for one core of a shared computer.
+
+| Scenario | What goes wrong | Forecasts | States | Transitions | Seconds |
+|---|---|---:|---:|---:|---:|
+| `FORECAST_LOST` | a machine dies before or after a wildcard's forecast, or its correction, is saved | 3 | 50,894 | 190,614 | 0.5 |
+| `FORECAST_ZOMBIE` | a zombie runs on by its forecast | 3 | 206,452 | 918,126 | 1 |
+| `FORECAST_CYCLE` | both forecast and both crash, and may wait for each other; k = 1 | 9 | 803,773 | 2,881,901 | 4 |
+| `LARGE_FORECAST_CYCLE` | the same with k = 2 | 9 | 1,877,338 | 7,005,089 | 14 |
+| `LARGE_FORECAST_BOTH_LOST` | one's machine dies, and the other crashes | 9 | 4,178,244 | 16,290,348 | 50 |
+| `LARGE_FORECAST_TWO_ZOMBIES` | both are moved, and run on until they hear | 9 | 957,421 | 3,783,542 | 18 |
+| `LARGE_FORECAST_ZOMBIE` | a zombie, from before its forecast; one mishap | 3 | 3,488,410 | 18,250,596 | 14 |
+| `LARGE_FORECAST_TWICE` | a zombie, and its successor crashes too | 3 | 15,005,572 | 77,615,888 | 238 |
+| `LARGE_FORECAST_CHECKPOINT` | two crashes around captures, also while retracing; k = 1 | 3 | 65,802 | 222,520 | 0.5 |
+| `LARGE_FORECAST_POLL` | a loss around a poll of a forecast receive | 3 | 341,516 | 1,357,316 | 3 |
+| `LARGE_FORECAST_RACE` | three ranks; two race for receives that `Waitany` drains, and the receiver dies | 48 | 2,707,516 | 14,302,468 | 61 |
+| `LARGE_FORECAST_UNHURRIED` | `FORECAST_LOST`, but not brisk | 3 | 1,222,150 | 5,457,433 | 22 |
+| `LARGE_FORECAST_CIRCLE` | three ranks restart, and a question goes round; one has a zombie; only one machine hears of rosters late; k = 1 | 27 | 134,515,704 | 536,325,162 | 398 |
+
+With every machine hearing late, a circle of three did not finish in 500 s.
+
 ## Deliberate bugs
 
 Each is made by forging what a machine hears, says or stores. `tests/model.rs` demands the counterexample.
@@ -104,9 +137,13 @@ Each is made by forging what a machine hears, says or stores. `tests/model.rs` d
 | one vault counts for all; a seal that does not seal; what recovery found is not stored again; damage is hidden; a commit is forgotten | `DurableIsKept` |
 | a sender frees what has merely arrived; a checkpoint leaves out the tail; an uncommitted checkpoint is trusted; committing early; falling back with short tails | `FreedIsNotNeeded` |
 | a send passes its unsaved receipt | `StreamsAgree` |
-| a vault acknowledges what it never wrote; settling before the checkpoint is copied | `RecoveryIsPossible` |
+| a send passes its unsaved forecast; a verdict whatever has been sent; a verdict from a source that is still retracing; no fence | `NewGroundIsNew` |
+| a vault acknowledges what it never wrote; settling before the checkpoint is copied; a question is never passed on | `RecoveryIsPossible` |
 
-Two of these went unnoticed at first, and both times the bug had never taken effect. The unsaved send went to a
+With two ranks the missing fence goes unnoticed, and rightly: see [the simulator](simulator.md#forecasts). It takes `LARGE_FORECAST_CIRCLE`
+and half a minute, so run it with `cargo test --release -p regrow-model -- --ignored`.
+
+Two of the others went unnoticed at first, and both times the bug had never taken effect. The unsaved send went to a
 stream that did not exist yet. And a receiver says what has arrived only when asked, so there was no notice to forge.
 
 The search also ran off the end of its stack, because one counter (whose turn it is to forward a checkpoint)

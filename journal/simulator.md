@@ -6,6 +6,7 @@ on simulated time, with the real `Engine`, `Machine` and `Ledger`. A seed decide
     cargo test -p regrow-sim                                   # 4,000 seeds, the deliberate bugs, the stories
     cargo run --release -p regrow-sim -- --seeds 0..1000000
     cargo run --release -p regrow-sim -- --seed 2975 --trace
+    cargo run --release -p regrow-sim -- --forecasts           # short runs that live by their forecasts
     cargo run --release -p regrow-sim -- --bug skip-seal       # watch a checker fire
 
 100,000 seeds took 40.5 s on 10 threads of a busy machine: 1.25 billion events, and 136 simulated hours.
@@ -33,14 +34,15 @@ accounts. Deliberate bugs forge or bend messages and `World` calls, so the proto
 
 | Promise | Checker | Deliberate bugs |
 |---|---|---|
-| Saved on k before anything dependent leaves | `saved` | release early |
+| Saved on k before anything dependent leaves | `saved` | release early; forget a missed poll; send before a forecast is saved |
 | What was relied on, every successor inherits | `inherited` | skip the seal; a wiped replica answers "nothing" |
-| One history for each rank | `history` | ignore receipts; forget a missed poll |
+| One history for each rank | `history` | ignore receipts |
+| New ground is new | `ground` | a verdict without asking; a verdict without a fence |
 | The failure-free answer; no loss, repeat or reordering | `answer` | hide divergence |
 | Survivors never roll back | `survivors` | restart a neighbour |
 | Freed only after a durable checkpoint | `durable` | trim early; leave the tail out; trust a provisional checkpoint; forget a commit; commit early; fall back with short tails |
 | Halt only beyond the limits, and with a report | `halting` | find a faithful replay to differ |
-| Never hang | `progress` | never rewind |
+| Never hang | `progress` | never rewind; never pass an inquest's question on |
 | Output exactly once | `output` | print repeats |
 | Bounded memory and disk | `memory` | ignore windows; hoard checkpoints |
 | One lease holder | `lease` | a lease that is too long |
@@ -91,6 +93,69 @@ Bugs 9 to 13 are held by seeds alone, and only a run of that size finds them. Th
 
 At commit cd56102, seeds 0 to 3,000,000 broke no promise, nor did 9,000 with `--real-control --marathon`.
 
+## Forecasts
+
+A forecast does not say how far it came true, so [writing receipts ahead](forecasts.md) was not trusted until someone who had not
+written it had tried to break it. Adding this changed what every seed means: the seeds named above are those of their commits.
+
+**Programs.** Seven seeds in eight forecast, on the evidence of 1 to 8 outcomes. Halos repeat for 4 to 80 steps, with other phases breaking
+in. They are drained by `Waitany`, `Waitsome` or `Waitall`, read `MPI_Wtime`, and may have overlapping wildcards, probes, cancels,
+forgotten receives, synchronous sends, and glances that only some incarnations make. In half the seeds the program also writes *wild*
+forecasts of all three kinds before up to 30% of its steps: right, nearly right, or absurd. Faults aim at waits, verdicts and new ground.
+
+**`saved` does not take the engine's word.** Each program keeps a diary of what it saw and wrote. The checker decodes the receipts' bytes,
+finds the receipt or the forecast in force that states each sight, compares the two, and demands that k loggers had acknowledged
+it before any later byte left. It never reads `Report::Foreseen`. The old rule stands beside it: every receipt of an outcome holds what
+follows, and every forecast holds output, checkpoints, effects and exits. A foreseen match counts from when the program sees it.
+
+**`ground` does not wait for bad luck.** A rank that stops retracing too soon often chooses as its predecessor did, and leaves no
+orphan. So the checker demands that no predecessor ever ships more than the rank had sent again when it reported new ground.
+
+Of seeds 0 to 100,000, this many had:
+
+| | Deliveries | Choices | Readings |
+|---|---:|---:|---:|
+| one that was foreseen, before something left | 92,095 | 72,877 | 22,698 |
+| one that was corrected | 87,630 | 55,248 | 42,290 |
+
+14,949 had a verdict, 6,521 an inquest that came round, 7,222 a zombie that shipped, 28,219 a capture while following forecasts, and
+6,264 a crash while retracing.
+
+No run made an orphan. These went wrong, and each has a test:
+
+16. **A diverged replay could hang again** (bug 7, by another way). Foreseen steps leave no tally. The rank sent too little and waited on a
+    forecast, while its source, restarted too, waited for a message that it had a receipt for, and so passed no question on. This was
+    found by reading and shown by a story: 60,000 short runs with `--diverging` had missed it. Now every wait of a retracing rank is part of
+    the inquest, and a verdict against one that receipts prove halts the job.
+17. **Loggers kept the last receipts of a rank that wrote no more** (5 runs in 20,000). They heard what a checkpoint covered only with the
+    next batch. This is older than forecasts, which only made receipts large enough to show it.
+18. **Receipts that overtook each other raised a storm** (1 of 200 with `--real-control --marathon`). Each batch behind a gap made the writer
+    send its whole window again, which made more gaps. It now rewinds once for each gap. This too is older than forecasts.
+19. **Two sums could overflow,** found by `crates/garbage`: a rank that reported 2^64 foreseen deliveries panicked its daemon at the next
+    restart, and an absurd reading among the receipts panicked the rank.
+20. **After a restart, a wildcard could get another message than the one just probed** (1 run in 300,000). The probe's receipt was saved and
+    the delivery's correction was not, so the rank followed a forecast that no predecessor could have. MPI allows that, but a program that sizes
+    its buffer by the probe does not expect it. A wildcard that accepts the probed message now names its source.
+
+Before that last fix, seeds 0 to 300,000 broke no other promise, nor did 100,000 with `--forecasts`, 100,000 with `--forecasts --diverging`,
+50,000 with `--diverging` or 1,000 with `--real-control --marathon`.
+
+Eleven safeguards were taken out of a copy of the protocol, one at a time, for 1,000 seeds with `--forecasts`:
+
+| Taken out | Runs that broke a promise |
+|---|---|
+| a receipt for each synchronous message | 193 |
+| telling the daemon of forecasts that were relied on: before a send; for choices; for readings | 157; 42; 14 |
+| holding output and checkpoints for every forecast | 131 |
+| first repeating the matches that are in the way | 119 |
+| waiting for a forecast message once the receipts have ended | 90 |
+| giving a forecast to receives that replay has already posted | none, and 4 in the next 12,000 |
+
+Three went unnoticed in 13,000 seeds: following the forecast of a receive whose cancel came too late, asking only an incarnation that the
+asker's roster has not replaced, and dropping a verdict that more bytes have overtaken. The fence, too, is beyond the seeds. A source with a stale
+roster sends its verdict to the old machine, so the fence matters only where such a source passes a question on, round three ranks or more.
+`tests/forecasts.rs` tells that story with and without it.
+
 ## Where the simulator was wrong
 
 - A partition has two sides. If the voters go with the machines that were cut off, the others are the ones that get replaced.
@@ -100,7 +165,7 @@ At commit cd56102, seeds 0 to 3,000,000 broke no promise, nor did 9,000 with `--
 - The real daemon reads all that a pipe holds at once. The stand-in passed on each line apart, which with a receipt for each swamped
   links that carry 30 bytes at a time.
 - A congested rank and its daemon woke each other without pause, which used up a run's allowance of events.
-- The real daemon records a missed poll before a rank's exit. The stand-in did not.
+- The real daemon records a missed poll before a rank's exit, and before an effect. The stand-in did not.
 
 ## How sharp it is
 
