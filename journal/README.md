@@ -11,6 +11,9 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
+| [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
+| [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
+| [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, and giving way on cores and links |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |

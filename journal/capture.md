@@ -43,3 +43,6 @@ both builds running at once. Milliseconds, the range over ranks:
 |---|---|---|---|---|
 | before | 35-39 | 139-199 | 62-91 | 36-55 |
 | with staging warmed | 35-46 | 55-69 | 39-70 | 38-68 |
+
+With 20 ranks at once on an otherwise idle 32-core EPYC, the eight ranks that were read had bare copies of 55 to 110 ms and pauses
+of 41 to 116 ms. The first pause was 0.7 to 1.4 times the rank's own bare copy. The median of all was 1.2 times, and the worst 2.0.

@@ -12,20 +12,21 @@ f6e05bf's vault.
     cargo run --release -p regrow-vault --example erasure_race -- /dev/shm
 
 Five vaults each store four checkpoints of 256 MiB, three times over. Then a sixth fetches the four of a lost machine, and checks
-them. Three runs by turns on a shared 32-core computer (load average 50 to 95), with the stores on tmpfs:
+them. Three runs by turns on a 32-core EPYC virtual machine with nothing else to do, and the stores on tmpfs:
 
 | | Whole copies | Coded |
 |---|---|---|
 | MiB stored, and sent, for each checkpoint | 768, 512 | 425, 340 |
-| First generation, s until durable | 5.7, 5.2, 4.7 | 4.1, 3.8, 2.9 |
-| CPU s | 27.7, 25.8, 23.0 | 25.7, 23.8, 17.7 |
-| Third generation, s until durable | 4.7, 4.8, 4.0 | 3.6, 3.0, 2.6 |
-| CPU s | 21.9, 21.2, 18.9 | 21.2, 18.9, 14.7 |
-| s to fetch | 0.30, 0.33, 0.24 | 2.40, 2.52, 1.84 |
-| CPU s | 1.9, 1.6, 1.6 | 8.2, 10.2, 6.4 |
+| First generation, s until durable | 3.6, 3.9, 3.6 | 2.3, 2.3, 2.3 |
+| CPU s | 16.6, 18.5, 17.6 | 14.2, 13.8, 14.2 |
+| Third generation, s until durable | 2.7, 3.1, 2.7 | 1.9, 2.2, 2.1 |
+| CPU s | 11.6, 12.4, 12.0 | 10.8, 11.0, 11.3 |
+| s to fetch | 0.25, 0.28, 0.38 | 1.54, 1.61, 1.64 |
+| CPU s | 1.4, 1.5, 1.6 | 7.4, 7.7, 7.6 |
 
-The code wins on bytes, and by 3 to 24% on CPU: coding eats most of what it saves in copying. It is durable sooner, partly because
-each machine's encoder had a core of its own, beside the one that a vault's threads share.
+Three more runs on a busy Xeon took up to 1.9 times as long, and ranked the sides in the same way. The code wins on bytes, and by
+6 to 25% on CPU: coding eats most of what it saves in copying. It is durable sooner, partly because each machine's encoder had a
+core of its own, beside the one that a vault's threads then shared.
 
 **Whole copies stay.**
 
@@ -33,7 +34,7 @@ each machine's encoder had a core of its own, beside the one that a vault's thre
   checkpoint of five machines' ranks, and with it the trimming of logs. As much slack would take sets of seven.
 - **"Durable" promises the checkpoint, written and synced, on k machines.** Shards are not that. And recovery seals and reads three
   members of five, which are sure to include one whole copy, but not three shards.
-- **Fetching is eight times slower**, and the whole job waits for it. The shard on the lost machine always has to be rebuilt. Reading
+- **Fetching is four to six times slower**, and the whole job waits for it. The shard on the lost machine always has to be rebuilt. Reading
   from many gains nothing either, because the four ranks' checkpoints all enter one spare, through one link.
 - **Parity is two thirds of a second staging copy**, unless it is computed again for each retry.
 

@@ -38,7 +38,7 @@ work running (load average about 14).
 At 512 MiB, fork costs 15 ms and then about 355 ms of copy-on-write faults, against 68 ms for stopping and
 copying. It wins only if less than about 15% of memory is rewritten while the child lives, and a
 time-stepping model rewrites nearly all of it in every step. **Stop and copy it is.** A process with
-1 MiB of state is captured in 0.4 ms.
+1 MiB of state is captured in 0.4 ms. [A later race](capture.md) built the fork side in full.
 
 What keeps the pause near a `memcpy`:
 

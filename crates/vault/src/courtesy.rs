@@ -16,7 +16,7 @@ use std::time::Duration;
 const NICENESS: i32 = 5;
 
 /// A vault's background threads get one core among them for every so many that the machine has.
-const CORES_PER_SHARE: usize = 32;
+const CORES_PER_SHARE: usize = 16;
 
 /// How long a thread works before it takes its place in the queue again.
 const TURN: Duration = Duration::from_millis(2);
