@@ -13,8 +13,9 @@ const URGENTLY: Duration = Duration::from_millis(500);
 const ROUTINELY: Duration = Duration::from_secs(5);
 /// The least time that a vault gets before another is tried as well.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// The rate that is expected of a deposit, in bytes a second, until one has been timed.
-const MODEST_RATE: u64 = 8 << 20;
+/// The rate that is expected of a deposit, in bytes a second, until one has been timed. All of a
+/// machine's ranks deposit at once, over one link, and give way to payloads.
+const MODEST_RATE: u64 = 4 << 20;
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a vault that was slow or failed stays at the back of the queue.
 const DISGRACE: Duration = Duration::from_secs(60);
