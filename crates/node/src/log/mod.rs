@@ -6,6 +6,7 @@
 mod page;
 mod prepare;
 mod spill;
+mod watermark;
 
 pub use page::{Extents, LargeFile, Page, Part, Place};
 pub use spill::Spiller;
@@ -21,6 +22,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
+use watermark::Watermark;
 
 /// The most empty pages that wait with the rank.
 const READY: usize = 64;
@@ -47,6 +49,7 @@ pub struct Log {
     /// The bytes kept for ranks, and for the console.
     backlog: u64,
     output: u64,
+    watermark: Watermark,
     /// Full pages in memory, oldest first. Some have been freed since.
     spillable: VecDeque<Weak<Page>>,
     output_spillable: VecDeque<Weak<Page>>,
@@ -66,6 +69,7 @@ impl Log {
             streams: BTreeMap::new(),
             backlog: 0,
             output: 0,
+            watermark: Watermark::new(u64::from(setup.pages) * u64::from(setup.page_size)),
             spillable: VecDeque::new(),
             output_spillable: VecDeque::new(),
             spill: SpillFile::new(spill_path, setup.page_size.into(), spill_limit),
@@ -157,6 +161,7 @@ impl Log {
         let budget = self.pages as u64 * u64::from(self.page_size);
         let is_small = self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2);
         let is_easy = self.has_plenty && self.backlog <= budget / 2 && self.output < OUTPUT_IN_MEMORY;
+        let is_high = self.watermark.is_passed_by(self.backlog);
         if self.ready.len() == wanted && (is_small || is_easy) {
             return Pressure::None;
         }
@@ -177,7 +182,7 @@ impl Log {
         self.spill_as_needed(shortage, spiller, now);
         if self.ready.is_empty() && self.spill.under_way.load(Relaxed) == 0 {
             Pressure::Full
-        } else if self.backlog > budget / 2 || free < self.pages / 8 {
+        } else if is_high || free < self.pages / 8 {
             Pressure::Filling
         } else {
             Pressure::None
