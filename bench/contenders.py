@@ -38,7 +38,7 @@ def add_settings(parser):
     add("--store", help="disk, tmpfs, or a directory")
     add("--cores", type=int, help="confine each run to this many cores")
     add("--cores-per-machine", type=int, help="with failures: give each of Regrow's machines cores of its own")
-    add("--checkpoint-every", type=int, metavar="SECONDS")
+    add("--checkpoint-every", type=int, metavar="SECONDS", help="0 leaves it to Regrow")
 
 
 class Contender:
@@ -141,7 +141,8 @@ class Regrow(Contender):
         count = next((n for n, word in enumerate(self.flags) if word.startswith("-")), len(self.flags))
         shape = ["-n", self.shape.ranks, "--machines", self.shape.machines, "--slots", self.shape.per_machine]
         places = ["--job", scratch / "job", "--store", scratch / "store"]
-        run = [self.regrow, "run", *shape, *places, "--checkpoint-every", f"{self.options.checkpoint_every}s"]
+        interval = ["--checkpoint-every", f"{self.options.checkpoint_every}s"] if self.options.checkpoint_every else []
+        run = [self.regrow, "run", *shape, *places, *interval]
         return [["env", *self.flags[:count], *run, *self.flags[count:], "--", *program]]
 
     def ask(self, question, run):

@@ -1,5 +1,6 @@
 """The parts of bench/all. Each takes a few minutes, and returns its settings and its contenders' figures."""
 
+import argparse
 import statistics
 import time
 from collections import Counter
@@ -44,6 +45,11 @@ def _whole_runs(options, name, contenders, peers=None, repeats=None):
 def named(options):
     contenders = _plainly("regrow", "regrow-off", "rival", *["baseline"] * bool(options.baseline_build))
     return _whole_runs(options, "named", contenders, PEERS)
+
+
+def defaults(options):
+    options = argparse.Namespace(**vars(options) | {"checkpoint_every": 0})
+    return _whole_runs(options, "named", _plainly("regrow", "regrow-off"), ["openmpi"])
 
 
 def confined(options):
@@ -137,6 +143,7 @@ def relaunch(options):
 
 PARTS = {
     "named": named,
+    "defaults": defaults,
     "confined": confined,
     **{name: _against_the_peer(name) for name in ("wildcard", "waitany", "waitsome", "coast", "zipf")},
     # Its targets are for real machines.

@@ -7,8 +7,7 @@ from statistics import median
 
 import matplotlib.pyplot as pyplot
 
-from report import NAMES, peer_of, size_name
-from workloads import WORKLOADS
+from report import NAMES, WHOLE_RUNS, peer_of, size_name
 
 # Okabe and Ito's colours, which those who are colour-blind can tell apart.
 BLUE, SKY, ORANGE, GREEN, RED, GREY = "#0072b2", "#56b4e9", "#e69f00", "#009e73", "#d55e00", "#777777"
@@ -19,7 +18,7 @@ STYLE |= {"svg.hashsalt": "regrow", "svg.fonttype": "none"}
 
 
 def times(parts):
-    names = [name for name in WORKLOADS if name in parts]
+    names = [name for name in WHOLE_RUNS if name in parts]
     titles = {"wall": "Time", "cpu": "CPU time", "p99": "Slowest 1% of steps"}
     figure, panels = pyplot.subplots(1, 3, figsize=(9, 3), sharey=True, layout="constrained")
     for panel, (key, title) in zip(panels, titles.items()):

@@ -15,6 +15,8 @@ from workloads import ROOT
 
 # A run of this many intervals has time for its third checkpoint to become durable.
 INTERVALS = 3.5
+# With Regrow's own settings the yardstick fills its log, which brings a checkpoint about this often, in seconds.
+DEFAULTS_INTERVAL = 20
 MOST_TOUCHED, TOUCHERS = 96 << 30, 16
 
 
@@ -120,5 +122,5 @@ def trial(workload, names, options):
     seconds = {name: figures["seconds"][0] for name, figures in runs.items()}
     # The median step is taken, since a short run has more than its share of slow ones.
     shortest = min(figures["p50_us"][0] * figures["count"][0] / 1e6 for figures in runs.values())
-    length = workload.trial * INTERVALS * options.checkpoint_every / shortest
+    length = workload.trial * INTERVALS * (options.checkpoint_every or DEFAULTS_INTERVAL) / shortest
     return seconds, options.steps or (math.ceil(length) if length < 1000 else int(round(length, -3)))

@@ -6,6 +6,8 @@ from statistics import median
 from workloads import STATE_MIB, WORKLOADS
 
 PEERS = ("openmpi", "mpich")
+# The parts that time a whole workload against the peer.
+WHOLE_RUNS = ["named", "defaults", *(name for name in WORKLOADS if name != "named")]
 LOG_MIB, SLACK_MIB = 1024, 32
 NAMES = {
     "regrow": "Regrow",
@@ -35,7 +37,7 @@ def _contenders(part):
 
 
 def _measured(parts):
-    return {name: parts[name] for name in WORKLOADS if name in parts}
+    return {name: parts[name] for name in WHOLE_RUNS if name in parts}
 
 
 def _each(values, decimals=0):
@@ -69,8 +71,8 @@ def _target_rows(parts):
     def everywhere(figure):
         return lambda: max(figure(part) for part in [parts["named"], *_measured(parts).values()])
 
-    def on_over_off():
-        return median(parts["named"]["regrow"]["wall"]) / median(parts["named"]["regrow-off"]["wall"])
+    def on_over_off(name):
+        return lambda: median(parts[name]["regrow"]["wall"]) / median(parts[name]["regrow-off"]["wall"])
 
     def pause():
         return median(parts["named"]["regrow"]["pause_ms"]) / parts["cores"]["copy"]["together_ms"][0]
@@ -89,7 +91,9 @@ def _target_rows(parts):
     for name, limit in {"named": 1, "wildcard": 1.15, "waitany": 1.15, "waitsome": 1.15, "coast": 1.15, "zipf": 1.15}.items():
         yield f"`{name}`: time over the peer's", f"{limit:.2f}", at_most(limit, lambda name=name: over_peer(parts[name]))
     yield "`named`: messages a second per rank", "40,000 if the peer reaches that", rate
-    yield "`named`: protection on over off", "1.05", at_most(1.05, on_over_off)
+    yield "`named`: protection on over off", "1.05", at_most(1.05, on_over_off("named"))
+    yield "`named`, default settings: time over the peer's", "1.00", at_most(1, lambda: over_peer(parts["defaults"]))
+    yield "`named`, default settings: protection on over off", "1.05", at_most(1.05, on_over_off("defaults"))
     p99 = everywhere(lambda part: over_peer(part, key="p99"))
     yield "Slowest 1% of steps over the peer's, in the worst workload", "2.00", at_most(2, p99)
     yield "A checkpoint's pause over a bare copy", "1.50", at_most(1.5, pause)
@@ -128,7 +132,8 @@ RUN_HEADINGS = ["wall s, each run", "over the peer", "CPU s", "steps/s", "p50 us
 
 def _setting(part):
     setting = {key: values[0] for key, values in part["setting"].items()}
-    return f"{setting['length']:,.0f} steps, a checkpoint every {setting['every']:.0f} s, on a computer of {setting['cores']:.0f} cores."
+    every = f"a checkpoint every {setting['every']:.0f} s" if setting["every"] else "no `--checkpoint-every`"
+    return f"{setting['length']:,.0f} steps, {every}, on a computer of {setting['cores']:.0f} cores."
 
 
 def named(parts):
@@ -140,12 +145,16 @@ def named(parts):
     return text
 
 
+def defaults(parts):
+    return f"{_table(['', *RUN_HEADINGS], _run_rows(parts['defaults']))}\n\n{_setting(parts['defaults'])}"
+
+
 def confined(parts):
     return f"{_table(['', *RUN_HEADINGS], _run_rows(parts['confined']))}\n\n{_setting(parts['confined'])}"
 
 
 def workloads(parts):
-    others = {name: part for name, part in _measured(parts).items() if name != "named"}
+    others = {name: part for name, part in _measured(parts).items() if name not in ("named", "defaults")}
     rows = [[f"`{name}`, {who}", *cells] for name, part in others.items() for who, *cells in _run_rows(part)]
     settings = [
         [f"`{name}`", *(_each(part["setting"][key]) for key in ("length", "every"))]
@@ -244,7 +253,14 @@ def cores(parts):
     )
 
 
-TABLES = [targets, named, confined, workloads, traffic, memory, stall, relaunch, verdict, sizes, cores]
+def commits(parts):
+    measured = {}
+    for name, part in parts.items():
+        measured.setdefault(part["setting"].get("commit", ["unknown"])[0], []).append(f"`{name}`")
+    return _table(["Commit", "Parts"], [[commit, ", ".join(names)] for commit, names in measured.items()])
+
+
+TABLES = [targets, named, defaults, confined, workloads, traffic, memory, stall, relaunch, verdict, sizes, cores, commits]
 
 
 def fill(page, parts):

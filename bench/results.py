@@ -8,11 +8,13 @@ other form are ignored.
 
 import re
 
-LINE = re.compile(r"([\w-]+)/([\w-]+)((?: \w+=[-\d.,]+)+)")
+LINE = re.compile(r"([\w-]+)/([\w-]+)((?: \w+=[-\w.,]+)+)")
 
 
 def _short(value):
     """Four figures, or three decimals."""
+    if isinstance(value, str):
+        return value
     decimals = max(0, 4 - len(str(int(abs(value)))))
     return f"{value:.{decimals}f}".rstrip("0").rstrip(".") if decimals else f"{value:.0f}"
 
@@ -22,11 +24,15 @@ def lines(part, results):
         yield " ".join([f"{part}/{name}", *(f"{key}={','.join(map(_short, values))}" for key, values in figures.items())])
 
 
+def _values(key, text):
+    return [text] if key == "commit" else list(map(float, text.split(",")))
+
+
 def parse(text):
     parts = {}
     for part, name, fields in (match.groups() for line in text.splitlines() if (match := LINE.fullmatch(line.strip()))):
         if name == "setting":
             parts[part] = {}
         figures = (field.split("=") for field in fields.split())
-        parts.setdefault(part, {})[name] = {key: list(map(float, values.split(","))) for key, values in figures}
+        parts.setdefault(part, {})[name] = {key: _values(key, text) for key, text in figures}
     return parts
