@@ -137,7 +137,7 @@ No run made an orphan. These went wrong, and each has a test:
     the delivery's correction was not, so the rank followed a forecast that no predecessor could have. MPI allows that, but a program that sizes
     its buffer by the probe does not expect it. A wildcard that accepts the probed message now names its source.
 
-Before that last fix, seeds 0 to 300,000 broke no other promise, nor did 100,000 with `--forecasts`, 100,000 with `--forecasts --diverging`,
+At commit 6d73b65, seeds 0 to 300,000 broke no promise, nor did 100,000 with `--forecasts`, 50,000 with `--forecasts --diverging`,
 50,000 with `--diverging` or 1,000 with `--real-control --marathon`.
 
 Eleven safeguards were taken out of a copy of the protocol, one at a time, for 1,000 seeds with `--forecasts`:
