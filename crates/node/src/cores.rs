@@ -1,18 +1,39 @@
-//! Whether this computer has a core for every rank that the job puts on it, and two for every daemon:
-//! one for its courier, and one for what it does in the background.
+//! Whether this computer has cores to spare, and what follows from that.
 
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Roster;
+use std::time::Duration;
 
-pub fn are_to_spare(roster: &Roster, me: MachineId) -> bool {
-    let Some(here) = roster.machines.get(&me).map(|machine| machine.address.ip()) else { return false };
-    // With `--machines`, several share one computer.
-    let is_here = |id: &MachineId| {
-        roster.machines.get(id).is_some_and(|machine| {
-            !machine.lost && (machine.address.ip() == here || machine.address.ip().is_loopback())
-        })
-    };
-    let daemons = roster.machines.keys().filter(|id| is_here(id)).count();
-    let ranks = roster.ranks.iter().filter(|placement| is_here(&placement.machine)).count();
-    std::thread::available_parallelism().is_ok_and(|cores| ranks + 2 * daemons <= cores.get())
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cores {
+    /// One for every rank, and two for every daemon: for its courier, and for what it does in the background.
+    ToSpare,
+    Shared,
+}
+
+impl Cores {
+    pub fn of(me: MachineId, roster: &Roster) -> Cores {
+        let here = roster.machines.get(&me).map(|machine| machine.address.ip());
+        // With `--machines`, several share one computer.
+        let is_here = |id: &MachineId| {
+            roster.machines.get(id).is_some_and(|machine| {
+                !machine.lost && (Some(machine.address.ip()) == here || machine.address.ip().is_loopback())
+            })
+        };
+        let daemons = roster.machines.keys().filter(|id| is_here(id)).count();
+        let ranks = roster.ranks.iter().filter(|placement| is_here(&placement.machine)).count();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        if ranks + 2 * daemons <= cores { Cores::ToSpare } else { Cores::Shared }
+    }
+
+    /// How long a rank or a courier keeps looking for work, and offering its core to others, before it sleeps.
+    ///
+    /// Being woken costs as much as a whole exchange. But on shared cores, whatever only looks keeps the
+    /// scheduler from seeing where there is room.
+    pub fn spin(self) -> Duration {
+        match self {
+            Cores::ToSpare => Duration::from_millis(3),
+            Cores::Shared => Duration::from_micros(200),
+        }
+    }
 }

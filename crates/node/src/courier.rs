@@ -5,6 +5,7 @@
 
 use crate::checkpoint::Fetched;
 use crate::clients::Clients;
+use crate::cores::Cores;
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::site::{Site, Surroundings};
@@ -29,9 +30,7 @@ pub const CLIENTS: Range<usize> = 1 << 20..1 << 21;
 /// Plus the rank.
 pub const RANKS: usize = 1 << 21;
 
-/// How long after its last work the loop keeps looking, and offering its core to others, before it sleeps.
-const SPIN: Duration = Duration::from_micros(200);
-/// How long it sleeps while a logger is being waited for, and may have to be passed over.
+/// How long the loop sleeps while a logger is being waited for, and may have to be passed over.
 const DOZE: Duration = Duration::from_millis(4);
 
 /// From the daemon's other threads.
@@ -139,7 +138,7 @@ impl Courier {
     fn wait(&mut self, now: Time, most: Duration, has_worked: bool) -> io::Result<bool> {
         let has_backlog =
             self.peers.has_backlog() || self.clients.mesh.has_backlog() || !self.site.loopback.is_empty();
-        let is_drowsy = !has_backlog && now >= self.last_work + SPIN;
+        let is_drowsy = !has_backlog && now >= self.last_work + self.site.cores.spin();
         let mut timeout = Duration::ZERO;
         if is_drowsy {
             self.site.tenants.values().for_each(|tenant| tenant.link.doze());
@@ -186,7 +185,8 @@ impl Courier {
                 }
                 self.view = view;
                 self.site.roster = self.view.roster.clone();
-                self.site.has_spare_core = crate::cores::are_to_spare(&self.view.roster, self.site.me);
+                self.site.cores = Cores::of(self.site.me, &self.view.roster);
+                self.site.tenants.values().for_each(|tenant| tenant.link.set_spin(self.site.cores.spin()));
                 self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
                 for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
                     self.peers.forget(id);
@@ -234,7 +234,7 @@ impl Courier {
             next = rank + 1;
             if (tenant.has_news() || tenant.stirred) && !self.machine.is_congested(rank) {
                 tenant.attend(&mut self.news, &self.site.registry);
-                if self.site.has_spare_core {
+                if self.site.cores == Cores::ToSpare {
                     tenant.log.prepare();
                 }
                 has_worked |= self.pass_on_news(rank, now);

@@ -1,6 +1,7 @@
 //! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
 
 use crate::checkpoint::{Fetched, Pinned};
+use crate::cores::Cores;
 use crate::log::Part;
 use crate::loopback::Loopback;
 use crate::member::Member;
@@ -43,8 +44,7 @@ pub struct Site {
     pub member: Member,
     pub vault: Vault,
     pub roster: Arc<Roster>,
-    /// Whether work in the background can be done without stopping a rank or the courier.
-    pub has_spare_core: bool,
+    pub cores: Cores,
     pub tenants: BTreeMap<Rank, Tenant>,
     pub fetched: BTreeMap<Rank, Fetched>,
     pub console: Option<MachineId>,
@@ -214,6 +214,7 @@ impl World for Surroundings<'_> {
         match Tenant::start(&premises, life, fetched.as_ref(), receipts) {
             Ok(tenant) => {
                 tracing::debug!("started {life:?} as process {}, from {checkpoint:?}", tenant.pid());
+                tenant.link.set_spin(site.cores.spin());
                 site.tenants.insert(life.rank, tenant);
                 true
             }

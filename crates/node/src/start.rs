@@ -1,6 +1,7 @@
 //! Takes the machine's port and store, and starts the daemon's threads.
 
 use crate::clients::Clients;
+use crate::cores::Cores;
 use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
 use crate::links::Links;
 use crate::log::Spiller;
@@ -120,7 +121,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             member,
             vault,
             roster: Arc::default(),
-            has_spare_core: false,
+            cores: Cores::Shared,
             tenants: BTreeMap::new(),
             fetched: BTreeMap::new(),
             console: None,

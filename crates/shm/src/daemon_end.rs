@@ -123,6 +123,11 @@ impl DaemonEnd {
         self.empty_pages.push([&page.to_le_bytes()])
     }
 
+    /// Says how long the rank should look for what it waits for, before it sleeps.
+    pub fn set_spin(&self, spin: Duration) {
+        self.header().from_daemon.spin.store(spin.as_micros() as u32, Relaxed);
+    }
+
     pub fn want_capture(&mut self) {
         self.header().from_daemon.captures_wanted.fetch_add(1, Release);
         self.has_news = true;

@@ -69,6 +69,8 @@ pub struct FromDaemon {
     pub effects_permitted: AtomicU32,
     /// Nonzero while the daemon has more for the inbox than fits.
     pub inbox_is_full: AtomicU32,
+    /// How many microseconds a waiting rank keeps looking, and offering its core to others, before it sleeps.
+    pub spin: AtomicU32,
     /// When the lease ends, in nanoseconds of [`clock`](crate::clock).
     pub lease: AtomicU64,
 }

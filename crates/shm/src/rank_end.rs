@@ -5,7 +5,7 @@ use crate::fd;
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, split_piece};
 use crate::ring::{Reader, Writer};
-use crate::sync::{self, SPIN};
+use crate::sync;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::{Mark, Rank};
 use std::io;
@@ -181,12 +181,13 @@ impl RankEnd {
 
     fn wait_at_most(&mut self, deadline: Duration, mut is_ready: impl FnMut(&mut RankEnd) -> bool) -> bool {
         self.wake_daemon();
-        let start = crate::clock();
+        let drowsy_from =
+            crate::clock() + Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
         while !is_ready(self) {
             let now = crate::clock();
             if now >= deadline {
                 return false;
-            } else if now < start + SPIN {
+            } else if now < drowsy_from {
                 rustix::thread::sched_yield();
                 continue;
             }

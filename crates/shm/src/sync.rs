@@ -7,9 +7,6 @@ use std::time::Duration;
 
 pub use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 
-/// How long a waiting rank keeps looking, and offering its core to others, before it sleeps.
-pub const SPIN: Duration = Duration::from_micros(200);
-
 pub fn sleep_while(word: &AtomicU32, value: u32, most: Duration) {
     // The timeout lets a capture that had to be put off be tried again.
     let timeout = futex::Timespec { tv_sec: 0, tv_nsec: most.as_nanos().min(250_000_000) as _ };

@@ -12,8 +12,6 @@ use std::time::Duration;
 
 pub use loom::sync::atomic::{AtomicU64, fence};
 
-pub const SPIN: Duration = Duration::ZERO;
-
 /// Both sides write a bell. Loom leaves a store unordered against a concurrent swap, so that each side
 /// may read its own value for ever, which C11 forbids. Making stores swaps gives them their one order.
 #[derive(Default)]
