@@ -25,7 +25,7 @@ const WINDOW: usize = 16;
 
 /// How many members pool what they know in one round of a barrier or a short allreduce. A round's messages
 /// to one machine share a write, so a few more of them cost far less than another round. A power of two.
-const RADIX: usize = 4;
+const RADIX: usize = 8;
 
 /// 1, 2, 4 and so on, below `limit`.
 fn powers_of_two_below(limit: usize) -> impl DoubleEndedIterator<Item = usize> {

@@ -16,7 +16,7 @@ use crate::scratch::Scratch;
 const LONG_OPERAND: usize = 16 << 10;
 
 /// Up to here, the rounds of an allreduce cost more than its bytes.
-const TINY_OPERAND: usize = 2 << 10;
+const TINY_OPERAND: usize = 1 << 10;
 
 /// One member's view of a reduction of `len` bytes.
 #[derive(Clone, Copy)]
