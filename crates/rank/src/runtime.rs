@@ -157,6 +157,7 @@ impl Runtime {
         unsafe { libc::atexit(note_exit) };
         regrow_outside::note_recorded_thread();
         self.join();
+        self.link.open_sockets_if_asked();
         self.link.place()
     }
 
