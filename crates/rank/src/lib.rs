@@ -6,7 +6,6 @@
 //! `regrow_outside` diverts here from the C library.
 
 mod checkpoint;
-mod direct;
 mod heap;
 mod link;
 mod recorder;

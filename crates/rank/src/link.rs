@@ -1,6 +1,5 @@
 //! What a rank is connected to: its daemon, or nothing but itself.
 
-use crate::direct::Sockets;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::{Mark, Rank};
 use regrow_shm::{RankEnd, Record};
@@ -8,7 +7,6 @@ use std::time::Duration;
 
 pub enum Link {
     Daemon(Box<RankEnd>),
-    Direct(Box<RankEnd>, Box<Sockets>),
     /// A job of one, started without a launcher. What it sends comes straight back.
     Alone {
         unread: Vec<u8>,
@@ -25,28 +23,14 @@ impl Link {
         }
     }
 
-    pub fn open_sockets_if_asked(&mut self) {
-        let Ok(setting) = std::env::var("REGROW_DIRECT") else { return };
-        let (rank, ranks) = self.place();
-        *self = match std::mem::replace(self, Link::Alone { unread: Vec::new(), end: Mark::START }) {
-            Link::Daemon(daemon) if !daemon.setup().protected => {
-                match Sockets::connect(&setting, rank, ranks) {
-                    Ok(sockets) => Link::Direct(daemon, Box::new(sockets)),
-                    Err(error) => die(&format!("this rank cannot open its own sockets: {error}")),
-                }
-            }
-            _ => die("REGROW_DIRECT needs a job with `--protection off`"),
-        };
-    }
-
     pub fn daemon(&mut self) -> Option<&mut RankEnd> {
-        if let Link::Daemon(daemon) | Link::Direct(daemon, _) = self { Some(daemon) } else { None }
+        if let Link::Daemon(daemon) = self { Some(daemon) } else { None }
     }
 
     /// This rank, and the number of ranks.
     pub fn place(&self) -> (Rank, u32) {
         match self {
-            Link::Daemon(daemon) | Link::Direct(daemon, _) => (daemon.setup().rank, daemon.setup().ranks),
+            Link::Daemon(daemon) => (daemon.setup().rank, daemon.setup().ranks),
             Link::Alone { .. } => (0, 1),
         }
     }
@@ -55,10 +39,6 @@ impl Link {
     pub fn wait(&mut self, capture_from: Duration) {
         match self {
             Link::Daemon(daemon) => daemon.wait(capture_from),
-            Link::Direct(daemon, sockets) => {
-                daemon.wake_daemon();
-                sockets.pause();
-            }
             Link::Alone { .. } => die("the only rank is waiting for a message that nobody can send"),
         }
     }
@@ -80,7 +60,7 @@ impl Link {
 
     pub fn machine_name(&self) -> String {
         match self {
-            Link::Daemon(daemon) | Link::Direct(daemon, _) => daemon.setup().machine.clone(),
+            Link::Daemon(daemon) => daemon.setup().machine.clone(),
             Link::Alone { .. } => rustix::system::uname().nodename().to_string_lossy().into_owned(),
         }
     }
@@ -97,10 +77,6 @@ impl Port for Link {
     fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
         match self {
             Link::Daemon(daemon) => daemon.take(consume),
-            Link::Direct(daemon, sockets) => match sockets.read() {
-                Some((source, bytes, end)) => Some(consume(source, bytes, end)),
-                None => daemon.take(consume),
-            },
             Link::Alone { unread, .. } if unread.is_empty() => None,
             Link::Alone { unread, end } => {
                 end.position += unread.len() as u64;
@@ -112,9 +88,6 @@ impl Port for Link {
     fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize {
         match self {
             Link::Daemon(daemon) => daemon.append(to, parts),
-            Link::Direct(daemon, sockets) => {
-                sockets.write(to, parts).unwrap_or_else(|| daemon.append(to, parts))
-            }
             Link::Alone { unread, .. } => {
                 parts.iter().for_each(|part| unread.extend_from_slice(part));
                 parts.iter().map(|part| part.len()).sum()
@@ -123,13 +96,13 @@ impl Port for Link {
     }
 
     fn report(&mut self, report: Report) {
-        if let Some(daemon) = self.daemon() {
+        if let Link::Daemon(daemon) = self {
             daemon.report(report);
         }
     }
 
     fn missed(&mut self, call: u64) {
-        if let Some(daemon) = self.daemon() {
+        if let Link::Daemon(daemon) = self {
             daemon.missed(call);
         }
     }

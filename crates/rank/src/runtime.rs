@@ -157,7 +157,6 @@ impl Runtime {
         unsafe { libc::atexit(note_exit) };
         regrow_outside::note_recorded_thread();
         self.join();
-        self.link.open_sockets_if_asked();
         self.link.place()
     }
 
