@@ -27,8 +27,9 @@ Only the last was built. It keeps every promise to the letter, and pays with a l
 
 ## What the program sees
 
-- Every interval that it is shown is within a factor of two, plus 5 us, of the true one. An outlier such as a pause is shown at
-  once, exactly, and costs one receipt.
+- Every interval that it is shown is within a factor of two, plus 5 us, of the true one, or else both are a fortieth of
+  the slack or more (0.25 ms) and differ by under a quarter of it (2.5 ms). An outlier such as a pause is shown at once,
+  exactly, and costs one receipt.
 - The clock is within the slack of the true time, and never runs backwards.
 - The lag is the one, of about 5 ms, that would best have predicted the last 64 readings. So each timer of a loop gets its own
   intervals, and its total is right to 0.2% in the unit test.
@@ -40,3 +41,22 @@ What is lost is the link between one short interval and the step that it is show
 
 The benchmarks do not trust this clock, and time steps by `rdtsc`. In one run on a shared computer the two gave 2.965 and
 2.966 s in all, a median of 454 and 450 us, and a 99th percentile of 2,740 and 2,743 us.
+
+## On a slow network
+
+At first the factor of two was the only rule. On [eight real machines](real-machines.md), with no checkpoint due, the
+yardstick's median step was then 2,365 and 3,228 us, against 1,220 and 2,150 with protection off. With `rdtsc` in place of
+`MPI_Wtime` it was 1,732 and 2,096 against 1,511 and 1,951. Steps there vary by more than a factor of two, and with 64 ranks
+a miss in any one holds up its neighbours.
+
+Simulated, for steps of 1.3 ms with a log-normal spread of 0.35, where a miss adds a round trip of 1.2 ms to the next step:
+
+| Rule | Readings that miss |
+|---|--:|
+| a factor of two | 25% |
+| with 50 ms of slack; with a median as the forecast; with harder steering | 25%; 22%; 24% |
+| a factor of two, plus 1 ms | 3% |
+| a factor of two, plus 2.5 ms, with harder steering | 0.9% |
+
+Only a wider tolerance helps. It is given only to long intervals, so fast loops keep the factor of two. Steps of over 5 ms are
+still exact, and each waits a round trip, unless `--clock-slack` is raised.

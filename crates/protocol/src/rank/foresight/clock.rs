@@ -15,6 +15,10 @@ use std::collections::VecDeque;
 /// An interval is shown only in place of one within this factor of it, give or take `NOISE`.
 const FACTOR: u64 = 2;
 const NOISE: u64 = 5_000;
+/// Steps of a `LONG`th of the slack or more may be waiting for a slow network, whose delays vary by more than
+/// `FACTOR`. Each miss would cost another round trip, so these may also be out by a `JITTER`th of the slack.
+const LONG: u64 = 40;
+const JITTER: u64 = 4;
 
 /// Readings closer together than this are a program spinning on the clock. After `TOLERATED` of those in
 /// a row the clock moves only in steps of `COARSE`, since a reading that has not moved needs no receipt.
@@ -111,7 +115,7 @@ impl Clock {
         }
         self.moved = Some(now);
         let fits = |&(_, guess): &(Serial, u64)| {
-            is_near(guess, interval) && now.abs_diff(self.shown.saturating_add(guess)) < slack
+            is_near(guess, interval, slack) && now.abs_diff(self.shown.saturating_add(guess)) < slack
         };
         let reading = match forecast.filter(fits) {
             Some((serial, guess)) => {
@@ -187,7 +191,10 @@ impl Clock {
         let score = |lag: usize| {
             (0..REVIEW).try_fold((0, 0), |(misses, error), back| {
                 let (now, then) = (self.ago(back)?, self.ago(back + lag)?);
-                Some((misses + usize::from(!is_near(now, then)), error + now.abs_diff(then).min(2 * mean)))
+                Some((
+                    misses + usize::from(!is_near(then, now, slack)),
+                    error + now.abs_diff(then).min(2 * mean),
+                ))
             })
         };
         let candidates = (most / 2).max(2)..=most.min(most / 2 + LONGEST_STEP);
@@ -204,8 +211,9 @@ impl Clock {
     }
 }
 
-fn is_near(one: u64, other: u64) -> bool {
-    one.max(other) <= one.min(other) * FACTOR + NOISE
+fn is_near(guess: u64, interval: u64, slack: u64) -> bool {
+    guess.max(interval) <= guess.min(interval) * FACTOR + NOISE
+        || guess.min(interval) >= slack / LONG && guess.abs_diff(interval) < slack / JITTER
 }
 
 #[cfg(test)]
@@ -223,7 +231,7 @@ mod tests {
             (now, clock.has_sent) = (now + interval, true);
             let reading = clock.read(now, slack);
             clock.propose().into_iter().for_each(|forecast| clock.plan.insert(1, forecast));
-            assert!(now.abs_diff(clock.shown) <= slack && is_near(interval, clock.shown - before));
+            assert!(now.abs_diff(clock.shown) <= slack && is_near(clock.shown - before, interval, slack));
             (clock.shown - before, reading != Reading::Exact)
         };
         intervals.iter().map(read).collect()
@@ -253,6 +261,16 @@ mod tests {
         let shown = run(&intervals, SLACK);
         assert!(shown[1000].0.abs_diff(3_000_000) <= 30_000);
         assert_eq!(shown[500..].iter().filter(|(_, foreseen)| !foreseen).count(), 1);
+    }
+
+    #[test]
+    fn a_slow_networks_jitter_is_foreseen_and_the_same_in_a_fast_loop_is_not() {
+        for (unit, is_foreseen) in [(700_000, true), (70_000, false)] {
+            let steps = |i: u64| if (i * i).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 61 == 0 { 3 } else { 1 };
+            let shown = run(&Vec::from_iter((0..4000).map(|i| unit * steps(i))), SLACK);
+            let misses = shown[500..].iter().filter(|(_, foreseen)| !foreseen).count();
+            assert_eq!(misses < 70, is_foreseen, "{misses} misses in steps of {unit} ns");
+        }
     }
 
     #[test]
