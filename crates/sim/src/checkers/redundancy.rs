@@ -5,13 +5,14 @@
 //! a rank lets go of an old replica set only once k members of the new one have all that it needs.
 
 use super::{Common, Fact, Survey, Verdict, ensure};
-use regrow_protocol::{Basis, CheckpointId, Life, MachineId, ORIGIN, Rank};
-use std::collections::BTreeMap;
+use regrow_protocol::{Basis, CheckpointId, Life, MachineId, ORIGIN, Rank, Round};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Redundancy {
     checkpoints: BTreeMap<Life, CheckpointId>,
-    stored: BTreeMap<(Rank, MachineId), CheckpointId>,
+    stored: BTreeMap<(Rank, MachineId), BTreeSet<CheckpointId>>,
+    committed: BTreeSet<Round>,
     relied: BTreeMap<Life, u64>,
     acknowledged: BTreeMap<Life, BTreeMap<MachineId, u64>>,
 }
@@ -36,8 +37,10 @@ impl Redundancy {
                 *said = end.max(*said);
             }
             Fact::Stored { vault, id } => {
-                let latest = self.stored.entry((id.rank, vault)).or_insert(id);
-                *latest = id.max(*latest);
+                self.stored.entry((id.rank, vault)).or_default().insert(id);
+            }
+            Fact::Decided(roster) => {
+                self.committed.insert(roster.committed);
             }
             Fact::Settled { life, members } => {
                 let has_receipts = |member: &&MachineId| {
@@ -45,7 +48,8 @@ impl Redundancy {
                         >= self.relied.get(&life)
                 };
                 let has_checkpoint = |&&member: &&MachineId| {
-                    self.stored.get(&(life.rank, member)) >= self.checkpoints.get(&life)
+                    let stored = self.stored.get(&(life.rank, member)).into_iter().flatten();
+                    stored.filter(|id| self.counts(id)).max() >= self.checkpoints.get(&life)
                 };
                 let (loggers, vaults) = (
                     members.iter().filter(has_receipts).count(),
@@ -61,6 +65,11 @@ impl Redundancy {
         Ok(())
     }
 
+    /// Recovery passes over a provisional checkpoint whose round was not committed.
+    fn counts(&self, id: &CheckpointId) -> bool {
+        !matches!(id.basis, Basis::Provisional(round) if !self.committed.contains(&round))
+    }
+
     pub fn inspect(&self, survey: &Survey, common: &Common) -> Verdict {
         let Survey { can_lose, should_lose, .. } = *survey;
         ensure!(can_lose >= should_lose, "the job can lose {can_lose} machines, rather than {should_lose}");
@@ -71,7 +80,9 @@ impl Redundancy {
                 "{life:?} is not repaired: {placement:?}"
             );
             if let Some(least) = self.checkpoints.get(&life) {
-                let holds = |ids: &[CheckpointId]| ids.iter().any(|id| id.rank == rank && id >= least);
+                let holds = |ids: &[CheckpointId]| {
+                    ids.iter().any(|id| id.rank == rank && id >= least && self.counts(id))
+                };
                 let copies = survey.machines.iter().filter(|(_, _, ids)| holds(ids)).count();
                 ensure!(copies >= common.k(), "{least:?} is on {copies} machines");
             }
