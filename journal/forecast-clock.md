@@ -60,3 +60,9 @@ Simulated, for steps of 1.3 ms with a log-normal spread of 0.35, where a miss ad
 
 Only a wider tolerance helps. It is given only to long intervals, so fast loops keep the factor of two. Steps of over 5 ms are
 still exact, and each waits a round trip, unless `--clock-slack` is raised.
+
+## A bug that the audit found
+
+In one restart of 480 the clock ended 293 ms ahead. An exact reading had been followed by inherited forecasts, whose time the next
+exact one counted again. A restarted rank also moves its true clock up to whatever it has been shown, so the excess came back in every
+interval. Now only receipts move the true clock, and the first exact reading after a repeated one starts afresh.

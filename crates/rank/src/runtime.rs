@@ -230,9 +230,11 @@ impl Runtime {
         // How often one of several threads reads the clock may depend on timing, and forecasts count readings.
         let slack = if regrow_outside::has_had_threads() { 0 } else { self.clock_slack.as_nanos() as u64 };
         self.engine.begin_glance();
+        let is_replaying = self.engine.is_replaying();
         let now = || regrow_outside::job_time().as_nanos() as u64;
         let time = Duration::from_nanos(self.drive(|engine, link| engine.poll_time(link, now(), slack)));
-        if self.engine.is_retracing() {
+        // A forecast that is followed after the last receipt does not prove that its time has come.
+        if is_replaying {
             regrow_outside::reach_job_time(time);
         }
         time

@@ -94,7 +94,7 @@ impl Clock {
 
     /// Makes a reading show `time`, as it did before a restart.
     pub fn repeat(&mut self, time: u64) -> u64 {
-        (self.shown, self.next) = (self.shown.max(time), self.next + 1);
+        (self.shown, self.next, self.moved) = (self.shown.max(time), self.next + 1, None);
         self.shown
     }
 
@@ -271,6 +271,15 @@ mod tests {
             let misses = shown[500..].iter().filter(|(_, foreseen)| !foreseen).count();
             assert_eq!(misses < 70, is_foreseen, "{misses} misses in steps of {unit} ns");
         }
+    }
+
+    #[test]
+    fn time_that_a_repeated_reading_has_shown_is_not_shown_again() {
+        let mut clock = Clock::new();
+        clock.read(1_000_000, SLACK);
+        clock.repeat(6_000_000);
+        clock.read(6_100_000, SLACK);
+        assert_eq!(clock.shown, 6_100_000);
     }
 
     #[test]
