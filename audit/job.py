@@ -74,9 +74,11 @@ class Job:
             return subprocess.Popen([self.regrow, *map(str, arguments)], cwd=self.folder,
                                     stdin=subprocess.DEVNULL, stdout=out, stderr=err)
 
-    def start(self, options, program, *arguments):
+    def start(self, options, program, *arguments, script=None):
+        (self.folder / "program").write_text(program)
+        wrapper = [Path(__file__).resolve().parent / "programs" / script] if script else []
         self.console = self.launch("run", "--job", self.directory, "--store", self.store, *options.split(),
-                                   "--", self.programs / program, self.folder, *arguments)
+                                   "--", *wrapper, self.programs / program, self.folder, *arguments)
 
     def text(self, name):
         return (self.folder / name).read_text(errors="replace")
@@ -95,7 +97,7 @@ class Job:
     def machine(self, name):
         return [machine for machine in self.status()["machines"] if machine["name"] == name][-1]
 
-    def until(self, what, condition):
+    def until(self, what, condition, every=0.05):
         deadline = time.monotonic() + PATIENCE
         while True:
             ended = self.console.poll() is not None
@@ -106,7 +108,7 @@ class Job:
                              + " ".join(self.text("stderr").splitlines()[-2:]))
             if time.monotonic() > deadline:
                 raise Hung(f"waited {PATIENCE} s in vain until {what}")
-            time.sleep(0.05)
+            time.sleep(every)
 
     def recorded(self, rank, kind):
         """The arguments of the latest events of this kind, from each incarnation that has one near its end."""
@@ -191,12 +193,18 @@ class Job:
                     stdout="nodes", mode="a")
 
     def kill_rank(self, rank):
-        pid = self.status()["ranks"][rank]["pid"]
-        if pid not in descendants(os.getpid()):
-            raise Broken(f"`status` gives a pid for rank {rank} that is not the job's")
-        self.blame([pid])
-        self.note(f"killed rank {rank}")
-        send([pid], signal.SIGKILL)
+        self.kill_ranks(rank)
+
+    def kill_ranks(self, *ranks):
+        """All stop before any dies."""
+        status = self.status()
+        pids = [status["ranks"][rank]["pid"] for rank in ranks]
+        if not set(pids) <= set(descendants(os.getpid())):
+            raise Broken(f"`status` gives a pid for one of ranks {ranks} that is not the job's")
+        self.blame(pids)
+        self.note(f"killed ranks {ranks}")
+        send(pids, signal.SIGSTOP)
+        send(pids, signal.SIGKILL)
 
     def filter(self, *rules):
         """Only for a scenario that has a network namespace to itself."""

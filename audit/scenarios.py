@@ -8,12 +8,12 @@ import socket
 import struct
 import subprocess
 import time
-from collections import namedtuple
+from collections import Counter, namedtuple
 from contextlib import suppress
 from pathlib import Path
 
 from job import Broken
-from record import Unchecked
+from record import Record, Unchecked
 
 Scenario = namedtuple("Scenario", "play promises quick needs")
 SCENARIOS = {}
@@ -34,9 +34,9 @@ def require(condition, otherwise, promise=None):
         raise Broken(otherwise, promise)
 
 
-def load(job, options, every="1s", timeout="5s", bulk=0, steps=0, pause=3000):
+def load(job, options, every="1s", timeout="5s", bulk=0, steps=0, pause=3000, program="traffic", script=None):
     job.start(f"-n {RANKS} --checkpoint-every {every} --failure-timeout {timeout} {options}",
-              "traffic", steps, pause, bulk)
+              program, steps, pause, bulk, script=script)
 
 
 def redundant(job, k=3):
@@ -52,8 +52,8 @@ def copies(job, rank):
     return list(job.store.glob(f"*/rank-{rank}-*.checkpoint"))
 
 
-def failure_free(job, steps):
-    load(job, "--machines 6", steps=steps, pause=0, timeout="60s")
+def failure_free(job, program, steps):
+    load(job, "--machines 6", steps=steps, pause=0, timeout="60s", program=program)
     while job.console.poll() is None and job.step() < steps - 20:
         job.advance()
     job.ended(0)
@@ -282,10 +282,16 @@ def launcher_and_strangers(job):
     job.finish()
 
 
-@scenario("damaged-copies", [23])
-def damaged_copies(job):
+@scenario("damaged-copies", [23], stale=None)
+@scenario("stale-copies", [23, 34], stale=1)
+@scenario("half-stale-copies", [23, 34], stale=0.5)
+def damaged_copies(job, stale):
+    """`stale` is the part of each file that holds the rank's previous checkpoint, as if writing over it was lost."""
     load(job, "--machines 6", every="6s")
     job.checkpointed()
+    if stale and copies(job, 4):
+        previous, goal = copies(job, 4)[0].read_bytes(), job.checkpoints()[4] + 1
+        job.until("rank 4 has another checkpoint", lambda: job.checkpoints()[4] >= goal and len(copies(job, 4)) <= 3)
     before = job.checkpoints()[4]
     # The copy on the rank's own machine is the likeliest to be read.
     found = sorted(copies(job, 4), key=lambda path: path.parent.name != "m2")
@@ -293,13 +299,37 @@ def damaged_copies(job):
         raise Unchecked("the checkpoint files were not found")
     for path in found[:2]:
         with open(path, "r+b") as file:
-            file.seek(path.stat().st_size // 2)
-            file.write(b"damaged!" * 512)
+            start = int(len(previous) * (1 - stale)) if stale else path.stat().st_size // 2
+            file.seek(start)
+            file.write(previous[start:] if stale else b"damaged!" * 512)
+            if stale == 1:
+                file.truncate()
     job.kill_rank(4)
     job.finish()
     events = json.loads(subprocess.run([job.regrow, "events", job.directory, "--json"], capture_output=True).stdout)
     if [event.get("checkpoint") for event in events if event["kind"] == "rank_restored"] != [before]:
         raise Unchecked("a new checkpoint came before the damaged one was needed")
+
+
+@scenario("children-and-script", [35], quick=True, every="1h")
+@scenario("children-and-script-checkpointed", [35], every="1s")
+def children_and_script(job, every):
+    """Every rank runs inside a script that appends to a file before and after it, and has had five children."""
+    load(job, "--machines 6 --spares 1 --env ERRANDS=1", every=every, script="around.sh")
+    job.until("the children have run", lambda: job.step() > 60)
+    job.checkpointed()
+    job.destroy("m0", "m1")
+    redundant(job)
+    job.kill_rank(7)
+    job.advance()
+    job.kill_rank(0)
+    job.finish()
+    lines = Counter(job.text("script").splitlines())
+    require(sorted(lines.values()) == [2] * RANKS, f"a script's halves did not each run once, as one shell: {lines}")
+    for rank, history in Record(job.folder).history.items():
+        told = [event.args[1] for event in history.values() if event.args[:1] == ("errand",)]
+        ran = job.text(f"errands.{rank}").split()
+        require(told == ran and len(ran) == 5, f"rank {rank}'s children said {ran}, but it remembers {told}")
 
 
 @scenario("stop-and-resume", [25])
@@ -329,6 +359,9 @@ def marker(pid):
 @scenario("held", [6, 7], quick=True, cause="delivery", k=3, last="m4")
 @scenario("held-wtime", [6, 7], cause="wtime", k=3, last="m2")
 @scenario("held-poll", [6, 7], cause="poll", k=3, last="m3")
+@scenario("held-other-source", [6, 7], cause="other-source", k=3, last="m2")
+@scenario("held-other-order", [6, 7], cause="other-order", k=3, last="m3")
+@scenario("held-late-reading", [6, 7], cause="late-reading", k=3, last="m4")
 @scenario("held-k4", [6, 7], cause="delivery", k=4, last="m5")
 def held(job, cause, k, last):
     """Of 2k-1 machines, k-1 answer. Then `last` does too, which makes exactly k."""
@@ -361,6 +394,11 @@ def held(job, cause, k, last):
 
     job.pause(*[f"m{number}" for number in range(k - 1, 2 * k - 1)])
     job.signal("go")
+    is_habit, deadline = cause.startswith("other"), time.monotonic() + 5
+    while is_habit and not job.recorded(3, "foreseen") and time.monotonic() < deadline:
+        time.sleep(0.05)
+    was_foreseen = job.recorded(3, "foreseen")
+    job.signal("break")
     job.until("rank 0 has tried everything", lambda: job.recorded(0, "tried"))
     # Long enough for the first checkpoint to fall due while the receipt is unsaved.
     time.sleep(max(4, job.began + interval + 4 - time.monotonic()))
@@ -375,6 +413,8 @@ def held(job, cause, k, last):
     job.resume(*job.paused)
     job.signal("finish")
     job.ended(0)
+    if is_habit and not was_foreseen:
+        raise Unchecked("the habit was not being forecast when it was broken")
 
 
 @scenario("silent-loggers", [7], quick=True)

@@ -3,51 +3,13 @@
  * usage: traffic FOLDER STEPS [PAUSE_MICROSECONDS [BULK_BYTES]]      (an even number of ranks, 4 or more)
  *
  * With STEPS 0 it runs until FOLDER/finish exists. The field does not depend on timing, so its digest
- * at each step can be compared between runs. The history does, and every message and line carries it. */
-#include "record.h"
-#include <mpi.h>
+ * at each step can be compared between runs. The history does, and every message and line carries it.
+ * With $ERRANDS, each rank also starts five children in its first 50 steps. */
+#include "load.h"
 
-enum { HALO, PROMPT, LATE, SYNCHRONOUS, BULK, TAGS };
-enum { CELLS = 4096, LAG = 3, HEAD = 4, SMALL = 512, BATCH = 4, MOST_RANKS = 4096 };
-#define WORLD MPI_COMM_WORLD
+enum { LAG = 3, ERRAND_EVERY = 10, LAST_ERRAND = 50 };
 
-static int ranks;
-static double field[CELLS];
-static uint64_t sent[MOST_RANKS][TAGS], owed[TAGS];
-static uint64_t small[BATCH][SMALL];
-
-static uint64_t digest(const void *data, size_t words) {
-    uint64_t hash = 0, word;
-    for (size_t i = 0; i < words; i++) {
-        memcpy(&word, (const char *)data + 8 * i, 8);
-        hash = mix(hash, word);
-    }
-    return hash;
-}
-
-/* A payload is: sequence number, the sender's event number and history, a value, then filler. */
-static void post(uint64_t *payload, int words, int to, int tag, double value) {
-    payload[0] = sent[to][tag]++;
-    payload[1] = events;
-    payload[2] = history;
-    memcpy(&payload[3], &value, 8);
-    for (int i = HEAD; i < words; i++) payload[i] = mix(history, i);
-    record("send %d %d %lu %lx", to, tag, payload[0], digest(payload, words));
-    (tag == SYNCHRONOUS ? MPI_Ssend : MPI_Send)(payload, words, MPI_UINT64_T, to, tag, WORLD);
-}
-
-static void got(const uint64_t *payload, const MPI_Status *status) {
-    int words;
-    MPI_Get_count(status, MPI_UINT64_T, &words);
-    record("recv %d %d %lu %lx %lu %lx", status->MPI_SOURCE, status->MPI_TAG, payload[0], digest(payload, words),
-           payload[1], payload[2]);
-}
-
-static void receive(uint64_t *payload, int words, int from, int tag) {
-    MPI_Status status;
-    MPI_Recv(payload, words, MPI_UINT64_T, from, tag, WORLD, &status);
-    got(payload, &status);
-}
+static uint64_t owed[TAGS];
 
 static void post_receive(int slot, int tag, MPI_Request *request) {
     MPI_Irecv(small[slot], SMALL, MPI_UINT64_T, MPI_ANY_SOURCE, tag, WORLD, request);
@@ -69,10 +31,7 @@ static void exchange_halos(void) {
         got(small[i], &statuses[i]);
         memcpy(&field[statuses[i].MPI_SOURCE == left ? 0 : CELLS - 1], &small[i][3], 8);
     }
-    for (int i = 1; i < CELLS - 1; i++) {
-        double mean = (field[i - 1] + 2 * field[i] + field[i + 1]) / 4;
-        field[i] = 3.9 * mean * (1 - mean); /* chaotic, so that one wrong bit spreads */
-    }
+    relax(CELLS);
 }
 
 /* How many messages one rank sends another in a step. Rank 0 is a hot spot, and a few come in bursts. */
@@ -152,21 +111,13 @@ static void reduce_and_gather(long step) {
     record("saw %d %lu %lx", other, all[other][0], all[other][1]);
 }
 
-static void say(void) {
-    record("print");
-    printf("line %d %lu %lx\n", rank, events, history);
-    fflush(stdout);
-}
-
-/* The step at which FOLDER/finish was first seen is kept in a link, so that replay ends there too. */
-static int told_to_finish(long step) {
-    char path[4096], text[32] = {0};
-    if (!signalled("finish")) return 0;
-    snprintf(path, sizeof path, "%s/last-step", folder);
-    snprintf(text, sizeof text, "%020ld", step);
-    raw(SYS_symlinkat, (long)text, AT_FDCWD, (long)path, 0);
-    raw(SYS_readlinkat, AT_FDCWD, (long)path, (long)text, sizeof text - 1);
-    return step >= atol(text);
+/* The child says something new each time that it runs, and leaves a trace of that in FOLDER/errands.RANK. */
+static void run_errand(void) {
+    char command[4096], answer[32] = "";
+    snprintf(command, sizeof command, "date +%%s%%N | tee -a '%s/errands.%d'", folder, rank);
+    FILE *child = popen(command, "r");
+    if (!child || fscanf(child, "%31s", answer) != 1 || pclose(child)) MPI_Abort(WORLD, 98);
+    record("chose errand %s", answer);
 }
 
 int main(int argc, char **argv) {
@@ -187,6 +138,7 @@ int main(int argc, char **argv) {
     for (int last = 0; !last;) {
         step++;
         record("chose wtime %a", MPI_Wtime());
+        if (getenv("ERRANDS") && step % ERRAND_EVERY == 0 && step <= LAST_ERRAND) run_errand();
         exchange_halos();
         exchange_unevenly(step);
         if (bulk_words >= HEAD) {
