@@ -2,9 +2,11 @@
 
 import struct
 from collections import defaultdict, namedtuple
+from itertools import takewhile
 
 Reading = namedtuple("Reading", "number before shown after")
 ROUNDING, GRACE = 1e-6, 5e-6
+MOST_INHERITED = 200
 
 
 def incarnations(folder):
@@ -13,16 +15,19 @@ def incarnations(folder):
     for path in folder.glob("*.readings"):
         if readings := [Reading(*fields) for fields in struct.iter_unpack("4d", path.read_bytes())]:
             found[int(path.name.split(".")[0])].append(readings)
-    return {rank: sorted(lives, key=lambda life: life[0].before) for rank, lives in found.items()}
+    # A rank that is restored inside MPI_Wtime brings its `before` along.
+    return {rank: sorted(lives, key=lambda life: life[0].after) for rank, lives in found.items()}
 
 
-def fresh(life, predecessors, slack):
-    """Leaves out what is replayed, which includes one reading that no predecessor lived to note, and its forecasts."""
+def fresh(life, predecessors, origin, slack):
+    """Leaves out what is replayed. A successor cannot know where its predecessor stopped, so that includes one reading
+    that was saved but never noted, and those that were forecast, until the first that is true."""
     if not predecessors:
         return life
     reached = max(other[-1].number for other in predecessors)
     new = [reading for reading in life if reading.number > reached]
-    return [reading for reading in new if reading.shown > new[0].shown + 2 * slack]
+    inherited = errors(new[:MOST_INHERITED if slack else 1], origin)
+    return new[len(list(takewhile(lambda error: error > slack + ROUNDING, inherited))):]
 
 
 def errors(readings, origin):
@@ -32,19 +37,25 @@ def errors(readings, origin):
         yield max(0, shown - (reading.after - origin.before), (reading.before - origin.after) - shown)
 
 
+def is_near(shown, true, slack):
+    if min(shown, true) >= slack / 40 - ROUNDING and abs(shown - true) <= slack / 4 + ROUNDING:
+        return True
+    return true / 2 - GRACE - ROUNDING <= shown <= 2 * true + GRACE + ROUNDING
+
+
 def complaints(lives, slack):
     for place, life in enumerate(lives):
         for earlier, later in zip(life, life[1:]):
             if later.shown < earlier.shown:
                 yield f"reading {later.number:.0f} is {earlier.shown - later.shown:.6f} s before the last"
-        readings = fresh(life, lives[:place], slack)
+        readings = fresh(life, lives[:place], lives[0][0], slack)
         for reading, error in zip(readings, errors(readings, lives[0][0])):
             if error > slack + ROUNDING:
                 yield f"reading {reading.number:.0f} of incarnation {place} is off by {error:.6f} s"
         for earlier, later in zip(readings, readings[1:]):
             shown = later.shown - earlier.shown
             least, most = later.before - earlier.after, later.after - earlier.before
-            if shown > 2 * most + GRACE + ROUNDING or shown < least / 2 - GRACE - ROUNDING:
+            if not is_near(shown, min(max(shown, least), most), slack):
                 yield (f"the interval before reading {later.number:.0f} was {least * 1e6:.0f} to {most * 1e6:.0f} us, "
                        f"and is shown as {shown * 1e6:.0f}")
 

@@ -2,6 +2,7 @@
 
 import copy
 
+import clock
 from record import Unchecked, violations
 
 
@@ -77,6 +78,13 @@ FORGERIES = [
     (lose_line, 5, "missing"),
 ]
 
+# What each shows for the nth tick.
+FALSE_CLOCKS = {
+    "drifting_clock": (lambda n: n * 1.2, "is off by"),
+    "ticking_clock": (lambda n: n - n % 5, "is shown as"),
+    "backward_clock": (lambda n: n - 2 * (n == 9), "before the last"),
+}
+
 
 def forgeries_caught(clean):
     """Yields each forgery's name, and whether it was caught. `clean` is a short run without failures."""
@@ -88,3 +96,6 @@ def forgeries_caught(clean):
         record.settle()
         found = violations(record, clean)[promise]
         yield forge.__name__, not isinstance(found, Unchecked) and any(complaint in text for text in found)
+    for name, (shown, complaint) in FALSE_CLOCKS.items():
+        readings = [clock.Reading(n, n / 1e4, shown(n) / 1e4, n / 1e4) for n in range(1000)]
+        yield name, any(complaint in text for text in clock.complaints([readings], slack=0.010))

@@ -94,6 +94,10 @@ class Job:
 
         return self.until("`regrow status` answers", ask)
 
+    def restorations(self):
+        answer = subprocess.run([self.regrow, "events", self.directory, "--json"], capture_output=True)
+        return [event for event in json.loads(answer.stdout) if event["kind"] == "rank_restored"]
+
     def machine(self, name):
         return [machine for machine in self.status()["machines"] if machine["name"] == name][-1]
 

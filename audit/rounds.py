@@ -128,8 +128,11 @@ def round_phases(job, options, choose, phases, first, program="traffic"):
         job.destroy(*victims, status=status)
         gates.open()
         job.advance()
-        job.note(f"at `{phase.__name__}` the receiver went from checkpoint {status['ranks'][RECEIVER]['checkpoints']} "
-                 f"to {job.checkpoints()[RECEIVER]}")
+        # Shows on which side of the commit the failure fell.
+        restored = {event["rank"]: event.get("checkpoint") for event in job.restorations()}
+        ahead = [(restored.get(rank["rank"]) or 0) - rank["checkpoints"]
+                 for rank in status["ranks"] if rank["machine"] in victims]
+        job.note(f"at `{phase.__name__}`, ranks were restored from checkpoints this much newer than the last: {ahead}")
         for name in victims if number - first + 1 < len(phases) else []:
             job.replace(living[name], name)
             job.until(f"{name} has joined", lambda: name in up(job.status()))

@@ -1,6 +1,5 @@
 """What is done to each job. A scenario that returns has kept its promises, if its record is clean too."""
 
-import json
 import os
 import random
 import shutil
@@ -306,8 +305,7 @@ def damaged_copies(job, stale):
                 file.truncate()
     job.kill_rank(4)
     job.finish()
-    events = json.loads(subprocess.run([job.regrow, "events", job.directory, "--json"], capture_output=True).stdout)
-    if [event.get("checkpoint") for event in events if event["kind"] == "rank_restored"] != [before]:
+    if [event.get("checkpoint") for event in job.restorations()] != [before]:
         raise Unchecked("a new checkpoint came before the damaged one was needed")
 
 

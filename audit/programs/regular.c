@@ -28,9 +28,10 @@ static double read_clock(void) {
     return reading[2];
 }
 
-/* Each season has other neighbours, or another way to wait for them. */
+/* Each season has other neighbours, or another way to wait for them. It begins after a meeting, so that a new
+ * neighbour cannot be taken for the old one. */
 static void exchange(long step) {
-    int season = step / SEASON, reach = season % 3 == 2 ? 3 : 1, order = 0, some = 1, which[2];
+    int season = (step - 1) / SEASON, reach = season % 3 == 2 ? 3 : 1, order = 0, some = 1, which[2];
     int left = (rank + ranks - reach) % ranks, right = (rank + reach) % ranks;
     int is_race = step % RACE_EVERY == 0, tags[2] = {is_race ? RACE : HALO, is_race ? RACE : LATE};
     MPI_Request requests[2];
