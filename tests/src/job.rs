@@ -24,7 +24,8 @@ pub struct Job {
     pub(crate) endangered: BTreeSet<usize>,
     pub(crate) paused: Vec<Process>,
     pub(crate) nodes: Vec<Child>,
-    first_pids: BTreeMap<usize, u32>,
+    /// Each rank's first process, and whether the rank had begun to work when that was last seen.
+    first_pids: BTreeMap<usize, (u32, bool)>,
     ranks: usize,
     _cores: Reservation,
 }
@@ -234,12 +235,13 @@ impl Job {
             output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())?;
         for rank in status.ranks.iter().filter(|rank| rank.incarnation == 0) {
             let Some(pid) = rank.pid else { continue };
-            let first = self.first_pids.entry(rank.rank).or_insert(pid);
+            let (first, has_begun) = self.first_pids.entry(rank.rank).or_insert((pid, false));
             // Until `MPI_Init`, the process that is shown may be a script that is about to start the rank.
             let parent = |&pid: &u32| Process::find(pid)?.parent();
-            if std::iter::successors(Some(pid), parent).any(|ancestor| ancestor == *first) {
+            if !*has_begun && std::iter::successors(Some(pid), parent).any(|ancestor| ancestor == *first) {
                 *first = pid;
             }
+            *has_begun |= rank.deliveries + rank.payload_bytes + rank.checkpoints > 0;
             assert_eq!(pid, *first, "rank {} has a new process, but no new incarnation", rank.rank);
         }
         let daemons = status.machines.iter().filter_map(|machine| machine.pid).collect::<Vec<_>>();
