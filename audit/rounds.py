@@ -45,6 +45,7 @@ def has_new_copies(job, rank, old):
 def captured(job, gates, victims, status):
     gates.close("write", "*/rank-*")
     time.sleep(0.1)
+    status["ranks"] = job.status()["ranks"]
 
 
 def depositing(job, gates, victims, status):
@@ -52,6 +53,8 @@ def depositing(job, gates, victims, status):
     old = set(job.store.glob("*/*.checkpoint"))
     gates.close("sync", f"*/rank-{RECEIVER}-*")
     soon(lambda: all(has_new_copies(job, rank, old) for rank in range(RANKS) if rank != RECEIVER))
+    # Rounds that the receiver stayed out of may have ended since.
+    status["ranks"] = job.status()["ranks"]
 
 
 def stored(job, gates, victims, status):
