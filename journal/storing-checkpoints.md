@@ -61,7 +61,11 @@ spread or bunched. On the Xeon, five `memcpy` loops slowed the yardstick by abou
 shared caches are the likely cause. A share still shortens the slowest steps, while each second until durable lengthens the worst
 replay. It is now one core in 16, which is two here. That is a compromise between these rows, and was not itself timed.
 
-With the store on that machine's one disk, a generation took 10.8 s, and steps went on at about three quarters of their rate, with a
+Later, on the shared Xeon and with ranks that look for work for 3 ms, one run each: a share of 0.6, 1 and 2 cores lost about 1.4, 1.3 and
+1.3 s a generation, and confining the vaults to seven cores of their own lost 1.25 s. A profile showed the ranks' arithmetic no slower
+meanwhile, which speaks against memory as the cause. So the cause is not known, and only less work has helped.
+
+With the store on the EPYC machine's one disk, a generation took 10.8 s, and steps went on at about three quarters of their rate, with a
 p99 of 828 us. But the job then took 13 s to end, presumably while its stores were deleted.
 
 ## Links
