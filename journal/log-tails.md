@@ -46,10 +46,26 @@ Sending only the missing tails would make one checkpoint two files, for repair a
 
 ## The race
 
-Whole tails are what every commit before 47b13b4 does.
+Whole tails are what every commit before 47b13b4 does. This is that commit against its parent, cff774e, by turns on a 32-core virtual
+machine that ran nothing else: the desk shape, 256 MiB of state, the store on tmpfs. Both are from before receipts were written ahead
+by default, and before the vault's transfers were made cheaper. Bytes are those sent to other machines, from `regrow status --json`.
 
-On a shared and overloaded computer, so that only the bytes and the moments mean much. The desk shape, the store on tmpfs, 256 MiB of state,
-and the default interval, so that the log brings every checkpoint on. Tails count all three copies, and come from the daemons' logs.
+    regrow run -n 20 --machines 5 --checkpoint-every 10s -- halo -s 76000 -w 40000 -m 256
+    regrow run -n 20 --machines 5 --log-memory 256MiB -- zipf -s 20000 -w 40000 -m 256
+
+| | | Tails, MB | Of the payload | Wall s | CPU s | Checkpoints of a rank |
+|---|---|--:|--:|--:|--:|---|
+| `halo`, 11,773 MB of payload | whole | 20,645; 20,820; 23,171 | 175-197% | 58.2; 48.1; 44.6 | 1,535; 1,219; 1,149 | 5; 4; 4 |
+| | rounds | 1.5; 1.1; 1.2 | 0.01% | 45.1; 44.4; 34.8 | 1,105; 1,105; 874 | 4; 4; 3 |
+| `zipf`, 3,313 MB | whole | 5,842 each time | 176% | 21.4; 22.5; 19.8 | 548; 576; 523 | 5, and 1 of the quietest |
+| | rounds | 1.5; 1.8; 1.3 | 0.05% | 23.1; 20.6; 16.6 | 582; 532; 439 | 5 |
+
+**The tails are gone.** At the median, time and CPU fall by 8 and 9% on the yardstick, and by 3 or 4% on `zipf`, but the host's own load
+moved the runs by more than that. Notices of all kinds stay at 5 to 8 MB. What is left beside the images is receipts: 10.5% of the
+payload on the yardstick and 9.2% on `zipf`, when each is written after its delivery.
+
+The moments of the pauses come from other runs, on a shared and overloaded computer, where the times mean little. They have
+the default interval, so that the log brings every checkpoint on. Tails count all three copies, and come from the daemons' logs.
 
 | | | Tails, MB | Wall s | CPU s | Store GiB | Ranks at each pause | First to last capture, s |
 |---|---|--:|--:|--:|--:|---|---|
