@@ -10,6 +10,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
+| [The data path](data-path.md) | through the daemon, and not ranks' own sockets; prepared pages; how long to spin |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |

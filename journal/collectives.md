@@ -27,16 +27,30 @@ For P ranks and n bytes. The rounds and bytes are calculated.
 
 | Collective | Short | Long | Changes at |
 |---|---|---|---|
-| Barrier | dissemination, log P rounds | | |
+| Barrier | dissemination to 7 at a time, log8 P rounds | | |
 | Bcast | binomial tree; the root logs n log P | scatter, then allgather; nobody logs more than 2n | 64 KiB |
 | Allreduce, Reduce, Reduce_scatter | whole operands; n log P | halving, then doubling; 2n | 16 KiB |
+| Allreduce | swapped among 8 subtrees at a time, log8 P rounds | as above | 1 KiB |
 | Scan, Exscan | doubling; n log P | the same | |
 | Allgather(v) | Bruck's, in place; log P rounds, n bytes | the same | |
 | Gather(v), Scatter(v) | bundles along a binomial tree | directly; a gather's root hears from 16 at a time | 1 KiB a block |
 | Alltoall | Bruck's; log P messages | pairwise, 16 receives at a time | 256 B a block |
 | Alltoallv, Alltoallw | pairwise, skipping empty blocks | the same | |
 
-**The thresholds are guesses**, not measured on a cluster. Moving one never changes a result.
+**Only the allreduce's thresholds are measured; the others are guesses.** Moving one never changes a result. These are
+microseconds for one allreduce, with protection off: two runs on five real machines of 8 ranks, and the median of three in the
+desk shape.
+
+| | 8 B, real | 1 KiB, real | 8 KiB, real | 64 KiB, real | 8 B, desk | 1 KiB, desk | 64 KiB, desk |
+|---|---|---|---|---|--:|--:|--:|
+| binary tree, halving from 16 KiB | 2727 2645 | 2709 2911 | 4258 4461 | 6962 6797 | 109 | 136 | 507 |
+| 4 at a time | 2645 3909 | 3644 4358 | | | 109 | 150 | |
+| **8 at a time** | 1961 3597 | 2371 2953 | | | 113 | 168 | |
+| 8 at a time up to 8 KiB, and no halving at 64 KiB | 2246 2114 | 2190 2234 | 4318 4188 | 18645 18868 | | | |
+| MPICH; Open MPI on the desk | 2908 3337 | 10300 11275 | 9749 12471 | 12433 14753 | 82 | 84 | 327 |
+
+A wide round wins about a fifth on a slow network, in three runs of four, and on one computer it wins nothing. It computes the
+same tree, so the bits are the same. The barrier was widened by analogy, and not timed.
 
 **One order of reduction.** The usual long allreduce halves with the farthest partner first, and the usual reduce rotates
 its tree to the root. Then the bits depend on the count and the root, and operations that do not commute need other
@@ -52,5 +66,5 @@ blocks only leave a marker in it.
 
 - Between the groups of an intercommunicator, gather, scatter and allgather are linear.
 - `Comm_split` gathers 8 bytes from every rank on every rank: 32 KiB at 4,096.
-- Trees are binary. While each round waits for a receipt, a wider one may be faster for short operands. That is untried.
+- The trees of `Bcast`, `Reduce` and `Scan` are binary. Wider ones are untried.
 - The checks have run at up to 67 ranks. Only the shape of the binomial tree is tested at 4,096.

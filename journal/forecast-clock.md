@@ -58,7 +58,11 @@ Simulated, for steps of 1.3 ms with a log-normal spread of 0.35, where a miss ad
 | a factor of two, plus 1 ms | 3% |
 | a factor of two, plus 2.5 ms, with harder steering | 0.9% |
 
-Only a wider tolerance helps. It is given only to long intervals, so fast loops keep the factor of two. Steps of over 5 ms are
+Only a wider tolerance helps. By turns on one cluster, the median step was 1,957, 1,989 and 1,916 us without it, 1,480, 1,399
+and 1,386 with it, and 1,132, 1,009 and 1,004 with protection off. Sending all of a machine's forecasts together, every 2 ms,
+gained nothing more (1,433, 1,430 and 1,426).
+
+The tolerance is given only to long intervals, so fast loops keep the factor of two. Steps of over 5 ms are
 still exact, and each waits a round trip, unless `--clock-slack` is raised.
 
 ## A bug that the audit found

@@ -37,7 +37,8 @@ could hear but not send; two racks were cut off from the other two for 12 or 20 
 
 No bug. But steps were slow: a median of 4 ms on 4 cores, and 5.4 ms (83 ms for the slowest
 1%) on 2 cores. The machines' network runs on those same cores, and ranks and daemons look for work for 200 us before they sleep.
-That is a guess at the cause, and was not tested.
+That was our guess at the cause. Later, on 8 cores, [no spin at all was no faster](data-path.md#spinning), while receipts
+written after delivery made a step of 1.3 ms one of 3.7.
 
 A checkpoint never had to be read back after a loss of power, since a daemon that restarts discards its store. So these runs say
 nothing about whether `fsync` is called in the right places.
