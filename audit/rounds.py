@@ -48,22 +48,24 @@ def captured(job, gates, victims, status):
     status["ranks"] = job.status()["ranks"]
 
 
-def depositing(job, gates, victims, status):
-    """All have stored their checkpoints, with short tails, but for one receiver."""
+def depositing(job, gates, victims, status, straggler=RECEIVER, vaults="*"):
+    """All have stored their checkpoints, with short tails, but for one."""
     old = set(job.store.glob("*/*.checkpoint"))
-    gates.close("sync", f"*/rank-{RECEIVER}-*")
-    soon(lambda: all(has_new_copies(job, rank, old) for rank in range(RANKS) if rank != RECEIVER))
-    # Rounds that the receiver stayed out of may have ended since.
+    gates.close("sync", f"*/{vaults}/rank-{straggler}-*")
+    soon(lambda: all(has_new_copies(job, rank, old) for rank in range(RANKS) if rank != straggler))
+    # Rounds that the straggler stayed out of may have ended since.
     status["ranks"] = job.status()["ranks"]
 
 
 def stored(job, gates, victims, status):
-    """The last checkpoint is stored too, but a victim that might have passed the news on is frozen."""
-    depositing(job, gates, victims, status)
-    old, holders = set(copies(job, RECEIVER)), {path.parent.name for path in job.store.glob(f"*/rank-{RECEIVER}-*")}
-    job.pause(*(set(victims) - holders - {status["ranks"][RECEIVER]["machine"]}), status=status)
+    """The last checkpoint is on k vaults too, but its rank's machine froze before it could hear of that."""
+    straggler = RECEIVER if status["ranks"][RECEIVER]["machine"] in victims else SENDER
+    host, old = status["ranks"][straggler]["machine"], set(copies(job, straggler))
+    depositing(job, gates, victims, status, straggler, vaults=f"m[!{host[1:]}]")
+    job.pause(host, status=status)
     gates.open()
-    soon(lambda: has_new_copies(job, RECEIVER, old))
+    soon(lambda: has_new_copies(job, straggler, old))
+    job.note(f"rank {straggler} has {len(set(copies(job, straggler)) - old)} new copies")
 
 
 def committing(job, gates, victims, status):
