@@ -37,6 +37,12 @@ fn on_sixteen_ranks() {
     every_program_passes("-n 16 --machines 5");
 }
 
+/// With 19, a short allreduce takes two rounds, between groups of 11 and 8.
+#[test]
+fn reductions_keep_their_order_between_groups_of_different_sizes() {
+    Job::run("-n 19 --machines 5", &Program::new("mpi/reductions.c", "")).finish().assert_passed();
+}
+
 #[test]
 fn other_threads_may_call_wtime_while_a_rank_communicates_and_replays() {
     let program = Program::new("timing_threads.c", "3000");
