@@ -70,3 +70,6 @@ still exact, and each waits a round trip, unless `--clock-slack` is raised.
 In one restart of 480 the clock ended 293 ms ahead. An exact reading had been followed by inherited forecasts, whose time the next
 exact one counted again. A restarted rank also moves its true clock up to whatever it has been shown, so the excess came back in every
 interval. Now only receipts move the true clock, and the first exact reading after a repeated one starts afresh.
+
+It then found 3 restarts in 720 that showed a few wrong intervals. A rank that dies soon after its own restart can leave a gap in its
+forecasts. Its successor read the true time in the gap, and then followed the rest unchecked. A gap now ends the retracing.

@@ -61,6 +61,11 @@ impl<B: Buffer> Engine<B> {
             match self.poll_recall(port)? {
                 Recalled::Found(Outcome::Time(time)) => return Ok(self.clock.repeat(time)),
                 Recalled::Found(_) | Recalled::Missed => return Ok(self.clock.repeat(0)),
+                // A gap in the forecasts. They are made only where the number of readings is fixed, so no
+                // predecessor got past it, and those beyond it must be checked against the true time.
+                Recalled::Live if self.is_retracing() && self.clock.plan.end() > self.clock.next => {
+                    self.break_new_ground(port);
+                }
                 Recalled::Live => {}
             }
         }
