@@ -42,3 +42,50 @@ written after delivery made a step of 1.3 ms one of 3.7.
 
 A checkpoint never had to be read back after a loss of power, since a daemon that restarts discards its store. So these runs say
 nothing about whether `fsync` is called in the right places.
+
+## Against MPICH, on eight machines of 8 cores
+
+Commit 3377473, 64 ranks with 256 MiB each, k = 3. **Regrow with protection takes 0.88 of MPICH's time on `named` and 0.63 on
+`deep`. But that is 2.5 and 1.7 times its own time without, against a target of 1.10.**
+
+    bench/machines pack KIT ADDRESS... --workload named=50000 --checkpoint-every 10s
+    bench/machines pack KIT ADDRESS... --workload deep=29000 --checkpoint-every 10s
+
+The two workloads ran at once, each on its own eight virtual machines (AMD EPYC). Their network is a tunnel that runs on the
+same cores, with a round trip of up to 2 ms, and its speed varies from one cluster to the next. It is hard on MPICH, which spins.
+Contenders took turns, and every run printed MPICH's `RESULT`. CPU seconds are those of the whole machines.
+
+| | steps s | CPU s | messages/s per rank | p50 us | p99 us | max ms | checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `named`, Regrow | 205.4 | 5,823 | 1,948 | 3,643 | 11,293 | 1,714 | 3 |
+| | 236.1 | 5,919 | 1,694 | 3,645 | 36,978 | 717 | 4 |
+| | 211.4 | 5,820 | 1,892 | 3,540 | 14,781 | 984 | 4 |
+| protection off | 86.0 | 2,403 | 4,650 | 1,415 | 5,243 | 142 | |
+| | 82.5 | 2,355 | 4,846 | 1,355 | 3,952 | 495 | |
+| | 89.9 | 2,353 | 4,450 | 1,429 | 4,908 | 1,014 | |
+| MPICH | 235.0 | 14,272 | 1,702 | 3,000 | 24,691 | 1,004 | |
+| | 242.6 | 14,712 | 1,649 | 3,077 | 24,807 | 2,845 | |
+| | 240.9 | 14,608 | 1,660 | 3,056 | 24,284 | 2,447 | |
+| `deep`, Regrow | 153.8 | 5,033 | 7,543 | 4,786 | 14,221 | 640 | 3 |
+| | 145.7 | 4,947 | 7,961 | 4,400 | 14,048 | 946 | 3 |
+| | 138.5 | 4,825 | 8,374 | 3,956 | 12,968 | 2,138 | 3 |
+| protection off | 93.0 | 2,787 | 12,477 | 2,428 | 21,112 | 907 | |
+| | 84.1 | 2,682 | 13,793 | 2,246 | 21,164 | 359 | |
+| | 84.8 | 2,616 | 13,677 | 2,128 | 20,773 | 932 | |
+| MPICH | 240.4 | 14,284 | 4,826 | 6,277 | 26,039 | 1,008 | |
+| | 226.9 | 13,492 | 5,114 | 5,716 | 26,485 | 898 | |
+| | 232.4 | 13,873 | 4,993 | 6,001 | 26,504 | 1,004 | |
+
+Short runs on the same machines, in which no checkpoint falls due, divide the cost. These are seconds:
+
+| | Regrow | protection off | MPICH | Regrow over off |
+|---|---|---|---|--:|
+| `named`, 2,000 steps | 5.33 5.74 5.71 | 3.25 3.01 3.09 | 8.92 9.27 9.69 | 1.85 |
+| `deep`, 1,200 steps | 5.43 5.13 5.02 | 3.41 3.34 3.19 | 10.86 10.52 9.85 | 1.54 |
+
+- **Between checkpoints, most of the cost comes with `MPI_Wtime`,** which the yardstick reads in every step. On another cluster,
+  with `rdtsc` in its place, protection cost 1.20 and 1.05 times in two pairs of runs. [A wider tolerance](forecast-clock.md#on-a-slow-network)
+  for its forecasts removed half of that cost, and is in these figures. More `--clock-slack` helps a little: with 30 ms the
+  median step of `named` was 2,037 and 2,103 us, against 2,436 to 2,576. What the rest is has not been found.
+- **A round of checkpoints costs `named` about 17 s and `deep` about 7 s** (calculated from the two tables). Each machine
+  sends 4 GiB, and that takes 40 to 70 s here, so rounds followed each other without a break whatever the interval.
