@@ -2,9 +2,11 @@
 
 use regrow_protocol::Destination;
 use regrow_protocol::machine::Exit;
+use regrow_protocol::message::Message;
 use regrow_protocol::rank::Pattern;
 use regrow_sim::workload::{Op, Workload};
 use regrow_sim::{Scenario, Sim, Story, Weather};
+use std::cell::Cell;
 use std::time::Duration;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -67,4 +69,17 @@ fn receipts_that_overtake_each_other_raise_no_storm() {
     let outcome = Sim::new(scenario).run();
     assert_eq!(outcome.violation, None);
     assert!(outcome.events < 2_000_000, "a thousand batches took {} events", outcome.events);
+}
+
+#[test]
+fn long_receipts_are_read_to_their_end_over_a_link_that_keeps_falling_silent() {
+    let ops = [vec![Op::Clock { coarse: false }; 60], vec![Op::Compute(HOUR)]].concat();
+    let mut scenario = Scenario::calm(Workload::of([ops]), 2);
+    (scenario.limits.batch, scenario.checkpoint_every) = (8, HOUR);
+    let mut job = Story::new(scenario);
+    let excerpts = Cell::new(0);
+    job.run_for(Duration::from_secs(1)).lose_messages(move |_, _, message| {
+        matches!(message, Message::Excerpt { .. }) && excerpts.replace(excerpts.get() + 1) % 16 >= 8
+    });
+    job.lose_machines_of([0]).await_incarnation(0, 1).run_until(|job| !job.placement(0).recovering);
 }

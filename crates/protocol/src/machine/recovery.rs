@@ -62,12 +62,14 @@ pub struct Recovery {
     asked: Option<Time>,
     /// Members that did not deliver, when, and why.
     failed: BTreeMap<MachineId, (Time, String)>,
-    /// When a member first did not deliver.
+    /// When a member first did not deliver, since the last progress.
     troubled: Option<Time>,
     fetching: BTreeMap<MachineId, (CheckpointId, Time)>,
     /// `Some(None)` once it is known that there is no checkpoint.
     checkpoint: Option<Option<(CheckpointId, Manifest)>>,
     reading: Option<Reading>,
+    /// One whose logger fell silent. On a bad link, a long log would never be read in one go.
+    interrupted: Option<Reading>,
 }
 
 impl Recovery {
@@ -82,6 +84,7 @@ impl Recovery {
             fetching: BTreeMap::new(),
             checkpoint: None,
             reading: None,
+            interrupted: None,
         }
     }
 
@@ -118,7 +121,7 @@ impl Recovery {
             && (from, writer, at) == (reading.from, reading.log.writer, reading.position())
         {
             reading.bytes.extend_from_slice(body);
-            reading.heard = cx.now;
+            (reading.heard, self.troubled) = (cx.now, None);
             reading.ask(self.life, cx);
         }
     }
@@ -187,6 +190,7 @@ impl Recovery {
     fn read(&mut self, retry: bool, cx: &mut Context<impl World>) -> Option<(u64, Vec<u8>)> {
         if let Some(silent) = self.reading.take_if(|reading| cx.now >= reading.heard + READ_PATIENCE) {
             self.fail(silent.from, "it does not answer", cx.now);
+            self.interrupted = Some(silent);
         }
         match &self.reading {
             Some(reading) if retry => reading.ask(self.life, cx),
@@ -198,8 +202,22 @@ impl Recovery {
                     return Some((ORIGIN, Vec::new()));
                 }
                 let log = self.answers[&holders[0]].receipts.expect("a holder has a log");
+                // Every logger has the same bytes from one writer.
+                let continues = |it: &Reading| {
+                    it.log.writer == log.writer && (log.base..=log.end).contains(&it.position())
+                };
+                let (base, bytes) = self
+                    .interrupted
+                    .take()
+                    .filter(continues)
+                    .map_or((log.base, Vec::new()), |it| (it.log.base, it.bytes));
                 self.reading
-                    .insert(Reading { log, from: holders[0], bytes: Vec::new(), heard: cx.now })
+                    .insert(Reading {
+                        log: ReceiptLog { base, ..log },
+                        from: holders[0],
+                        bytes,
+                        heard: cx.now,
+                    })
                     .ask(self.life, cx);
             }
         }
