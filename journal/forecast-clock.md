@@ -73,3 +73,17 @@ interval. Now only receipts move the true clock, and the first exact reading aft
 
 It then found 3 restarts in 720 that showed a few wrong intervals. A rank that dies soon after its own restart can leave a gap in its
 forecasts. Its successor read the true time in the gap, and then followed the rest unchecked. A gap now ends the retracing.
+
+## The slack must be many round trips
+
+On another eight virtual machines of 8 cores, with round trips of up to 3 ms, the default slack left the yardstick twice as slow as
+with protection off. Forecasts are made half a slack ahead, which there was two or three steps, and one late rank of 64 holds up all.
+Seconds for 4,000 steps with 16 MiB a rank and no checkpoint due, by turns (`bench/machines pack ... --contender 'regrow --clock-slack 100ms'`):
+
+| Protection off | 10 ms | 30 ms | 100 ms | 400 ms |
+|---|---|---|---|---|
+| 9.00, 8.53, 7.72 | 16.72, 14.99, 21.82 | 10.61, 11.24, 10.86 | 9.72, 8.62, 10.34 | 11.29, 8.41, 12.10 |
+| 1 | 1.96 | 1.27 | 1.14 | 1.32 |
+
+So the clock was nearly all of that cost. The default stays at 10 ms, which is a hundred round trips of a cluster's own network: a
+clock that may be a tenth of a second out is for the user to choose. For this the wider tolerance now starts at 0.25 ms whatever the slack.

@@ -89,3 +89,9 @@ Short runs on the same machines, in which no checkpoint falls due, divide the co
   median step of `named` was 2,037 and 2,103 us, against 2,436 to 2,576. What the rest is has not been found.
 - **A round of checkpoints costs `named` about 17 s and `deep` about 7 s** (calculated from the two tables). Each machine
   sends 4 GiB, and that takes 40 to 70 s here, so rounds followed each other without a break whatever the interval.
+
+## Two at once, with forecasts
+
+At commit 6dfc6aa, the yardstick with wildcards ran as 64 ranks on eight machines with no spare and a checkpoint every 3 s. One machine
+lost power while its neighbour was cut off for 8 s. Their 16 ranks were restarted on the other six, and the `RESULT` was that of a run
+with protection off.

@@ -136,6 +136,10 @@ No run made an orphan. These went wrong, and each has a test:
 20. **After a restart, a wildcard could get another message than the one just probed** (1 run in 300,000). The probe's receipt was saved and
     the delivery's correction was not, so the rank followed a forecast that no predecessor could have. MPI allows that, but a program that sizes
     its buffer by the probe does not expect it. A wildcard that accepts the probed message now names its source.
+21. **Recovery gave up on a logger that was answering** (seed 1166312, 1 run in 200,000). Over a lossy link, each second of silence made it
+    read the receipts from their start again, and forecasts had made them long. It now goes on from where it was.
+
+At commit 6dfc6aa, seeds 5,000,000 to 5,800,000 broke no promise, nor did 160,000 with `--forecasts`.
 
 At commit 6d73b65, seeds 0 to 300,000 broke no promise, nor did 100,000 with `--forecasts`, 50,000 with `--forecasts --diverging`,
 50,000 with `--diverging` or 1,000 with `--real-control --marathon`.

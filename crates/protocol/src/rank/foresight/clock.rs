@@ -19,6 +19,8 @@ const NOISE: u64 = 5_000;
 /// `FACTOR`. Each miss would cost another round trip, so these may also be out by a `JITTER`th of the slack.
 const LONG: u64 = 40;
 const JITTER: u64 = 4;
+/// Steps of this length count as long however great the slack, or more slack would make more misses.
+const NETWORK: u64 = 250_000;
 
 /// Readings closer together than this are a program spinning on the clock. After `TOLERATED` of those in
 /// a row the clock moves only in steps of `COARSE`, since a reading that has not moved needs no receipt.
@@ -213,7 +215,7 @@ impl Clock {
 
 fn is_near(guess: u64, interval: u64, slack: u64) -> bool {
     guess.max(interval) <= guess.min(interval) * FACTOR + NOISE
-        || guess.min(interval) >= slack / LONG && guess.abs_diff(interval) < slack / JITTER
+        || guess.min(interval) >= (slack / LONG).min(NETWORK) && guess.abs_diff(interval) < slack / JITTER
 }
 
 #[cfg(test)]
