@@ -6,7 +6,8 @@ from itertools import takewhile
 
 Reading = namedtuple("Reading", "number before shown after")
 ROUNDING, GRACE = 1e-6, 5e-6
-MOST_INHERITED = 200
+LONG_INTERVAL = 250e-6
+MOST_INHERITED = 200  # for each 10 ms of slack
 
 
 def incarnations(folder):
@@ -26,7 +27,7 @@ def fresh(life, predecessors, origin, slack):
         return life
     reached = max(other[-1].number for other in predecessors)
     new = [reading for reading in life if reading.number > reached]
-    inherited = errors(new[:MOST_INHERITED if slack else 1], origin)
+    inherited = errors(new[:max(1, round(MOST_INHERITED * slack / 0.010))], origin)
     return new[len(list(takewhile(lambda error: error > slack + ROUNDING, inherited))):]
 
 
@@ -38,7 +39,7 @@ def errors(readings, origin):
 
 
 def is_near(shown, true, slack):
-    if min(shown, true) >= slack / 40 - ROUNDING and abs(shown - true) <= slack / 4 + ROUNDING:
+    if min(shown, true) >= LONG_INTERVAL - ROUNDING and abs(shown - true) <= slack / 4 + ROUNDING:
         return True
     return true / 2 - GRACE - ROUNDING <= shown <= 2 * true + GRACE + ROUNDING
 

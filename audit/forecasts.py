@@ -40,6 +40,7 @@ def is_lost(job, name):
 @scenario("forecast-losses-from-start", [30, 32], options="", every="1h", slack=SLACK)
 @scenario("forecast-losses-exact-clock", [30, 32], options="--clock-slack 0", every="1s", slack=0)
 @scenario("forecast-losses-tight-clock", [30, 32], options="--clock-slack 3ms", every="1s", slack=0.003)
+@scenario("forecast-losses-loose-clock", [30, 32], options="--clock-slack 100ms", every="1s", slack=0.1)
 def forecast_losses(job, options, every, slack):
     """Senders die with their receivers: two machines side by side, and then three ranks in a row."""
     load_regularly(job, f"--machines 6 --spares 2 {options}", every=every)
