@@ -52,6 +52,42 @@ An independent review pointed out that moving the stores to memory after a faile
 were run again with the stores on disk, beside `make test`, on the build of 8fdc2a6. Everything stayed level: the daemons had 54 MiB at
 loss 20 and 60 MiB at loss 84, and the stores 79 and 73 MiB. What a disk that stays saturated does to those figures has no proven bound.
 
+### With forecasts and rounds
+
+[The audit](../audit/README.md) was brought up to date from the documents alone, and run with `tests/chaos` on the same shared
+computer, at a load average of 15 to 50. Stores were on disk. Each row was run once.
+
+| Commit | Command | Result |
+|---|---|---|
+| 20d7691 | `audit/run --at-once 3` | 71 scenarios, 2.6 million messages, 818 restarts: nothing broken |
+| 20d7691 | `tests/chaos --faults 2200 --jobs 12 --seed 9001 --failure-timeout 1000` | 2,865 faults in 54 jobs and 771 s, 1,922 restarts: no violation |
+| 6dfc6aa | `audit/run --at-once 3` | 71 scenarios, 2.6 million messages, 820 restarts: nothing broken |
+| 6dfc6aa | `tests/chaos --faults 900 --jobs 10 --seed 9101 --failure-timeout 1000` | 1,383 faults in 24 jobs and 358 s, 933 restarts: no violation |
+| 72e066b, which changes only the clock | 11 scenarios of forecasts and the clock | nothing broken |
+
+Of the audit's 36 promises, 31 held. It does not check `stop` and `resume`, full scale, unlike CPUs, encryption or files.
+
+With two loggers answering, traffic that never varied went on for 8,256, 13,760 and 19,136 receives. When a habit that was being
+forecast broke, nothing left the rank. Failures fell on both sides of a commit, as the checkpoints that were restored on 6dfc6aa show:
+
+| Machines were destroyed | after capture | in the last deposit | with all stored, unheard | within 4 ms of the last sync | once a vault knew | after trimming |
+|---|--:|--:|--:|--:|--:|--:|
+| the round did not count | 5 | 4 | 5 | 6 | | |
+| it did | | 2 | | 7 | 5 | 5 |
+
+A round can still be committed after a failure in its last deposit, if the lost machines had already reported.
+
+The audit found two bugs, both in `MPI_Wtime` after a restart, with `forecast-storm`. Neither changed a result.
+
+| What was wrong | How often | Fixed in |
+|---|---|---|
+| The clock ran 293 ms ahead, and stayed there | 1 restart of 480 | ada3000 |
+| After its jump to the true time, it followed inherited forecasts unchecked: 80 us was shown as 201 | 3 of 720 | 20d7691; then 0 of 1,680 |
+
+Afterwards the clock's checker was tightened to the letter of [Limits](../docs/limits.md), which gave the wider tolerance from a fixed
+0.25 ms. `forecast-losses-tight-clock` then failed on 72e066b: with a slack of 3 ms, 604 us was shown as 203. That fits a threshold of a
+fortieth of the slack, which the checker had allowed in the runs above. The scenario fails until the page and the clock agree.
+
 ## What was found
 
 | Found by | What was wrong | Now |
@@ -81,6 +117,24 @@ daemon's start. `crates/control/tests/rules.rs` holds that.
   with placement. Now the total must stay level, and no file may outlive five losses, which found the partial files above.
 - With the disk saturated, memory and disk are about double while deposits queue. A run of 30 losses, during which other
   work saturated it, failed the check for that reason.
+- The audit's regular load first gave other bits than its reference, in which nothing had failed. It changed neighbours without
+  a meeting, so a wildcard could rightly match a later step's message. Its clock checker first put incarnations in the wrong order,
+  and assumed that inherited forecasts span at most twice the slack. One spanned 26 ms.
+
+## A review of changed tests
+
+Every change to an existing test from 6544425 to 6dfc6aa was read by someone who had not written it.
+
+| Change | As strict as before? |
+|---|---|
+| a survivor's pid may move to a descendant | No: it could at any time. Now only before the rank has sent, received or checkpointed anything (4ffd886) |
+| the checker `redundancy` accepts provisional checkpoints | No: even those never committed. Repaired in 20a9b41 |
+| the checker `saved`, rewritten | Stricter about outcomes, each of which must be stated truly in what is saved. A message no longer waits for forecasts of the future, nor for the tally of sends, which states no outcome |
+| the checker `durable`; `ForgetMisses` now caught by `saved` | Yes |
+| `a_script_that_is_lost_in_a_restore_is_reported`, replaced | Stricter: the script must go on and end once, or the job must halt |
+| a capture's progress is read from the staging's contents; a rename to `.blank` counts as a removal | Yes: the same moments are hit, and the tests fail if they are not |
+| twenty random kills, without privilege | Stricter |
+| the tests of large messages take turns | The same assertions, under less load. On 20d7691 all three passed side by side, beside `tests/chaos` |
 
 ## Limits
 
