@@ -15,12 +15,10 @@ use std::collections::VecDeque;
 /// An interval is shown only in place of one within this factor of it, give or take `NOISE`.
 const FACTOR: u64 = 2;
 const NOISE: u64 = 5_000;
-/// Steps of a `LONG`th of the slack or more may be waiting for a slow network, whose delays vary by more than
+/// Steps this `LONG` may be waiting for a slow network, whose delays vary by more than
 /// `FACTOR`. Each miss would cost another round trip, so these may also be out by a `JITTER`th of the slack.
-const LONG: u64 = 40;
+const LONG: u64 = 250_000;
 const JITTER: u64 = 4;
-/// Steps of this length count as long however great the slack, or more slack would make more misses.
-const NETWORK: u64 = 250_000;
 
 /// Readings closer together than this are a program spinning on the clock. After `TOLERATED` of those in
 /// a row the clock moves only in steps of `COARSE`, since a reading that has not moved needs no receipt.
@@ -215,7 +213,7 @@ impl Clock {
 
 fn is_near(guess: u64, interval: u64, slack: u64) -> bool {
     guess.max(interval) <= guess.min(interval) * FACTOR + NOISE
-        || guess.min(interval) >= (slack / LONG).min(NETWORK) && guess.abs_diff(interval) < slack / JITTER
+        || guess.min(interval) >= LONG && guess.abs_diff(interval) < slack / JITTER
 }
 
 #[cfg(test)]
