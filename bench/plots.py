@@ -20,7 +20,7 @@ STYLE |= {"svg.hashsalt": "regrow", "svg.fonttype": "none"}
 def times(parts):
     names = [name for name in WHOLE_RUNS if name in parts]
     titles = {"wall": "Time", "cpu": "CPU time", "p99": "Slowest 1% of steps"}
-    figure, panels = pyplot.subplots(1, 3, figsize=(9, 3), sharey=True, layout="constrained")
+    figure, panels = pyplot.subplots(1, 3, figsize=(9, 3.2), sharey=True, layout="constrained")
     for panel, (key, title) in zip(panels, titles.items()):
         for row, name in enumerate(names):
             part = parts[name]

@@ -96,7 +96,7 @@ def _target_rows(parts):
     yield "`named`, default settings: protection on over off", "1.05", at_most(1.05, on_over_off("defaults"))
     p99 = everywhere(lambda part: over_peer(part, key="p99"))
     yield "Slowest 1% of steps over the peer's, in the worst workload", "2.00", at_most(2, p99)
-    yield "A checkpoint's pause over a bare copy", "1.50", at_most(1.5, pause)
+    yield "A checkpoint's pause over a bare copy on all ranks at once", "1.50", at_most(1.5, pause)
     overhead = everywhere(lambda part: _overhead_pc(part["regrow"]))
     yield "Bytes for protection, images apart, in the worst workload", "10%", at_most(10, overhead, "{:.1f}%")
     worst = at_most(12, lambda: max(parts["stall"]["regrow-silent"]["stall"]), "{:.1f} s")
@@ -214,7 +214,7 @@ def verdict(parts):
     ]
     for fault in ("killed", "silent"):
         stalls = (median(relaunch[f"{who}-{fault}"]["stall"]) for who in ("regrow", "rival"))
-        lines.append(winner(f"The median stall at a {fault} machine", *stalls))
+        lines.append(winner(f"The stall at a {fault} machine", *stalls))
     return "\n".join(lines)
 
 
