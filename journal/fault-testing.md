@@ -87,6 +87,7 @@ The audit found two bugs, both in `MPI_Wtime` after a restart, with `forecast-st
 Afterwards the clock's checker was tightened to the letter of [Limits](../docs/limits.md), which gave the wider tolerance from a fixed
 0.25 ms. `forecast-losses-tight-clock` then failed on 72e066b: with a slack of 3 ms, 604 us was shown as 203. That fits a threshold of a
 fortieth of the slack, which the checker had allowed in the runs above. The clock now keeps to the page, and the scenario was left as it was.
+The whole audit then held on cecf6f7.
 
 ## What was found
 

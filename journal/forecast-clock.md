@@ -27,8 +27,8 @@ Only the last was built. It keeps every promise to the letter, and pays with a l
 
 ## What the program sees
 
-- Every interval that it is shown is within a factor of two, plus 5 us, of the true one, or else both are a fortieth of
-  the slack or more (0.25 ms) and differ by under a quarter of it (2.5 ms). An outlier such as a pause is shown at once,
+- Every interval that it is shown is within a factor of two, plus 5 us, of the true one, or else both are 0.25 ms
+  or more and differ by under a quarter of the slack (2.5 ms). An outlier such as a pause is shown at once,
   exactly, and costs one receipt.
 - The clock is within the slack of the true time, and never runs backwards.
 - The lag is the one, of about 5 ms, that would best have predicted the last 64 readings. So each timer of a loop gets its own
