@@ -27,7 +27,8 @@ def times(parts):
             ratios = [value / median(part[peer_of(part)][key]) for value in part["regrow"][key]]
             panel.barh(row, median(ratios), 0.6, color=SKY)
             panel.plot(ratios, [row] * len(ratios), "|", color="black")
-            panel.annotate(f"{median(ratios):.2f}", (max(ratios), row), (4, 0), textcoords="offset points", va="center")
+            label = {"textcoords": "offset points", "va": "center", "bbox": {"color": "white", "pad": 0}}
+            panel.annotate(f"{median(ratios):.2f}", (max(ratios), row), (4, 0), **label)
         panel.axvline(1, color=GREY, linestyle="--", linewidth=1)
         panel.set(title=title, xlabel="Regrow over the peer")
         panel.margins(x=0.18)
@@ -48,14 +49,14 @@ def stalls(parts):
     left.set_xticks(range(len(order)), [f"{runs['original'][n]:.1f}" for n in order])
     left.axhline(12, color=RED, linestyle="--", linewidth=1, label="target")
     left.set(title="Regrow, at each silent machine", ylabel="stall, s", xlabel="work since the checkpoint, s")
-    left.margins(y=0.15)
+    left.set_ylim(0, 1.2 * max(12, *bottoms))
     left.legend(ncols=4, loc="upper left")
     for name in NAMES.keys() & others.keys():
         colour, face = BLUE if "regrow" in name else ORANGE, None if "silent" in name else "white"
         points = sorted(zip(others[name]["original"], others[name]["stall"]))
         right.plot(*zip(*points), "o-" if "silent" in name else "o--", color=colour, markerfacecolor=face, label=NAMES[name])
     right.set(title="Against a relaunch", xlabel="work since the checkpoint, s", xlim=0)
-    right.legend(*zip(*sorted(zip(*right.get_legend_handles_labels()), key=lambda entry: entry[1])))
+    right.legend(*zip(*sorted(zip(*right.get_legend_handles_labels()), key=lambda entry: entry[1])), loc="upper left")
     return figure
 
 

@@ -247,7 +247,7 @@ def cores(parts):
     return (
         f"{_table(['Share of a core', 'a waiting rank', 'an idle daemon'], rows)}\n\n"
         f"With 24 ranks of {STATE_MIB // 8} MiB and their 6 daemons on 3 cores, {part['setting']['length'][0]:,.0f} steps of `named` took {run['wall']:.1f} s "
-        f"and {run['cpu']:.0f} CPU s, with {run['checkpoints']:.0f} checkpoints. The median step took {run['p50'] / 1000:.1f} ms, "
+        f"and {run['cpu']:.0f} CPU s, with {run['checkpoints']:.0f} checkpoint(s). The median step took {run['p50'] / 1000:.1f} ms, "
         f"the 99th percentile {run['p99'] / 1000:.1f} ms and the longest {run['max_ms']:,.0f} ms. "
         f"The worst second had {run['worst_second_pc']:.0f}% of the median second's steps."
     )
