@@ -87,3 +87,22 @@ Seconds for 4,000 steps with 16 MiB a rank and no checkpoint due, by turns (`ben
 
 So the clock was nearly all of that cost. The default stays at 10 ms, which is a hundred round trips of a cluster's own network: a
 clock that may be a tenth of a second out is for the user to choose. For this the wider tolerance now starts at 0.25 ms whatever the slack.
+
+## What it still costs
+
+Between checkpoints the protected yardstick's median step is some 6 to 10% longer than the unprotected one's. The guess was cold
+pages of the sender log. It seems to be this clock instead. Median steps in us, by turns on an idle 32-core Xeon virtual machine, in the desk
+shape with `halo -w 40000 -m 64 -s 20000` and no checkpoint due:
+
+| | Protection off | On |
+|---|---|---|
+| as it is | 208, 202, 195, 196 | 226, 205, 204, 213 |
+| with `MPI_Wtime` compiled out | 212, 204, 195, 187 | 203, 205, 194, 203 |
+
+| Protection off | On | On, `--clock-slack 50ms` |
+|---|---|---|
+| 186, 187, 218, 228, 236 | 217, 222, 229, 234, 238 | 189, 207, 220, 215, 229 |
+
+The machine drifts by more than the effect, but the greater slack was faster in all five turns. Each rank sends its loggers a batch
+of intervals every 1.25 ms, and a greater slack makes those rarer. Not yet tried here: sending such a batch, and its acknowledgement,
+only with a write that goes to that machine anyway.
