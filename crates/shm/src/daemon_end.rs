@@ -41,13 +41,12 @@ impl Pages {
 
     /// Backs a range of the log with memory, in huge pages where the kernel has them. Its bytes stay as they are.
     pub fn prepare(&self, range: Range<u64>) {
-        const MADV_COLLAPSE: i32 = 25;
         let end = self.mapping.log_len().min(range.end as usize);
         for offset in (range.start as usize..end).step_by(HUGE_PAGE) {
             let len = HUGE_PAGE.min(end - offset);
             // Collapsing needs a page to start from, and works even where shared memory gets no huge pages unasked.
             for (advice, len) in
-                [(libc::MADV_POPULATE_WRITE, 1), (MADV_COLLAPSE, len), (libc::MADV_POPULATE_WRITE, len)]
+                [(libc::MADV_POPULATE_WRITE, 1), (libc::MADV_COLLAPSE, len), (libc::MADV_POPULATE_WRITE, len)]
             {
                 // SAFETY: `log` checks the bounds, and no advice here changes a byte. Any may be refused.
                 unsafe { libc::madvise(self.mapping.log(offset, len).cast(), len, advice) };

@@ -4,16 +4,10 @@ use super::{deadlines, machine_clock, timeline, timeval};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::Syscall;
-use regrow_protocol::rank::Recalled;
+use regrow_protocol::rank::{Recalled, Spinning};
 use regrow_protocol::receipt::Outcome;
 use rustix::time::ClockId;
 use std::time::Duration;
-
-/// Readings closer together than this are a program spinning on the clock.
-const SPINNING: Duration = Duration::from_micros(2);
-/// After this many of those in a row, the clocks move only in steps of `COARSE`.
-const TOLERATED: u32 = 16;
-const COARSE: Duration = Duration::from_micros(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -35,22 +29,20 @@ pub struct Clocks {
     /// The processor time that earlier incarnations used.
     carried: [Duration; SOURCES],
     counters: Counters,
-    last_read: Duration,
-    streak: u32,
+    spinning: Spinning,
 }
 
 impl Clocks {
     pub fn new(created: Option<Duration>) -> Clocks {
         timeline::start(created);
         let zeroes = [Duration::ZERO; SOURCES];
-        Clocks { shown: zeroes, carried: zeroes, counters: [0; 14], last_read: Duration::ZERO, streak: 0 }
+        Clocks { shown: zeroes, carried: zeroes, counters: [0; 14], spinning: Spinning::default() }
     }
 
     /// The time to show next, or `None` if the last will do.
     fn read(&mut self, source: Source, zero: Duration, grain: Duration) -> Option<Duration> {
         let now = timeline::now();
-        let is_spinning = now.saturating_sub(std::mem::replace(&mut self.last_read, now)) < SPINNING;
-        self.streak = if is_spinning { self.streak.saturating_add(1) } else { 0 };
+        self.spinning.note_reading(now.as_nanos() as u64);
 
         let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
         let measured = match source {
@@ -65,7 +57,8 @@ impl Clocks {
         let time = measured + *carried;
 
         let grains = |time: Duration| (zero + time).as_nanos() as u64 / (grain.as_nanos() as u64).max(1);
-        (grains(time) > grains(shown) && (self.streak < TOLERATED || time >= shown + COARSE)).then_some(time)
+        (grains(time) > grains(shown) && !self.spinning.hides((time - shown).as_nanos() as u64))
+            .then_some(time)
     }
 }
 

@@ -8,6 +8,7 @@
 use super::{Plan, Serial};
 use crate::ORIGIN;
 use crate::forecast::{Forecast, Outcomes};
+use crate::rank::Spinning;
 use std::collections::VecDeque;
 
 // All times are in nanoseconds.
@@ -19,12 +20,6 @@ const NOISE: u64 = 5_000;
 /// `FACTOR`. Each miss would cost another round trip, so these may also be out by a `JITTER`th of the slack.
 const LONG: u64 = 250_000;
 const JITTER: u64 = 4;
-
-/// Readings closer together than this are a program spinning on the clock. After `TOLERATED` of those in
-/// a row the clock moves only in steps of `COARSE`, since a reading that has not moved needs no receipt.
-const SPINNING: u64 = 2_000;
-const TOLERATED: u32 = 16;
-const COARSE: u64 = 20_000;
 
 /// The lag is chosen afresh after this many readings, by how well it would have done on them.
 const REVIEW: usize = 64;
@@ -45,10 +40,9 @@ pub struct Clock {
     /// The number of the reading that is being made.
     pub next: u64,
     pub shown: u64,
-    /// The true time when `shown` last moved, and when the program last looked. Unknown after a restart.
+    /// The true time when `shown` last moved. Unknown after a restart.
     moved: Option<u64>,
-    looked: u64,
-    spins: u32,
+    spinning: Spinning,
     /// The latest true intervals.
     past: VecDeque<u32>,
     /// How many readings late intervals are shown, or zero.
@@ -67,8 +61,7 @@ impl Clock {
             next: ORIGIN,
             shown: 0,
             moved: None,
-            looked: 0,
-            spins: 0,
+            spinning: Spinning::default(),
             past: VecDeque::new(),
             lag: 0,
             unplanned: Vec::new(),
@@ -100,8 +93,7 @@ impl Clock {
 
     /// Makes a reading, at the true time `now`.
     pub fn read(&mut self, now: u64, slack: u64) -> Reading {
-        let is_spinning = now.saturating_sub(std::mem::replace(&mut self.looked, now)) < SPINNING;
-        self.spins = if is_spinning { self.spins.saturating_add(1) } else { 0 };
+        self.spinning.note_reading(now);
         let forecast = self.forecast();
         self.next += 1;
         let Some(interval) = self.moved.map(|moved| now.saturating_sub(moved)) else {
@@ -109,7 +101,7 @@ impl Clock {
             return Reading::Exact;
         };
         // Replay tells an unchanged reading from a foreseen one by whether there is a forecast.
-        if forecast.is_none() && self.spins >= TOLERATED && interval < COARSE {
+        if forecast.is_none() && self.spinning.hides(interval) {
             (self.lag, self.unplanned) = (0, Vec::new());
             return Reading::Unchanged;
         }
