@@ -104,5 +104,18 @@ shape with `halo -w 40000 -m 64 -s 20000` and no checkpoint due:
 | 186, 187, 218, 228, 236 | 217, 222, 229, 234, 238 | 189, 207, 220, 215, 229 |
 
 The machine drifts by more than the effect, but the greater slack was faster in all five turns. Each rank sends its loggers a batch
-of intervals every 1.25 ms, and a greater slack makes those rarer. Not yet tried here: sending such a batch, and its acknowledgement,
-only with a write that goes to that machine anyway.
+of intervals every 1.25 ms, and a greater slack makes those rarer.
+
+The bytes are nothing. But a forecast is written at the clock's reading, just before the step's sends, so the daemon made two writes to
+loggers while payloads waited. Some rank of the 20 did so in every step, and a halo code waits for its slowest. Now a batch that holds
+up no send is not *urgent*. It and its acknowledgement linger for up to 0.6 ms (twice that in a daemon that never rests), and go with
+any other write to that machine. If the rank comes to need it meanwhile, an empty urgent batch pushes both on. To the protocol this is
+only a slower network. Seconds for 16,000 steps, as above:
+
+| | Each run | Mean | Over protection off |
+|---|---|--:|--:|
+| a write for every batch (47089c9) | 3.50, 3.44, 3.43, 3.24, 3.28, 3.45 | 3.39 | 1.07 |
+| batches linger | 3.29, 3.14, 3.36, 3.18, 3.34, 3.29 | 3.27 | 1.03 |
+| protection off | 3.10, 3.18, 3.02, 3.31, 3.25, 3.18 | 3.17 | 1 |
+
+It was faster in five turns of six. Two runs of one build differ by up to 7% here, so one pair shows nothing.

@@ -33,6 +33,9 @@ pub const RANKS: usize = 1 << 21;
 /// How long the loop sleeps while a logger is being waited for, and may have to be passed over.
 const DOZE: Duration = Duration::from_millis(4);
 
+/// How long receipts that nobody waits for may linger, before they get a write of their own.
+const LINGER: Duration = Duration::from_micros(600);
+
 /// From the daemon's other threads.
 pub enum Notice {
     Accepted(Box<Connection>),
@@ -53,6 +56,8 @@ pub struct Courier {
     pub view: View,
     pub news: News,
     pub last_work: Time,
+    /// When no frame was last lingering.
+    pub last_cleared: Time,
 }
 
 /// Borrows the courier's world, leaving its machine free.
@@ -139,8 +144,14 @@ impl Courier {
         let has_backlog =
             self.peers.has_backlog() || self.clients.mesh.has_backlog() || !self.site.loopback.is_empty();
         let is_drowsy = !has_backlog && now >= self.last_work + self.site.cores.spin();
+        // A write of their own is best made when no payload is waiting behind it.
+        let patience = if has_worked { 2 * LINGER } else { LINGER };
+        if is_drowsy || !self.peers.has_lingering() || now >= self.last_cleared + patience {
+            self.peers.flush_lingering();
+            self.last_cleared = now;
+        }
         let mut timeout = Duration::ZERO;
-        if is_drowsy {
+        if is_drowsy && !self.peers.has_backlog() {
             self.site.tenants.values().for_each(|tenant| tenant.link.doze());
             let machine = &self.machine;
             if !self

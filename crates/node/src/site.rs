@@ -118,7 +118,9 @@ impl Surroundings<'_> {
                     site.sent.count(message, frame.len() - start);
                 };
                 match site.roster.machines.get(&machine) {
-                    Some(known) => !known.lost && self.peers.send(machine, known.address, fill),
+                    Some(known) if known.lost => false,
+                    Some(known) if message.can_wait() => self.peers.send_later(machine, known.address, fill),
+                    Some(known) => self.peers.send(machine, known.address, fill),
                     None => self.peers.reply(machine, fill),
                 };
             }

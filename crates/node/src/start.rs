@@ -134,6 +134,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
         spiller,
         news: Default::default(),
         last_work: clock.now(),
+        last_cleared: clock.now(),
     };
     Ok((courier, serving))
 }

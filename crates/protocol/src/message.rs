@@ -27,13 +27,16 @@ pub enum Message {
         span: ReceiptSpan,
         at: u64,
         sent: Time,
+        /// Whether the rank is held up meanwhile.
+        urgent: bool,
     },
-    /// The logger has the writer's receipts up to `end`. `sent` is echoed. If `gap`, it had to drop some.
+    /// The logger has the writer's receipts up to `end`. `sent` and `urgent` are echoed. If `gap`, it had to drop some.
     Saved {
         writer: Writer,
         end: u64,
         sent: Time,
         gap: bool,
+        urgent: bool,
     },
 
     /// Asks incarnation `of` of the last wait's source whether that wait is in vain, and so the first too.
@@ -181,6 +184,11 @@ pub struct ReceiptLog {
 }
 
 impl Message {
+    /// Whether it may wait a moment, to share a write with whatever goes the same way next.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Message::Receipts { urgent: false, .. } | Message::Saved { urgent: false, .. })
+    }
+
     /// Appends the message to `frame`. Its body, if any, goes after it.
     pub fn encode(&self, frame: &mut Vec<u8>) {
         if let Message::Payload { from, to: Destination::Rank(to), at } = *self {

@@ -89,7 +89,13 @@ impl Bug {
     pub(crate) fn tamper(self, packet: &mut Packet) -> Option<Packet> {
         match (self, &mut packet.message) {
             (Bug::ReleaseEarly, &mut Message::Receipts { writer, at, sent, .. }) => {
-                let message = Message::Saved { writer, end: at + packet.body.len() as u64, sent, gap: false };
+                let message = Message::Saved {
+                    writer,
+                    end: at + packet.body.len() as u64,
+                    sent,
+                    gap: false,
+                    urgent: true,
+                };
                 let (from, to) = (packet.to, packet.from);
                 return Some(Packet { from, to, sent: packet.sent, message, body: Vec::new() });
             }

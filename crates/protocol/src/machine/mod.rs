@@ -226,8 +226,8 @@ impl Machine {
     ) {
         let cx = context!(self, now, world);
         let rank = match *message {
-            Message::Receipts { writer, span, at, sent } => {
-                let batch = Batch { span, at, sent, body };
+            Message::Receipts { writer, span, at, sent, urgent } => {
+                let batch = Batch { span, at, sent, urgent, body };
                 return self
                     .replicas
                     .entry(writer.life.rank)

@@ -49,6 +49,7 @@ pub struct Batch<'a> {
     pub span: ReceiptSpan,
     pub at: u64,
     pub sent: Time,
+    pub urgent: bool,
     pub body: &'a [u8],
 }
 
@@ -72,7 +73,8 @@ impl Replica {
         let repeated = log.end().checked_sub(batch.at);
         log.bytes
             .extend(repeated.and_then(|repeated| batch.body.get(repeated as usize..)).unwrap_or_default());
-        let saved = Message::Saved { writer, end: log.end(), sent: batch.sent, gap: repeated.is_none() };
+        let Batch { sent, urgent, .. } = batch;
+        let saved = Message::Saved { writer, end: log.end(), sent, gap: repeated.is_none(), urgent };
         if log.supersedes() && self.logs.len() > 1 {
             self.logs.retain(|&writer, _| writer == incarnation);
         }

@@ -23,6 +23,8 @@ const RETRY: Duration = Duration::from_millis(200);
 struct Logger {
     machine: MachineId,
     sent: u64,
+    /// What was sent after this may be lingering on the way, because nothing waited for it then.
+    hurried: u64,
     /// As a member of the current set. Zero until it has answered.
     acknowledged: u64,
     last_sent: Option<Time>,
@@ -143,6 +145,7 @@ impl Saving {
             Logger {
                 machine,
                 sent,
+                hurried: sent,
                 acknowledged: 0,
                 last_sent: None,
                 waiting_since: None,
@@ -155,20 +158,22 @@ impl Saving {
 
     /// Sends what is due.
     pub fn flush(&mut self, cx: &mut Context<impl World>) {
-        let end = self.end();
-        let is_late = |logger: &Logger| logger.waiting_since.is_some_and(|since| cx.now >= since + LATE);
+        let (now, end) = (cx.now, self.end());
+        let is_late = |logger: &Logger| logger.waiting_since.is_some_and(|since| now >= since + LATE);
         let mut prompt = 0;
         for index in 0..self.loggers.len() {
             let logger = &self.loggers[index];
-            let idle_for = |time| logger.last_sent.is_none_or(|sent| cx.now >= sent + time);
+            let idle_for = |time| logger.last_sent.is_none_or(|sent| now >= sent + time);
             let is_awaited = prompt < cx.config.replicas;
             prompt += usize::from(!is_late(logger));
             let window = logger.acknowledged.max(self.span.base) + cx.config.limits.receipts_in_flight;
             let has_news = logger.sent.max(self.span.base) < end.min(window);
             let is_behind =
                 logger.acknowledged < end || self.trimmed.is_some() && logger.heard <= self.trimmed;
-            if has_news && (is_awaited || idle_for(STANDBY)) || is_behind && idle_for(RETRY) {
-                self.send(index, end.min(window), cx.now, cx.config.limits.batch, cx.world);
+            let is_urgent = is_awaited && self.needed > self.saved.max(logger.acknowledged);
+            let must_hurry = is_urgent && logger.hurried < self.needed.min(logger.sent);
+            if has_news && (is_awaited || idle_for(STANDBY)) || must_hurry || is_behind && idle_for(RETRY) {
+                self.send(index, end.min(window), is_urgent, cx);
             }
         }
     }
@@ -176,7 +181,7 @@ impl Saving {
     /// Asks every logger to answer, and so to show that this incarnation has not been sealed out.
     pub fn ping(&mut self, cx: &mut Context<impl World>) {
         for index in 0..self.loggers.len() {
-            self.send(index, 0, cx.now, 0, cx.world);
+            self.send(index, 0, true, cx);
         }
     }
 
@@ -211,7 +216,8 @@ impl Saving {
     }
 
     /// Sends a logger what it lacks up to `end`, and at least an empty batch.
-    fn send(&mut self, index: usize, end: u64, now: Time, batch: u64, world: &mut impl World) {
+    fn send(&mut self, index: usize, end: u64, urgent: bool, cx: &mut Context<impl World>) {
+        let (now, batch) = (cx.now, cx.config.limits.batch);
         let logger = &mut self.loggers[index];
         logger.last_sent = Some(now);
         logger.waiting_since.get_or_insert(now);
@@ -221,9 +227,12 @@ impl Saving {
             let (front, back) = self.log.as_slices();
             let run = if offset < front.len() { &front[offset..] } else { &back[offset - front.len()..] };
             let body = &run[..run.len().min(end.saturating_sub(at).min(batch) as usize)];
-            let message = Message::Receipts { writer: self.writer, span: self.span, at, sent: now };
-            world.send(Peer::Machine(logger.machine), &message, body);
+            let message = Message::Receipts { writer: self.writer, span: self.span, at, sent: now, urgent };
+            cx.world.send(Peer::Machine(logger.machine), &message, body);
             logger.sent = at + body.len() as u64;
+            if urgent {
+                logger.hurried = logger.sent;
+            }
             if logger.sent >= end {
                 break;
             }

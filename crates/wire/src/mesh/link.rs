@@ -28,6 +28,7 @@ pub(super) struct Link {
     outbox: Outbox,
     listed_for_reading: bool,
     listed_for_writing: bool,
+    listed_as_lingering: bool,
     /// The last write filled the socket, so an event will say when it has room.
     full: bool,
     /// The stream's end is waiting behind the data, and will bring no event of its own.
@@ -52,6 +53,7 @@ impl Link {
             outbox,
             listed_for_reading: true,
             listed_for_writing: false,
+            listed_as_lingering: false,
             full: false,
             // The event that announced it may have been spent on the handshake.
             ending: true,
@@ -78,6 +80,17 @@ impl Link {
             }
         }
         self.list_for_writing()
+    }
+
+    /// True asks to be put on the list of lingering links.
+    pub fn queue_for_later(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.outbox.queue(fill);
+        !replace(&mut self.listed_as_lingering, true)
+    }
+
+    pub fn stop_lingering(&mut self) -> bool {
+        self.listed_as_lingering = false;
+        self.queued() > 0 && self.list_for_writing()
     }
 
     pub fn note_readable(&mut self, event: &Event) -> bool {

@@ -40,6 +40,9 @@ use std::time::{Duration, Instant};
 /// Frames for a peer that is this many bytes behind are dropped.
 pub const MAX_QUEUED: usize = 64 << 20;
 
+/// This many bytes are worth a write of their own.
+const MAX_LINGERING: usize = 16 << 10;
+
 /// The oldest failures are forgotten if nobody drains them.
 const MAX_FAILURES: usize = 4096;
 
@@ -78,6 +81,8 @@ pub struct Mesh {
     /// Slots that may have something to read, and to write. Either may hold stale entries.
     readable: VecDeque<usize>,
     unflushed: Vec<usize>,
+    /// Slots with frames that wait for a write to share.
+    lingering: Vec<usize>,
     failures: VecDeque<Failure>,
     /// No attempt needs attention before this.
     next_deadline: Option<Instant>,
@@ -98,6 +103,7 @@ impl Mesh {
             found: FxHashMap::default(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
+            lingering: Vec::new(),
             failures: VecDeque::new(),
             next_deadline: None,
             next_shrink: Instant::now() + SHRINK_EVERY,
@@ -111,6 +117,41 @@ impl Mesh {
             Some(pair) => self.queue(pair.main, fill),
             None => self.queue_and_dial(Target::Machine(to), address, fill),
         }
+    }
+
+    /// Like [`send`](Self::send), but the frame lingers until another to the same peer is flushed, or
+    /// until [`flush_lingering`](Self::flush_lingering).
+    pub fn send_later(
+        &mut self,
+        to: MachineId,
+        address: SocketAddr,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
+        match self.peers.get(&to).map(|pair| pair.main) {
+            Some(slot) if self.link(slot).queued() < MAX_LINGERING => {
+                if self.link_mut(slot).queue_for_later(fill) {
+                    self.lingering.push(slot);
+                }
+                true
+            }
+            _ => self.send(to, address, fill),
+        }
+    }
+
+    pub fn has_lingering(&self) -> bool {
+        !self.lingering.is_empty()
+    }
+
+    /// Like [`flush`](Self::flush), and leaves nothing lingering.
+    pub fn flush_lingering(&mut self) {
+        for slot in self.lingering.drain(..) {
+            if let Some(Slot::Link(link)) = self.slots.get_mut(slot)
+                && link.stop_lingering()
+            {
+                self.unflushed.push(slot);
+            }
+        }
+        self.flush();
     }
 
     /// Like [`send`](Self::send), to whichever of the job's daemons is at `address`.

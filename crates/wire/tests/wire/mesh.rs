@@ -128,6 +128,25 @@ fn simultaneous_calls_leave_one_connection() {
 }
 
 #[test]
+fn a_frame_for_later_goes_ahead_of_the_next_or_when_asked() {
+    let mut a = node();
+    let mut b = a.colleague();
+    let (id, address) = b.contact();
+    assert!(a.mesh.send_later(id, address, |frame| frame.push(0)));
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 1);
+
+    assert!(a.mesh.send_later(id, address, |frame| frame.push(1)));
+    a.turn();
+    assert!(a.mesh.queued(id) > 0 && a.send(b.contact(), &[2]));
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 3);
+
+    assert!(a.mesh.send_later(id, address, |frame| frame.push(3)) && a.mesh.has_lingering());
+    a.mesh.flush_lingering();
+    run_until([&mut a, &mut b], |[_, b]| b.heard.len() == 4);
+    assert!(b.heard.iter().map(|(_, frame)| frame[0]).eq(0..4) && !a.mesh.has_lingering());
+}
+
+#[test]
 fn a_machine_can_send_to_itself() {
     let mut a = node();
     a.send(a.contact(), b"me");

@@ -236,7 +236,7 @@ impl Host {
                     cx.world.deliver(self.life.rank, wait.source, &[], received);
                 }
             }
-            (&Message::Saved { writer, end, sent, gap }, Peer::Machine(from)) => {
+            (&Message::Saved { writer, end, sent, gap, .. }, Peer::Machine(from)) => {
                 self.saving.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
             }
             (Message::Holding { writer, checkpoints }, Peer::Machine(from)) => {
