@@ -62,6 +62,11 @@ def cpu_seconds(pid):
     return sum(int((_text(thread / "schedstat") or "0").split()[0]) for thread in _entries(pid, "task")) / 1e9
 
 
+def peak_resident(pid):
+    lines = _text(f"/proc/{pid}/status").splitlines()
+    return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM:"))
+
+
 def memory(pids):
     """Bytes by kind: `private`, and the files in memory that are `staging` for checkpoints or `shared` with a daemon."""
     sizes, files = Counter(), {}

@@ -6,7 +6,7 @@ use crate::survey::Survey;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use regrow_control::JobState;
-use regrow_job::{Description, JobDir, Pauses, Sent};
+use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
 use regrow_protocol::roster::End;
 use regrow_protocol::{Incarnation, Life, Rank};
 use serde::Serialize;
@@ -19,6 +19,7 @@ struct Status<'a> {
     can_lose: u32,
     k: u32,
     end: Option<&'a End>,
+    time_to_saved: Option<TimeToSaved>,
     machines: Vec<MachineStatus<'a>>,
     ranks: Vec<RankStatus<'a>>,
 }
@@ -31,7 +32,17 @@ struct MachineStatus<'a> {
     pid: Option<u32>,
     state: &'static str,
     address: SocketAddr,
-    sent: Sent,
+    #[serde(flatten)]
+    costs: Costs,
+}
+
+/// Of the receipts that held sends, on the machines that answered.
+#[derive(Serialize)]
+struct TimeToSaved {
+    receipts: u64,
+    p50_us: u64,
+    p99_us: u64,
+    longest_us: u64,
 }
 
 /// The counters are 0 while the rank's machine is silent.
@@ -59,12 +70,14 @@ pub fn status(question: &Question) -> Result<i32> {
     if survey.answered.is_empty() && survey.end.is_none() && job.has_started() {
         say("no machine answers, and none has said how the job ended");
     }
+    let machines = machines(job.description(), &survey);
     let status = Status {
         state: survey.view.state,
         can_lose: survey.view.can_lose,
         k: job.description().k,
         end: survey.end.as_ref(),
-        machines: machines(job.description(), &survey),
+        time_to_saved: time_to_saved(&machines),
+        machines,
         ranks: ranks(&survey),
     };
     answer(if question.json {
@@ -88,7 +101,7 @@ fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<Machine
         let (name, rack) = (host.name.as_str(), host.rack.as_str());
         by_name.insert(
             name,
-            MachineStatus { name, rack, pid: None, state, address: host.address, sent: Sent::default() },
+            MachineStatus { name, rack, pid: None, state, address: host.address, costs: Costs::default() },
         );
     }
     let (lost, live): (Vec<_>, Vec<_>) = view.roster.machines.iter().partition(|(_, machine)| machine.lost);
@@ -100,15 +113,25 @@ fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<Machine
             false => "up",
         };
         let (name, rack) = (machine.name.as_str(), machine.rack.as_str());
-        let sent = survey.answered.get(id).or(survey.left.get(name)).copied().unwrap_or_default();
+        let costs = survey.answered.get(id).or(survey.left.get(name)).cloned().unwrap_or_default();
         by_name.insert(
             name,
-            MachineStatus { name, rack, pid: Some(machine.pid), state, address: machine.address, sent },
+            MachineStatus { name, rack, pid: Some(machine.pid), state, address: machine.address, costs },
         );
     }
     let founders: Vec<_> =
         description.hosts.iter().filter_map(|host| by_name.remove(host.name.as_str())).collect();
     founders.into_iter().chain(by_name.into_values()).collect()
+}
+
+fn time_to_saved(machines: &[MachineStatus]) -> Option<TimeToSaved> {
+    let delays = Delays::sum(machines.iter().map(|machine| &machine.costs.time_to_saved));
+    Some(TimeToSaved {
+        receipts: delays.count(),
+        p50_us: delays.percentile(50)?,
+        p99_us: delays.percentile(99)?,
+        longest_us: delays.percentile(100)?,
+    })
 }
 
 fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {

@@ -3,7 +3,7 @@
 use crate::client::Client;
 use crate::report::Result;
 use regrow_control::{JobState, View};
-use regrow_job::{JobDir, RankReport, Reply, Request, Sent};
+use regrow_job::{Costs, JobDir, RankReport, Reply, Request};
 use regrow_protocol::roster::End;
 use regrow_protocol::{Life, MachineId};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -21,10 +21,10 @@ pub struct Survey {
     pub view: View,
     pub end: Option<End>,
     pub reports: HashMap<Life, RankReport>,
-    /// What each machine that answered has sent.
-    pub answered: HashMap<MachineId, Sent>,
+    /// The costs of each machine that answered.
+    pub answered: HashMap<MachineId, Costs>,
     /// The same for those that have left, by name.
-    pub left: BTreeMap<String, Sent>,
+    pub left: BTreeMap<String, Costs>,
     /// Addresses that could not be reached, and whether that is because nothing listens there.
     pub failed: HashMap<SocketAddr, bool>,
 }
@@ -52,7 +52,7 @@ impl Survey {
         if let Some(farewell) = farewell.take_if(|farewell| farewell.committed || !has_quorum) {
             let is_newest = farewell.view.roster.version >= survey.view.roster.version;
             survey.add_reports(farewell.ranks);
-            survey.left = farewell.sent;
+            survey.left = farewell.costs;
             if is_newest {
                 survey.view = farewell.view;
             }
@@ -96,8 +96,8 @@ impl Survey {
             }
             client.wait(left.min(Duration::from_millis(20)));
             client.mesh.receive(|_, machine, frame| {
-                let Some((ranks, sent, version)) = Reply::skim_status(frame) else { return };
-                self.answered.insert(machine, sent);
+                let Some((ranks, costs, version)) = Reply::skim_status(frame) else { return };
+                self.answered.insert(machine, costs);
                 self.add_reports(ranks);
                 if (version, true) > freshness(&self.view)
                     && let Some((Reply::Status { view, .. }, _)) = Reply::decode(frame)

@@ -52,8 +52,8 @@ pub fn client(bytes: &[u8]) {
         message(rest);
     }
     let skimmed = Reply::skim_status(bytes);
-    if let Some((Reply::Status { ranks, sent, view }, _)) = Reply::decode(bytes) {
-        assert_eq!(skimmed, Some((ranks, sent, view.roster.version)));
+    if let Some((Reply::Status { ranks, costs, view }, _)) = Reply::decode(bytes) {
+        assert_eq!(skimmed, Some((ranks, costs, view.roster.version)));
     }
 }
 
@@ -62,7 +62,7 @@ pub fn client_samples() -> Vec<Vec<u8>> {
         encode(&Request::Propose(Proposal::Halt { life: LIFE, reason: "ebb".into() })),
         encode(&Reply::Status {
             ranks: vec![RankReport::default()],
-            sent: Default::default(),
+            costs: Default::default(),
             view: View::default(),
         }),
     ]

@@ -3,7 +3,7 @@
 //! A frame is one encoded [`Request`] or [`Reply`]. After `Output` comes an encoded
 //! [`Message`], and then that message's body.
 
-use crate::{Pauses, Sent};
+use crate::{Costs, Pauses};
 use regrow_control::View;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
@@ -28,7 +28,7 @@ pub enum Reply {
     /// A daemon reports only its own ranks.
     Status {
         ranks: Vec<RankReport>,
-        sent: Sent,
+        costs: Costs,
         view: View,
     },
     View(View),
@@ -96,14 +96,14 @@ impl Reply {
     /// The counters and the roster's version from a [`Reply::Status`], without decoding its view.
     ///
     /// A view is as large as the job, and all machines send much the same one.
-    pub fn skim_status(frame: &[u8]) -> Option<(Vec<RankReport>, Sent, u64)> {
+    pub fn skim_status(frame: &[u8]) -> Option<(Vec<RankReport>, Costs, u64)> {
         /// How a status starts: a view begins with its roster, and that with its version.
         #[derive(Deserialize)]
         enum Start {
-            Status { ranks: Vec<RankReport>, sent: Sent, version: u64 },
+            Status { ranks: Vec<RankReport>, costs: Costs, version: u64 },
         }
-        let (Start::Status { ranks, sent, version }, _) = postcard::take_from_bytes(frame).ok()?;
-        Some((ranks, sent, version))
+        let (Start::Status { ranks, costs, version }, _) = postcard::take_from_bytes(frame).ok()?;
+        Some((ranks, costs, version))
     }
 }
 
@@ -116,13 +116,13 @@ mod tests {
     fn skimming_finds_what_decoding_would() {
         let view = View { roster: Roster { version: 777, ..Roster::default() }.into(), ..View::default() };
         let ranks = vec![RankReport { rank: 5, deliveries: 9, ..RankReport::default() }];
-        let sent = Sent { tails: 3, ..Sent::default() };
+        let costs = Costs { logger_bytes: 3, ..Costs::default() };
         let (mut status, mut other) = (Vec::new(), Vec::new());
-        Reply::Status { ranks: ranks.clone(), sent, view: view.clone() }.encode(&mut status);
+        Reply::Status { ranks: ranks.clone(), costs: costs.clone(), view: view.clone() }.encode(&mut status);
         Reply::View(view).encode(&mut other);
         assert_eq!(
             [Reply::skim_status(&status), Reply::skim_status(&other)],
-            [Some((ranks, sent, 777)), None]
+            [Some((ranks, costs, 777)), None]
         );
     }
 }

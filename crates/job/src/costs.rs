@@ -1,8 +1,22 @@
-//! What protection has cost so far. Each counter only grows, so a rate is a subtraction.
+//! What protection has cost so far. Each total only grows, so a rate is a subtraction.
 
+use crate::Delays;
 use regrow_protocol::message::Message;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+/// What one daemon reports of its machine as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Costs {
+    /// The job's age when this was counted, by that machine's clock.
+    pub age_ms: u64,
+    pub sent: Sent,
+    /// From the writing of each receipt that holds sends, for the ranks on this machine.
+    pub time_to_saved: Delays,
+    /// The receipts that it keeps as a logger: now, and the most so far.
+    pub logger_bytes: u64,
+    pub most_logger_bytes: u64,
+}
 
 /// The bytes that one daemon has sent to other machines, by kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! A view grows with the job, and nearly all daemons leave with the same one. It is therefore kept
 //! apart, once for each roster version, and a daemon's own file holds only its own ranks.
 
-use crate::{JobDir, RankReport, Sent, files};
+use crate::{Costs, JobDir, RankReport, files};
 use regrow_control::View;
 use regrow_protocol::roster::End;
 use serde::de::DeserializeOwned;
@@ -22,8 +22,8 @@ pub struct Farewell {
     pub view: View,
     /// Its own ranks.
     pub ranks: Vec<RankReport>,
-    /// What it has sent, under its name.
-    pub sent: BTreeMap<String, Sent>,
+    /// Its own, under its name.
+    pub costs: BTreeMap<String, Costs>,
     pub end: End,
     /// Whether the consensus group decided `end`. If not, this daemon gave up by itself, and the
     /// job may be going on without it.
@@ -35,7 +35,7 @@ pub struct Farewell {
 struct Note {
     machine: String,
     ranks: Vec<RankReport>,
-    sent: BTreeMap<String, Sent>,
+    costs: BTreeMap<String, Costs>,
     end: End,
     committed: bool,
     version: u64,
@@ -55,11 +55,11 @@ impl Note {
 impl JobDir {
     /// Writes the farewell atomically. It is synced when this returns.
     pub fn say_farewell(&self, farewell: &Farewell) -> io::Result<()> {
-        let Farewell { machine, view, ranks, sent, end, committed } = farewell;
+        let Farewell { machine, view, ranks, costs, end, committed } = farewell;
         let note = Note {
             machine: machine.clone(),
             ranks: ranks.clone(),
-            sent: sent.clone(),
+            costs: costs.clone(),
             end: end.clone(),
             committed: *committed,
             version: view.roster.version,
@@ -73,7 +73,7 @@ impl JobDir {
         files::publish(&self.path().join(NOTES), &name, &encode(&note))
     }
 
-    /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `sent`.
+    /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.
     pub fn last_farewell(&self) -> Option<Farewell> {
         let directory = self.path().join(NOTES);
         let mut notes: Vec<Note> =
@@ -86,7 +86,7 @@ impl JobDir {
             machine: best.machine.clone(),
             view,
             ranks: notes.iter().flat_map(|note| note.ranks.iter().cloned()).collect(),
-            sent: notes.iter().flat_map(|note| note.sent.clone()).collect(),
+            costs: notes.iter().flat_map(|note| note.costs.clone()).collect(),
             end: best.end.clone(),
             committed: best.committed,
         })

@@ -19,6 +19,7 @@
 
 mod client;
 mod costs;
+mod delays;
 mod description;
 mod directory;
 mod error;
@@ -27,7 +28,8 @@ mod files;
 mod left_output;
 
 pub use client::{RankReport, Reply, Request};
-pub use costs::{Pauses, Sent};
+pub use costs::{Costs, Pauses, Sent};
+pub use delays::Delays;
 pub use description::{Description, FORMAT, is_machine_name};
 pub use directory::JobDir;
 pub use error::Error;

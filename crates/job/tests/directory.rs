@@ -47,7 +47,7 @@ fn farewell(machine: &str, rank: u32, version: u64, code: i32, committed: bool) 
         machine: machine.into(),
         view: View { roster: Arc::new(Roster { version, ..Roster::default() }), ..View::default() },
         ranks: vec![RankReport { rank, ..RankReport::default() }],
-        sent: Default::default(),
+        costs: Default::default(),
         end: End { code, halted: !committed, report: String::new() },
         committed,
     }

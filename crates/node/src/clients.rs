@@ -1,6 +1,6 @@
 //! Serves `regrow status`, `events` and `attach`.
 
-use crate::courier::reports;
+use crate::courier::{costs, reports};
 use crate::site::{Site, Surroundings};
 use regrow_control::View;
 use regrow_job::{Reply, Request};
@@ -32,8 +32,11 @@ impl Clients {
             let Some((request, rest)) = Request::decode(frame) else { return };
             match request {
                 Request::Status => {
-                    let status =
-                        Reply::Status { view: view.clone(), ranks: reports(machine, site), sent: site.sent };
+                    let status = Reply::Status {
+                        view: view.clone(),
+                        ranks: reports(machine, site),
+                        costs: costs(machine, site),
+                    };
                     clients.reply(client, |frame| status.encode(frame));
                 }
                 Request::Watch => {

@@ -12,7 +12,7 @@ use crate::site::{Site, Surroundings};
 use crate::tenant::News;
 use mio::{Events, Poll, Token};
 use regrow_control::View;
-use regrow_job::RankReport;
+use regrow_job::{Costs, RankReport};
 use regrow_protocol::machine::{Machine, Peer, TICK, VaultEvent};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Rank, Time};
@@ -80,6 +80,7 @@ impl Courier {
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
         self.clients.mesh.tick(Instant::now());
+        self.site.most_logger_bytes = self.site.most_logger_bytes.max(self.machine.logger_bytes());
         let interval = self.site.job.description().checkpoint_every;
         for tenant in self.site.tenants.values_mut() {
             tenant.tick();
@@ -127,6 +128,7 @@ impl Courier {
             }
         }
         self.clients.mesh.flush();
+        self.time_receipts(now);
         self.tend_logs(now);
         self.wake_ranks();
         for failure in self.peers.drain_failures() {
@@ -254,6 +256,16 @@ impl Courier {
         has_worked
     }
 
+    fn time_receipts(&mut self, now: Time) {
+        let site = &mut self.site;
+        for (&rank, tenant) in site.tenants.iter_mut().filter(|(_, tenant)| !tenant.unsaved.is_empty()) {
+            if let Some(unsaved) = self.machine.unsaved(rank) {
+                let now = site.clock.on_machine(now);
+                tenant.unsaved.settle(unsaved.end, unsaved.start, now, &mut site.time_to_saved);
+            }
+        }
+    }
+
     fn tend_logs(&mut self, now: Time) {
         let mut next = 0;
         while let Some((&rank, tenant)) = self.site.tenants.range_mut(next..).next() {
@@ -289,6 +301,17 @@ impl Courier {
 
     fn wake_ranks(&mut self) {
         self.site.tenants.values_mut().for_each(|tenant| tenant.link.wake_rank());
+    }
+}
+
+pub fn costs(machine: &Machine, site: &Site) -> Costs {
+    let logger_bytes = machine.logger_bytes();
+    Costs {
+        age_ms: site.clock.now().as_millis() as u64,
+        sent: site.sent,
+        time_to_saved: site.time_to_saved.delays(),
+        logger_bytes,
+        most_logger_bytes: site.most_logger_bytes.max(logger_bytes),
     }
 }
 

@@ -26,6 +26,7 @@ mod script;
 mod site;
 mod start;
 mod tenant;
+mod time_to_saved;
 mod warming;
 mod watchdog;
 

@@ -1,6 +1,6 @@
 //! A daemon's life: it serves until the job ends, it is given up for lost, or it is told to go.
 
-use crate::courier::{Courier, reports};
+use crate::courier::{Courier, costs, reports};
 use crate::start::{NodeOptions, StartError, start};
 use crate::tenant::Tenant;
 use regrow_control::Standing;
@@ -116,9 +116,9 @@ fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
         tracing::warn!("{}", end.report);
     }
     let ranks = reports(&courier.machine, site);
-    let sent = [(site.name.clone(), site.sent)].into();
+    let costs = [(site.name.clone(), costs(&courier.machine, site))].into();
     let farewell =
-        Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, sent, end, committed };
+        Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, costs, end, committed };
     if let Err(error) = site.job.say_farewell(&farewell) {
         tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
     }

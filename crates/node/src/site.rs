@@ -7,6 +7,7 @@ use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
 use crate::tenant::{Premises, Tenant};
+use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
 use regrow_job::{JobDir, Reply, Sent};
 use regrow_protocol::machine::{Manifest, Peer, World};
@@ -49,6 +50,8 @@ pub struct Site {
     pub fetched: BTreeMap<Rank, Fetched>,
     pub console: Option<MachineId>,
     pub sent: Sent,
+    pub time_to_saved: TimeToSaved,
+    pub most_logger_bytes: u64,
     pub loopback: Loopback,
 }
 
@@ -68,7 +71,7 @@ impl Clock {
         regrow_shm::clock() - self.started + self.age
     }
 
-    fn on_machine(&self, time: Time) -> Duration {
+    pub fn on_machine(&self, time: Time) -> Duration {
         (time + self.started).saturating_sub(self.age)
     }
 }

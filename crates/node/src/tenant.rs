@@ -5,6 +5,7 @@
 use crate::checkpoint::{Fetched, Pinned};
 use crate::log::{LargeFile, Log, Spiller};
 use crate::process::{Death, Inherited, Launcher, Process};
+use crate::time_to_saved::Unsaved;
 use crate::warming::Warming;
 use mio::{Registry, Token};
 use regrow_job::{Description, Pauses};
@@ -67,6 +68,7 @@ pub struct Tenant {
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    pub unsaved: Unsaved,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
     pub staging: Arc<LargeFile>,
@@ -151,6 +153,7 @@ impl Tenant {
             restored_deliveries: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.deliveries),
             payload_bytes: 0,
             pauses: Pauses::default(),
+            unsaved: Unsaved::default(),
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
             pinned: checkpoint.map(Fetched::pin),
@@ -297,7 +300,13 @@ impl Tenant {
                 self.payload_bytes += u64::from(span.len);
                 news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
             }
-            Record::Report(report) => news.events.push(RankEvent::Report(report)),
+            Record::Report(report) => {
+                if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
+                    self.unsaved.add();
+                }
+                news.events.push(RankEvent::Report(report));
+            }
+            Record::Stamp(written) => self.unsaved.stamp(written),
             Record::Paused => {}
             Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }

@@ -37,6 +37,8 @@ pub struct RankEnd {
     has_taken: bool,
     /// Whether a receipt has been made since an effect was last permitted.
     has_unsaved: bool,
+    /// Whether the daemon has been told when the receipts since it was last woken were written.
+    has_stamped: bool,
     captures: u32,
     scratch: Vec<u8>,
     mapping: Mapping,
@@ -70,6 +72,7 @@ impl RankEnd {
             has_news: false,
             has_taken: false,
             has_unsaved: setup.incarnation > 0,
+            has_stamped: false,
             captures: 0,
             scratch: Vec::with_capacity(256),
             setup,
@@ -122,6 +125,7 @@ impl RankEnd {
 
     /// Wakes the daemon, if it sleeps and there is anything for it.
     pub fn wake_daemon(&mut self) {
+        self.has_stamped = false;
         if std::mem::take(&mut self.has_taken) && !self.has_news {
             // As with a bell: either the daemon sees the room when it dozes, or we see its flag.
             sync::fence(SeqCst);
@@ -250,6 +254,11 @@ impl Port for RankEnd {
                 return;
             }
             self.has_unsaved = true;
+        }
+        if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends())
+            && !std::mem::replace(&mut self.has_stamped, true)
+        {
+            self.tell(&Record::Stamp(crate::clock()));
         }
         self.tell(&Record::Report(report));
     }

@@ -40,6 +40,8 @@ pub enum Record {
     Resumed {
         after: Duration,
     },
+    /// The receipts that follow were written in one go, from this time by [`clock`](crate::clock).
+    Stamp(Duration),
 }
 
 /// Some bytes of one page of the sender log.

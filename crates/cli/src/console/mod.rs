@@ -169,7 +169,7 @@ impl Console {
                 machine,
                 view,
                 ranks: Vec::new(),
-                sent: [].into(),
+                costs: [].into(),
                 end,
                 committed,
             });

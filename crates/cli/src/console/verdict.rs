@@ -164,7 +164,7 @@ mod tests {
             machine: "m1".into(),
             view: view(version, false),
             ranks: vec![],
-            sent: [].into(),
+            costs: [].into(),
             end,
             committed,
         }

@@ -50,7 +50,7 @@ fn say_farewell(job: &JobDir, code: i32) {
     let end = End { code, halted: false, report: "the report".into() };
     let (view, ranks) =
         (view(job, Some(end.clone())), vec![RankReport { deliveries: 9, ..RankReport::default() }]);
-    job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, sent: [].into(), end, committed: true })
+    job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, costs: [].into(), end, committed: true })
         .unwrap();
 }
 
@@ -84,8 +84,12 @@ impl Daemon {
                 let picked = pick(&request, rest);
                 if matches!(request, Request::Status | Request::Watch) {
                     connection.queue(|frame| {
-                        Reply::Status { view: view(&self.job, None), ranks: vec![], sent: Default::default() }
-                            .encode(frame)
+                        Reply::Status {
+                            view: view(&self.job, None),
+                            ranks: vec![],
+                            costs: Default::default(),
+                        }
+                        .encode(frame)
                     });
                     let _ = connection.flush();
                 }

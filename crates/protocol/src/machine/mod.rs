@@ -29,6 +29,7 @@ use recovery::{Answer, Inheritance, Progress, Recovery};
 use replica::{Batch, Replica};
 use rounds::{Opening, Rounds};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -161,6 +162,19 @@ impl Machine {
             Some((_, Tenant::Hosted(host))) => host.received_backlog(),
             _ => 0,
         }
+    }
+
+    /// The positions of a rank's receipts that are not saved yet.
+    pub fn unsaved(&self, rank: Rank) -> Option<Range<u64>> {
+        match self.tenants.get(&rank) {
+            Some((_, Tenant::Hosted(host))) => Some(host.unsaved()),
+            _ => None,
+        }
+    }
+
+    /// The receipts that this machine keeps as a logger.
+    pub fn logger_bytes(&self) -> u64 {
+        self.replicas.values().map(Replica::logger_bytes).sum()
     }
 
     /// Whether anything waits for a logger. `flush` should then be called every few milliseconds.

@@ -113,6 +113,10 @@ impl Replica {
         }
     }
 
+    pub fn logger_bytes(&self) -> u64 {
+        self.logs.values().map(|log| log.bytes.len() as u64).sum()
+    }
+
     pub fn has(&self, id: CheckpointId) -> bool {
         self.checkpoints.get(&id) == Some(&Copy::Intact)
     }

@@ -21,6 +21,7 @@ use crate::{Basis, CheckpointId, Destination, Life, Mark, ORIGIN, Time};
 use checkpoints::Schedule;
 use round::Part;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How long an exited rank waits for a console, before leaving its output in the job's directory.
@@ -167,6 +168,10 @@ impl Host {
     /// Whether the rank has run so far ahead of its loggers that it has to wait.
     pub fn is_congested(&self, unsaved: u64) -> bool {
         self.saving.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64 > unsaved
+    }
+
+    pub fn unsaved(&self) -> Range<u64> {
+        self.saving.saved()..self.saving.end()
     }
 
     pub fn received_backlog(&self) -> u64 {

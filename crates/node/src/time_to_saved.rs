@@ -1,0 +1,96 @@
+//! Measures how long each receipt that holds sends takes to be saved, from when its rank wrote it.
+
+use hdrhistogram::Histogram;
+use regrow_job::Delays;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Beyond this many groups, receipts join the last. They then seem older than they are.
+const MOST_GROUPS: usize = 4096;
+const LONGEST_US: u64 = 3600 * 1_000_000;
+
+/// Receipts that a rank wrote in one go.
+struct Group {
+    /// By [`regrow_shm::clock`].
+    written: Duration,
+    count: u64,
+    /// The position that they are saved with, once that is known.
+    end: Option<u64>,
+}
+
+/// One rank's receipts that are being timed, oldest first.
+#[derive(Default)]
+pub struct Unsaved {
+    stamp: Duration,
+    groups: VecDeque<Group>,
+}
+
+/// For all of a machine's ranks, since its daemon started. Each time is rounded up by a sixteenth at most.
+pub struct TimeToSaved(Histogram<u64>);
+
+impl Unsaved {
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    /// The receipts that follow were written at this time, or just after.
+    pub fn stamp(&mut self, written: Duration) {
+        self.stamp = written;
+    }
+
+    pub fn add(&mut self) {
+        let is_full = self.groups.len() >= MOST_GROUPS;
+        match self.groups.back_mut() {
+            Some(last) if is_full || last.end.is_none() && last.written == self.stamp => {
+                (last.count, last.end) = (last.count + 1, None);
+            }
+            _ => self.groups.push_back(Group { written: self.stamp, count: 1, end: None }),
+        }
+    }
+
+    /// The rank's receipts, with all that have been added here, reach `end` and are saved up to `saved`.
+    pub fn settle(&mut self, end: u64, saved: u64, now: Duration, times: &mut TimeToSaved) {
+        for group in self.groups.iter_mut().rev().take_while(|group| group.end.is_none()) {
+            group.end = Some(end);
+        }
+        while let Some(group) = self.groups.pop_front_if(|group| group.end <= Some(saved)) {
+            let us = now.saturating_sub(group.written).as_micros() as u64;
+            times.0.saturating_record_n(us, group.count);
+        }
+    }
+}
+
+impl TimeToSaved {
+    pub fn delays(&self) -> Delays {
+        Delays(self.0.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value())).collect())
+    }
+}
+
+impl Default for TimeToSaved {
+    fn default() -> TimeToSaved {
+        TimeToSaved(Histogram::new_with_max(LONGEST_US, 1).expect("these bounds are valid"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_is_timed_from_its_own_stamp_until_its_position_is_saved() {
+        let (mut unsaved, mut times, us) =
+            (Unsaved::default(), TimeToSaved::default(), Duration::from_micros);
+        unsaved.stamp(us(100));
+        unsaved.add();
+        unsaved.add();
+        unsaved.settle(20, 0, us(101), &mut times);
+        unsaved.stamp(us(105));
+        unsaved.add();
+        unsaved.settle(30, 19, us(106), &mut times);
+        assert_eq!(times.delays(), Delays::default());
+        unsaved.settle(30, 20, us(110), &mut times);
+        unsaved.settle(30, 30, us(112), &mut times);
+        assert_eq!(times.delays(), Delays(vec![(7, 1), (10, 2)]));
+        assert!(unsaved.is_empty());
+    }
+}
