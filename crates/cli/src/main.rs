@@ -14,6 +14,7 @@ mod input;
 mod installation;
 mod machines;
 mod mpiexec;
+mod news;
 mod node;
 mod program;
 mod report;

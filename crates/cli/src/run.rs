@@ -62,6 +62,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     }
     console.note_start();
     let ending = supervise(&mut console, &mut daemons, &signals, manner)?;
+    console.hang_up();
     if ending.committed {
         daemons.see_off(&console.view().roster);
     }

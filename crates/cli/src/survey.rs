@@ -1,9 +1,14 @@
-//! Asks all of a job's machines at once what they know, for `regrow status` and `regrow events`.
+//! Asks all of a job's machines what they know, for `regrow status` and `regrow events`.
+//!
+//! A few are called, and one of them gives the view. In a large job the rest are asked through that
+//! one, along the connections that daemons keep open. Whoever is still missing then is called too.
 
+use crate::address;
 use crate::client::Client;
+use crate::news::News;
 use crate::report::Result;
 use regrow_control::{JobState, View};
-use regrow_job::{Costs, JobDir, RankReport, Reply, Request};
+use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
 use regrow_protocol::roster::End;
 use regrow_protocol::{Life, MachineId};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -11,8 +16,10 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 /// Leaves time to print the answer within two seconds.
-const PATIENCE: Duration = Duration::from_millis(1500);
-/// Once the end is on disk, daemons that are still leaving add only their counters.
+const PATIENCE: Duration = Duration::from_millis(1400);
+/// How long the first few get to answer, and then the tree. A silent relay hides those behind it.
+const HEAD_START: Duration = Duration::from_millis(400);
+/// Once the end is on disk, daemons that are still leaving add only their counters. A large job's are not asked.
 const PATIENCE_AFTER_END: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -29,21 +36,16 @@ pub struct Survey {
     pub failed: HashMap<SocketAddr, bool>,
 }
 
-/// Greater for a view that is to be believed before another.
-pub fn freshness(view: &View) -> (u64, bool) {
-    (view.roster.version, view.has_quorum)
-}
-
 impl Survey {
     pub fn take(job: &JobDir) -> Result<Survey> {
         let started = Instant::now();
         let mut survey = Survey::default();
-        let patience = if job.last_farewell().is_some_and(|last| last.committed) {
-            PATIENCE_AFTER_END
-        } else {
-            PATIENCE
-        };
-        survey.ask(job, started + patience)?;
+        let addresses = job.addresses();
+        if !job.has_ended() {
+            survey.ask(job, &addresses, started, PATIENCE)?;
+        } else if addresses.len() <= TRUNK {
+            survey.ask(job, &addresses, started, PATIENCE_AFTER_END)?;
+        }
         survey.end.clone_from(&survey.view.roster.end);
 
         // Read again, because a daemon that has just refused wrote its farewell before it left.
@@ -61,7 +63,7 @@ impl Survey {
             }
         }
 
-        let all_refuse = job.addresses().iter().all(|address| survey.failed.get(address) == Some(&true));
+        let all_refuse = addresses.iter().all(|address| survey.failed.get(address) == Some(&true));
         survey.view.state = match &survey.end {
             Some(_) if survey.view.roster.end.is_some() => survey.view.state,
             Some(end) if end.halted => JobState::Halted,
@@ -74,53 +76,107 @@ impl Survey {
         Ok(survey)
     }
 
-    fn ask(&mut self, job: &JobDir, deadline: Instant) -> Result<()> {
-        let mut client = Client::new(job)?;
-        let mut asked = HashSet::new();
-        let mut to_ask = job.addresses();
+    fn ask(
+        &mut self,
+        job: &JobDir,
+        known: &[SocketAddr],
+        started: Instant,
+        patience: Duration,
+    ) -> Result<()> {
+        let (mut client, mut news) = (Client::new(job)?, News::default());
+        let mut called = HashSet::new();
+        let mut to_call = first_few(known);
+        let mut widen_at = Some(started.elapsed() + HEAD_START);
         loop {
-            for address in to_ask.drain(..).filter(|&address| asked.insert(address)) {
-                client.mesh.send_to_address(address, |frame| Request::Status.encode(frame));
+            let now = started.elapsed();
+            let have_all_failed = !called.is_empty() && self.failed.len() >= called.len();
+            if widen_at.take_if(|at| now >= *at || have_all_failed).is_some() {
+                to_call = self.missing(known);
             }
-            let mut hung_up = Vec::new();
-            for failure in client.mesh.drain_failures() {
-                self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
-                hung_up.extend(failure.peer.filter(|peer| !self.answered.contains_key(peer)));
+            while client.has_sockets_to_spare()
+                && let Some(address) = to_call.pop()
+            {
+                if called.insert(address) {
+                    client.mesh.send_to_address(address, |frame| Request::Status.encode(frame));
+                }
             }
-            for machine in hung_up.iter().filter_map(|peer| self.view.roster.machines.get(peer)) {
-                self.failed.insert(machine.address, true);
-            }
-            let left = deadline.saturating_duration_since(Instant::now());
-            if left.is_zero() || self.is_complete(asked.len()) {
+            self.note_failures(&mut client);
+            news.pursue(&mut client, &self.view, now);
+            if now >= patience || (self.is_complete(known.len()) && !news.is_pending(&self.view)) {
                 return Ok(());
             }
-            client.wait(left.min(Duration::from_millis(20)));
-            client.mesh.receive(|_, machine, frame| {
-                let Some((ranks, costs, version)) = Reply::skim_status(frame) else { return };
+            client.wait((patience - now).min(Duration::from_millis(20)));
+
+            let Some(informant) = self.receive(&mut client, &mut news) else { continue };
+            let now = started.elapsed();
+            if client.routes.is_empty() && self.ask_through(informant, &mut client) {
+                (to_call, widen_at) = (Vec::new(), Some(now + HEAD_START));
+            } else if client.routes.is_empty() || widen_at.is_none() {
+                widen_at = Some(now);
+            }
+        }
+    }
+
+    /// Gives the machine whose view has been adopted, if any.
+    fn receive(&mut self, client: &mut Client, news: &mut News) -> Option<MachineId> {
+        let (mut informant, mut have_answered) = (None, Vec::new());
+        client.receive(|_, machine, reply, _| match reply {
+            Reply::Status { ranks, costs, headline } => {
                 self.answered.insert(machine, costs);
                 self.add_reports(ranks);
-                if (version, true) > freshness(&self.view)
-                    && let Some((Reply::Status { view, .. }, _)) = Reply::decode(frame)
-                    && freshness(&view) >= freshness(&self.view)
-                {
-                    to_ask.extend(
-                        view.roster
-                            .machines
-                            .values()
-                            .filter(|machine| !machine.lost)
-                            .map(|machine| machine.address),
-                    );
-                    self.view = view;
+                news.hear(machine, headline);
+                have_answered.push(machine);
+            }
+            Reply::View(view) => {
+                news.settle(machine);
+                if Headline::of(&view).freshness() >= Headline::of(&self.view).freshness() {
+                    (self.view, informant) = (view, Some(machine));
                 }
-            });
+            }
+            _ => {}
+        });
+        for machine in have_answered.into_iter().filter(|&machine| !news.may_come_from(machine)) {
+            client.tidy(machine);
+        }
+        informant
+    }
+
+    /// Says whether the job has a tree, with `entry` in it.
+    fn ask_through(&self, entry: MachineId, client: &mut Client) -> bool {
+        let (tree, roster, me) = (Tree::new(&self.view), &self.view.roster, client.me);
+        if !tree.is_needed() || roster.is_lost(entry) {
+            return false;
+        }
+        client.reroute(roster, |to| tree.route_by_entry(me, entry, to));
+        for &machine in roster.machines.keys().filter(|machine| !self.answered.contains_key(machine)) {
+            client.send(machine, |frame| Request::Status.encode(frame));
+        }
+        true
+    }
+
+    /// The addresses that are still worth a call. A quorum knows better than the job's directory.
+    fn missing(&self, known: &[SocketAddr]) -> Vec<SocketAddr> {
+        let machines = &self.view.roster.machines;
+        let live = machines.iter().filter(|(id, machine)| !machine.lost && !self.answered.contains_key(id));
+        let known = if self.view.has_quorum && !machines.is_empty() { &[] } else { known };
+        known.iter().copied().chain(live.map(|(_, machine)| machine.address)).collect()
+    }
+
+    fn note_failures(&mut self, client: &mut Client) {
+        for failure in client.mesh.drain_failures() {
+            self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
+            let hung_up = failure.peer.filter(|peer| !self.answered.contains_key(peer));
+            if let Some(machine) = hung_up.and_then(|peer| self.view.roster.machines.get(&peer)) {
+                self.failed.insert(machine.address, true);
+            }
         }
     }
 
     /// Lost machines are not waited for, if it is a quorum that says which they are.
-    fn is_complete(&self, asked: usize) -> bool {
+    fn is_complete(&self, known: usize) -> bool {
         let machines = &self.view.roster.machines;
         if machines.is_empty() {
-            return self.answered.len() + self.failed.len() >= asked;
+            return self.answered.len() + self.failed.len() >= known;
         }
         let mut awaited = machines.iter().filter(|(_, machine)| !(machine.lost && self.view.has_quorum));
         awaited
@@ -131,4 +187,10 @@ impl Survey {
         let life = |report: &RankReport| Life { rank: report.rank, incarnation: report.incarnation };
         self.reports.extend(reports.into_iter().map(|report| (life(&report), report)));
     }
+}
+
+/// Spread over the racks, with this machine's own daemon, which no network can delay. The last is called first.
+fn first_few(known: &[SocketAddr]) -> Vec<SocketAddr> {
+    let own = known.iter().find(|address| address::is_local(address.ip()));
+    known.iter().step_by(known.len().div_ceil(TRUNK).max(1)).chain(own).copied().collect()
 }

@@ -2,11 +2,11 @@
 
 use crate::encode;
 use regrow_control::View;
-use regrow_job::{RankReport, Reply, Request};
+use regrow_job::{Arrival, Headline, RankReport, Reply, Request, Route};
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_protocol::message::{Message, ReceiptLog, Wait};
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Destination, Life, Mark, ORIGIN};
+use regrow_protocol::{Destination, Life, MachineId, Mark, ORIGIN};
 use regrow_shm::Record;
 use regrow_wire::{Credentials, Key};
 
@@ -51,19 +51,23 @@ pub fn client(bytes: &[u8]) {
         assert_eq!(Request::decode(&encode(&request)), Some((request, &[][..])));
         message(rest);
     }
-    let skimmed = Reply::skim_status(bytes);
-    if let Some((Reply::Status { ranks, costs, view }, _)) = Reply::decode(bytes) {
-        assert_eq!(skimmed, Some((ranks, costs, view.roster.version)));
+    let _ = Reply::decode(bytes);
+    if let Some(Arrival::Delivered(route, rest)) = Route::follow(bytes, MachineId(1), MachineId(2)) {
+        assert!(route.reversed().first_hop() == MachineId(1) && bytes.ends_with(rest));
     }
 }
 
 pub fn client_samples() -> Vec<Vec<u8>> {
+    let mut routed = Vec::new();
+    Route::new([3, 1, 2].map(MachineId).into()).encode(&mut routed);
     vec![
+        routed,
+        encode(&Reply::View(View::default())),
         encode(&Request::Propose(Proposal::Halt { life: LIFE, reason: "ebb".into() })),
         encode(&Reply::Status {
             ranks: vec![RankReport::default()],
             costs: Default::default(),
-            view: View::default(),
+            headline: Headline::of(&View::default()),
         }),
     ]
 }

@@ -1,9 +1,9 @@
 //! What `regrow attach`, `status` and `events` say to a daemon, on the client lane.
 //!
 //! A frame is one encoded [`Request`] or [`Reply`]. After `Output` comes an encoded
-//! [`Message`], and then that message's body.
+//! [`Message`], and then that message's body. A [`Route`](crate::Route) may come before it all.
 
-use crate::{Costs, Pauses};
+use crate::{Costs, Headline, Pauses};
 use regrow_control::View;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
@@ -14,13 +14,24 @@ use serde::{Deserialize, Serialize};
 pub enum Request {
     /// Answered with one [`Reply::Status`].
     Status,
-    /// Answered with a [`Reply::View`] now, and whenever the view changes.
+    /// Answered with one [`Reply::View`].
+    View,
+    /// Answered with one [`Reply::Headline`].
+    Headline,
+    /// Answered with a [`Reply::Headline`] now and whenever the view changes, and with the view that ends the job.
     Watch,
-    /// This connection is now the console, in place of any earlier one. The daemon offers its output.
-    Collect,
+    /// A console's call, which it repeats. The daemon offers its output, and answers with a [`Reply::Headline`].
+    Collect {
+        /// Changes when the console may have forgotten some of what it has received.
+        term: u32,
+        /// Whether to start afresh in any case, and to take the place of a console that is still there.
+        insists: bool,
+    },
     Propose(Proposal),
     /// A [`Message::Want`] follows.
     Output,
+    /// From a daemon to its parent in the tree. It only keeps their connection open.
+    Greeting,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,11 +40,14 @@ pub enum Reply {
     Status {
         ranks: Vec<RankReport>,
         costs: Costs,
-        view: View,
+        headline: Headline,
     },
+    Headline(Headline),
     View(View),
     /// A [`Message::Offer`] or a [`Message::Payload`] follows.
     Output,
+    /// The job has ended, and this daemon has no more output for the console.
+    Goodbye,
 }
 
 /// The counters of one rank, as its own daemon sees them.
@@ -91,38 +105,5 @@ impl Reply {
     /// Splits a frame into its reply and what follows, which is for [`Message::decode`].
     pub fn decode(frame: &[u8]) -> Option<(Reply, &[u8])> {
         postcard::take_from_bytes(frame).ok()
-    }
-
-    /// The counters and the roster's version from a [`Reply::Status`], without decoding its view.
-    ///
-    /// A view is as large as the job, and all machines send much the same one.
-    pub fn skim_status(frame: &[u8]) -> Option<(Vec<RankReport>, Costs, u64)> {
-        /// How a status starts: a view begins with its roster, and that with its version.
-        #[derive(Deserialize)]
-        enum Start {
-            Status { ranks: Vec<RankReport>, costs: Costs, version: u64 },
-        }
-        let (Start::Status { ranks, costs, version }, _) = postcard::take_from_bytes(frame).ok()?;
-        Some((ranks, costs, version))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use regrow_protocol::roster::Roster;
-
-    #[test]
-    fn skimming_finds_what_decoding_would() {
-        let view = View { roster: Roster { version: 777, ..Roster::default() }.into(), ..View::default() };
-        let ranks = vec![RankReport { rank: 5, deliveries: 9, ..RankReport::default() }];
-        let costs = Costs { logger_bytes: 3, ..Costs::default() };
-        let (mut status, mut other) = (Vec::new(), Vec::new());
-        Reply::Status { ranks: ranks.clone(), costs: costs.clone(), view: view.clone() }.encode(&mut status);
-        Reply::View(view).encode(&mut other);
-        assert_eq!(
-            [Reply::skim_status(&status), Reply::skim_status(&other)],
-            [Some((ranks, costs, 777)), None]
-        );
     }
 }

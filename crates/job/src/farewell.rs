@@ -14,6 +14,7 @@ use std::{fs, io};
 
 const NOTES: &str = "farewells";
 const VIEWS: &str = "views";
+const COMMITTED: &str = "committed";
 
 #[derive(Clone, Debug)]
 pub struct Farewell {
@@ -48,7 +49,7 @@ impl Note {
     }
 
     fn view_name(&self) -> String {
-        format!("{}.{}", self.version, if self.committed { "committed" } else { "alone" })
+        format!("{}.{}", self.version, if self.committed { COMMITTED } else { "alone" })
     }
 }
 
@@ -71,6 +72,11 @@ impl JobDir {
         // A cut-off daemon must not overwrite what its successor of the same name has committed.
         let name = format!("{machine}.{}", note.view_name());
         files::publish(&self.path().join(NOTES), &name, &encode(&note))
+    }
+
+    /// Whether a daemon has left with a committed end. It reads no file, so every machine can afford to ask.
+    pub fn has_ended(&self) -> bool {
+        files::published(&self.path().join(VIEWS)).any(|name| name.ends_with(COMMITTED))
     }
 
     /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.

@@ -25,7 +25,10 @@ mod directory;
 mod error;
 mod farewell;
 mod files;
+mod headline;
 mod left_output;
+mod route;
+mod tree;
 
 pub use client::{RankReport, Reply, Request};
 pub use costs::{Costs, Pauses, Sent};
@@ -34,4 +37,7 @@ pub use description::{Description, FORMAT, is_machine_name};
 pub use directory::JobDir;
 pub use error::Error;
 pub use farewell::Farewell;
+pub use headline::Headline;
 pub use left_output::LeftOutput;
+pub use route::{Arrival, Route};
+pub use tree::{TRUNK, Tree};

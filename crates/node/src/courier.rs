@@ -79,7 +79,7 @@ impl Courier {
         let end = now + TICK;
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
-        self.clients.mesh.tick(Instant::now());
+        self.clients.tick(&self.view, now);
         self.site.most_logger_bytes = self.site.most_logger_bytes.max(self.machine.logger_bytes());
         let interval = self.site.job.description().checkpoint_every;
         for tenant in self.site.tenants.values_mut() {
@@ -208,7 +208,7 @@ impl Courier {
                 let machines = &self.view.roster.machines;
                 self.site.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
                 self.links.handle_view(&self.view);
-                self.clients.show(&self.view);
+                self.clients.show(self.site.me, &self.view);
             }
         }
     }

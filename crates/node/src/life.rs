@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-/// How long the last output gets to reach a console, before it is left in the job's directory.
+/// How long the last output may stand still on its way to a console, before it is left in the job's directory.
 const LINGER: Duration = Duration::from_secs(3);
 /// After a failure, other machines may need this one as a logger to release their last output.
 const LINGER_AS_LOGGER: Duration = Duration::from_millis(200);
@@ -47,7 +47,9 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
     let code = match parting {
         Parting::Ended(end) => {
             linger(&mut courier, &end)?;
-            Some(say_farewell(&mut courier, end, true))
+            let code = say_farewell(&mut courier, end, true);
+            relay_for_others(&mut courier, &signal)?;
+            Some(code)
         }
         Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
         Parting::Missed(end) => Some(end.code),
@@ -100,14 +102,25 @@ fn linger(courier: &mut Courier, end: &End) -> io::Result<()> {
         } else {
             least
         };
-        if since.elapsed() >= most {
+        let is_flowing = has_output && courier.site.clock.now() < courier.site.last_output + LINGER;
+        if since.elapsed() >= most && !is_flowing {
             return Ok(());
         }
         courier.run_for_a_tick()?;
     }
 }
 
+/// The console hangs up once it has everything, and the relays then leave from the trunk outwards.
+fn relay_for_others(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<()> {
+    while courier.clients.is_needed_as_relay(courier.site.clock.now()) && signal.load(Ordering::Relaxed) == 0
+    {
+        courier.run_for_a_tick()?;
+    }
+    Ok(())
+}
+
 fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
+    let console = courier.site.console.take();
     courier.leave_output();
     let (code, site) = (end.code, &courier.site);
     if end.report.is_empty() {
@@ -121,6 +134,9 @@ fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
         Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, costs, end, committed };
     if let Err(error) = site.job.say_farewell(&farewell) {
         tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
+    }
+    if let Some(console) = console {
+        courier.clients.say_goodbye(&console, &courier.view);
     }
     code
 }

@@ -1,6 +1,7 @@
 //! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
 
 use crate::checkpoint::{Fetched, Pinned};
+use crate::clients::{self, Console};
 use crate::cores::Cores;
 use crate::log::Part;
 use crate::loopback::Loopback;
@@ -48,7 +49,9 @@ pub struct Site {
     pub cores: Cores,
     pub tenants: BTreeMap<Rank, Tenant>,
     pub fetched: BTreeMap<Rank, Fetched>,
-    pub console: Option<MachineId>,
+    pub console: Option<Console>,
+    /// When output was last transmitted to a console.
+    pub last_output: Time,
     pub sent: Sent,
     pub time_to_saved: TimeToSaved,
     pub most_logger_bytes: u64,
@@ -128,8 +131,12 @@ impl Surroundings<'_> {
                 };
             }
             Peer::Console => {
-                if let Some(console) = site.console {
-                    self.clients.reply(console, |frame| {
+                let now = site.clock.now();
+                if let Some(console) = site.console.as_ref().filter(|it| it.is_present(self.clients, now)) {
+                    if matches!(message, Message::Payload { .. }) {
+                        site.last_output = now;
+                    }
+                    clients::send(self.clients, &site.roster, &console.route, |frame| {
                         Reply::Output.encode(frame);
                         fill(frame);
                     });
@@ -180,6 +187,10 @@ impl World for Surroundings<'_> {
 
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
         const PART: u64 = 16 << 20;
+        let now = self.site.clock.now();
+        if self.site.console.as_ref().is_some_and(|console| console.is_present(self.clients, now)) {
+            return false;
+        }
         let left: io::Result<()> = range.clone().step_by(PART as usize).try_for_each(|start| {
             let mut bytes = Vec::new();
             Site::read(&self.site.tenants, rank, stream, start..range.end.min(start + PART), |part| {

@@ -1,13 +1,14 @@
-//! Which daemons the console talks to, and about what.
+//! How the console finds the job, and follows what becomes of it.
 //!
-//! Every machine is collected from, but a view is as large as the job, so only a few are watched.
-//! A slow round of probes shows that the job is alive, and finds news that the watched ones missed.
+//! A few machines are watched. A slow round of probes shows that the job is alive, and finds news
+//! that the watched ones missed. Without a quorum, every address is tried in turn.
 
-use regrow_control::View;
+use crate::client::Client;
+use crate::news::News;
 use regrow_job::Request;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::Mesh;
+use regrow_wire::{Failure, Mesh};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -19,13 +20,10 @@ const SEARCH_WIDTH: usize = 8;
 
 #[derive(Default)]
 pub struct Contacts {
-    /// Machines that have been sent `Watch`, or `Collect`, on a connection that has not failed since.
+    /// Machines that have been sent `Watch`, on a connection that has not failed since.
     watched: BTreeSet<MachineId>,
-    collected: HashSet<MachineId>,
     /// Machines that have answered on such a connection.
     answering: BTreeSet<MachineId>,
-    /// Machines whose connection failed after the job had ended. They are not dialled again.
-    departed: HashSet<MachineId>,
     /// Addresses that have refused a connection since any machine last answered.
     refusing: HashSet<SocketAddr>,
     probed: HashMap<SocketAddr, Time>,
@@ -34,8 +32,10 @@ pub struct Contacts {
 }
 
 impl Contacts {
-    pub fn heard_from(&mut self, machine: MachineId) {
-        self.answering.insert(machine);
+    pub fn heard_from(&mut self, mesh: &Mesh, machine: MachineId) {
+        if mesh.is_connected(machine) {
+            self.answering.insert(machine);
+        }
         self.refusing.clear();
     }
 
@@ -43,77 +43,63 @@ impl Contacts {
         !self.answering.is_empty()
     }
 
-    pub fn note_failures(&mut self, mesh: &mut Mesh, job_has_ended: bool) {
-        for failure in mesh.drain_failures() {
-            if let Some(machine) = failure.peer {
-                self.forget(machine);
-                self.departed.extend(job_has_ended.then_some(machine));
-            }
-            if let Some(address) = failure.address {
-                self.probed.remove(&address);
-                if failure.error.is_refusal() {
-                    self.refusing.insert(address);
-                } else {
-                    self.refusing.remove(&address);
-                }
+    pub fn note_failure(&mut self, failure: &Failure) {
+        if let Some(machine) = failure.peer {
+            self.forget(machine);
+        }
+        if let Some(address) = failure.address {
+            self.probed.remove(&address);
+            if failure.error.is_refusal() {
+                self.refusing.insert(address);
+            } else {
+                self.refusing.remove(&address);
             }
         }
     }
 
-    /// Hangs up on lost machines, and watches others in their place.
-    pub fn follow(&mut self, mesh: &mut Mesh, roster: &Roster) {
+    /// Hangs up on lost machines, and watches others in their place. Hangs up on what a search has left too.
+    pub fn follow(&mut self, client: &mut Client, roster: &Roster, news: &News) {
         for (&id, _) in roster.machines.iter().filter(|(_, machine)| machine.lost) {
-            mesh.forget(id);
+            client.mesh.forget(id);
             self.forget(id);
         }
         let unwatched = self.answering.difference(&self.watched).copied();
         for machine in unwatched.take(WATCHED - self.watched.len()).collect::<Vec<_>>() {
-            if mesh.reply(machine, |frame| Request::Watch.encode(frame)) {
+            if client.mesh.reply(machine, |frame| Request::Watch.encode(frame)) {
                 self.watched.insert(machine);
             }
         }
+        let is_in_use = |machine| self.watched.contains(&machine) || news.may_come_from(machine);
+        self.answering.retain(|&machine| is_in_use(machine) || !client.tidy(machine));
     }
 
-    /// Becomes the console of every machine that does not have it as such yet.
-    pub fn collect(&mut self, mesh: &mut Mesh, roster: &Roster) {
-        for (&id, machine) in &roster.machines {
-            if !machine.lost && !self.departed.contains(&id) && self.collected.insert(id) {
-                mesh.send(id, machine.address, |frame| Request::Collect.encode(frame));
-            }
-        }
-    }
-
-    /// Lets the daemons know that they have no console.
-    pub fn stop_collecting(&mut self, mesh: &mut Mesh) {
-        for machine in std::mem::take(&mut self.collected) {
-            mesh.forget(machine);
-            self.forget(machine);
-        }
-    }
-
-    /// Asks the next machine for its view if it is time to, or the next few if there is no quorum.
-    pub fn probe(
-        &mut self,
-        mesh: &mut Mesh,
-        now: Time,
-        has_quorum: bool,
-        roster: &Roster,
-        known: &[SocketAddr],
-    ) {
-        if has_quorum && now < self.next_probe {
+    /// Asks the next machine for its headline, if it is time to.
+    pub fn probe(&mut self, client: &mut Client, now: Time) {
+        if now < self.next_probe {
             return;
         }
         self.next_probe = now + PROBE_EVERY;
-        let mut addresses = live_addresses(roster);
-        if !has_quorum {
-            addresses.extend(known);
+        self.cursor = (self.cursor + 1) % client.routes.len().max(1);
+        let next = client.routes.keys().nth(self.cursor).copied();
+        // With a watched one, so that a silent relay does not make the whole job seem silent.
+        for machine in self.watched.first().copied().into_iter().chain(next) {
+            client.send(machine, |frame| Request::Headline.encode(frame));
         }
-        for _ in 0..addresses.len().min(if has_quorum { 1 } else { SEARCH_WIDTH }) {
+    }
+
+    /// Asks at the next few addresses, and through no relay.
+    pub fn search(&mut self, client: &mut Client, now: Time, roster: &Roster, known: &[SocketAddr]) {
+        let mut addresses = live_addresses(roster);
+        addresses.extend(known);
+        for _ in 0..addresses.len().min(SEARCH_WIDTH) {
+            if !client.has_sockets_to_spare() {
+                return;
+            }
             self.cursor = (self.cursor + 1) % addresses.len();
             let address = addresses[self.cursor];
             if self.probed.get(&address).is_none_or(|&last| now - last >= PROBE_EVERY) {
                 self.probed.insert(address, now);
-                mesh.send_to_address(address, |frame| Request::Status.encode(frame));
+                client.mesh.send_to_address(address, |frame| Request::Headline.encode(frame));
             }
         }
     }
@@ -134,14 +120,8 @@ impl Contacts {
             && if roster.machines.is_empty() { refuse(known) } else { refuse(&live_addresses(roster)) }
     }
 
-    /// The machines that may have output still to hand over.
-    pub fn awaited(&self, view: &View) -> impl Iterator<Item = MachineId> {
-        self.collected.iter().copied().filter(|machine| !view.suspects.contains(machine))
-    }
-
-    fn forget(&mut self, machine: MachineId) {
+    pub fn forget(&mut self, machine: MachineId) {
         self.watched.remove(&machine);
-        self.collected.remove(&machine);
         self.answering.remove(&machine);
     }
 }

@@ -14,12 +14,14 @@ mod journal;
 mod lines;
 mod narrator;
 mod printer;
+mod sources;
 mod streams;
 mod verdict;
 
 pub use verdict::Ending;
 
 use crate::client::Client;
+use crate::news::News;
 use crate::report::Result;
 use collector::Collector;
 use contacts::Contacts;
@@ -30,6 +32,7 @@ use regrow_job::{Farewell, JobDir, Reply, Request};
 use regrow_protocol::Time;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
+use sources::Sources;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -52,6 +55,8 @@ pub struct Console {
     job: JobDir,
     client: Client,
     contacts: Contacts,
+    sources: Sources,
+    news: News,
     /// `None` while another console collects, or the journal cannot be written.
     collector: Option<Collector>,
     journal_has_failed: bool,
@@ -78,6 +83,8 @@ impl Console {
             job: job.clone(),
             client: Client::new(job)?,
             contacts: Contacts::default(),
+            sources: Sources::default(),
+            news: News::default(),
             collector: None,
             journal_has_failed: false,
             verdict: Verdict::new(job.description().wait_for_machines),
@@ -131,7 +138,11 @@ impl Console {
 
         let collected = self.receive().and_then(|()| self.answer());
         self.check_journal(collected);
-        self.contacts.note_failures(&mut self.client.mesh, self.quiet_since.is_some());
+        for failure in self.client.mesh.drain_failures() {
+            self.contacts.note_failure(&failure);
+            self.sources.note_failure(&failure, self.now, self.quiet_since.is_some());
+        }
+        self.news.pursue(&mut self.client, self.verdict.view(), self.now);
         if self.now < self.next_chores {
             return None;
         }
@@ -140,6 +151,13 @@ impl Console {
             self.look();
         }
         self.chores(daemons_live)
+    }
+
+    /// Collects no more from the daemons. Those that relay stay until this.
+    pub fn hang_up(&mut self) {
+        for machine in self.sources.stop_collecting(&mut self.client.mesh) {
+            self.contacts.forget(machine);
+        }
     }
 
     /// Completes the journal, and has the printer finish with `ending`'s report. Gives the job's code.
@@ -156,7 +174,7 @@ impl Console {
             let gathered = collector.gather_left_output(committed).and_then(|()| collector.sync());
             self.check_journal(gathered);
         }
-        self.contacts.stop_collecting(&mut self.client.mesh);
+        self.hang_up();
         self.printer.finish(match end.halted {
             true => Some(format!("halted: {}", end.report)),
             false => Some(end.report.clone()).filter(|report| !report.is_empty()),
@@ -184,20 +202,28 @@ impl Console {
 
     fn receive(&mut self) -> io::Result<()> {
         let mut outcome = Ok(());
-        self.client.mesh.receive(|_, daemon, frame| {
-            self.contacts.heard_from(daemon);
-            match Reply::decode(frame) {
-                Some((Reply::View(view) | Reply::Status { view, .. }, _)) => {
-                    self.verdict.hear(self.now, view)
+        self.client.receive(|mesh, daemon, reply, rest| {
+            self.contacts.heard_from(mesh, daemon);
+            self.sources.heard_from(daemon, self.now);
+            match reply {
+                Reply::Headline(headline) | Reply::Status { headline, .. } => {
+                    self.verdict.hear_headline(self.now, &headline);
+                    self.news.hear(daemon, headline);
                 }
-                Some((Reply::Output, rest)) if outcome.is_ok() => {
+                Reply::View(view) => {
+                    self.verdict.hear(self.now, view);
+                    self.news.settle(daemon);
+                    self.sources.note_view();
+                }
+                Reply::Goodbye => self.sources.note_goodbye(daemon),
+                Reply::Output if outcome.is_ok() => {
                     if let (Some(collector), Some((message, body))) =
                         (&mut self.collector, Message::decode(rest))
                     {
                         outcome = collector.handle(&self.verdict.view().roster, daemon, &message, body);
                     }
                 }
-                _ => {}
+                Reply::Output => {}
             }
         });
         outcome
@@ -218,7 +244,7 @@ impl Console {
             self.printer.wake();
         }
         while let Some((daemon, want)) = collector.poll_want() {
-            self.client.mesh.reply(daemon, |frame| Request::encode_output(&Message::Want(want), frame));
+            self.client.send(daemon, |frame| Request::encode_output(&Message::Want(want), frame));
         }
         Ok(())
     }
@@ -233,6 +259,7 @@ impl Console {
             }
             if let Some(farewell) = self.job.last_farewell() {
                 self.verdict.read(self.now, farewell);
+                self.sources.note_view();
             }
         }
         self.take_over();
@@ -252,7 +279,7 @@ impl Console {
     fn check_journal(&mut self, outcome: io::Result<()>) {
         let Err(cause) = outcome else { return };
         self.collector = None;
-        self.contacts.stop_collecting(&mut self.client.mesh);
+        self.hang_up();
         self.journal_has_failed = true;
         if self.now >= self.next_complaint {
             self.next_complaint = self.now + COMPLAIN_EVERY;
@@ -264,36 +291,36 @@ impl Console {
     }
 
     fn chores(&mut self, daemons_live: bool) -> Option<Ending> {
-        let (mesh, view) = (&mut self.client.mesh, self.verdict.view());
+        let (client, view) = (&mut self.client, self.verdict.view());
         self.narrator.tell(&view.events).iter().for_each(|line| self.printer.say(line));
-        self.contacts.follow(mesh, &view.roster);
+        self.sources.choose_routes(client, view, self.now);
+        self.contacts.follow(client, &view.roster, &self.news);
         if self.collector.is_some() {
-            self.contacts.collect(mesh, &view.roster);
+            self.sources.collect(client, self.now);
         }
 
         let all_gone = !daemons_live && self.contacts.all_refuse(&view.roster, &self.known);
         let ending = self.verdict.judge(self.now, all_gone);
         let view = self.verdict.view();
         match ending {
+            None if self.verdict.has_quorum(self.now) => {
+                self.contacts.probe(client, self.now);
+                None
+            }
             None => {
-                self.contacts.probe(
-                    mesh,
-                    self.now,
-                    self.verdict.has_quorum(self.now),
-                    &view.roster,
-                    &self.known,
-                );
+                self.contacts.search(client, self.now, &view.roster, &self.known);
                 None
             }
             Some(ending) if !ending.committed && self.collector.is_some() => Some(ending),
             Some(ending) => {
                 let quiet = self.now - *self.quiet_since.get_or_insert(self.now);
-                let is_awaited = |machine| quiet < LAST_DIAL || mesh.is_connected(machine);
+                let is_awaited = |machine| quiet < LAST_DIAL || client.mesh.is_connected(machine);
                 let (waiting, longest) = match self.collector {
-                    Some(_) => (self.contacts.awaited(view).any(is_awaited), LAST_OUTPUT),
+                    Some(_) => (self.sources.awaited(view).any(is_awaited), LAST_OUTPUT),
                     // The collector's lock is released when the journal is complete.
                     None => (!self.journal_has_failed, 2 * LAST_OUTPUT),
                 };
+                let waiting = waiting || self.news.is_pending(view);
                 (!waiting || quiet >= longest).then_some(ending)
             }
         }

@@ -8,9 +8,13 @@ use regrow_protocol::roster::Roster;
 use regrow_protocol::{Destination, Incarnation, Life, MachineId, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-/// How far a sender may run ahead of the console.
-const WINDOW: u64 = 1 << 20;
+/// How far a sender may run ahead of the console, at least and at most.
+const WINDOW: RangeInclusive<u64> = 1 << 10..=1 << 20;
+/// Output that is on its way fills relays and sockets. So this much is shared by all streams, in case
+/// they print, and as much again by those that have more waiting.
+const IN_FLIGHT: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId {
@@ -33,6 +37,9 @@ pub struct Streams {
     unsynced: BTreeSet<StreamId>,
     /// Streams whose senders are owed a want.
     owed: BTreeSet<StreamId>,
+    /// Streams that have been offered more than they have received, and up to where.
+    behind: BTreeMap<StreamId, u64>,
+    ranks: usize,
 }
 
 struct Stream {
@@ -65,10 +72,13 @@ impl Streams {
         body: &'a [u8],
     ) -> Option<(StreamId, Entry<'a>)> {
         match *message {
-            Message::Offer(Offer { from, to, base, sent, .. }) => {
+            Message::Offer(Offer { from, to, base, sent, released, .. }) => {
                 let id = self.admit(roster, daemon, from, to)?;
                 let gap = (base.position > self.received(id)).then_some(Entry::Gap(base));
                 gap.inspect(|&gap| self.apply(id, gap));
+                if released > self.received(id) {
+                    self.behind.insert(id, released);
+                }
                 let stream = self.stream(id);
                 stream.rewind = if sent > stream.received.position { Rewind::Due } else { Rewind::No };
                 self.owed.insert(id);
@@ -103,6 +113,10 @@ impl Streams {
             Entry::Gap(mark) => mark,
         };
         stream.rewind = Rewind::No;
+        let received = stream.received.position;
+        if self.behind.get(&id).is_some_and(|&offered| offered <= received) {
+            self.behind.remove(&id);
+        }
         self.unsynced.insert(id);
     }
 
@@ -129,10 +143,20 @@ impl Streams {
                 stream.rewind = Rewind::Asked;
             }
             let Stream { received, covered, .. } = *stream;
-            let limit = received.position.saturating_add(WINDOW);
+            let limit = self.limit(id, received.position);
             let of = Life { rank: id.rank, incarnation };
             return Some((daemon, Want { of, by: id.to, incarnation: 0, received, limit, covered, rewind }));
         }
+    }
+
+    /// The larger share is only for bytes that exist. What a stream has been allowed cannot be taken back.
+    fn limit(&self, id: StreamId, received: u64) -> u64 {
+        let with_share_of = |streams: usize| {
+            received.saturating_add((IN_FLIGHT / streams.max(1) as u64).clamp(*WINDOW.start(), *WINDOW.end()))
+        };
+        let offered =
+            self.behind.get(&id).map_or(0, |&offered| offered.min(with_share_of(self.behind.len())));
+        offered.max(with_share_of(2 * self.ranks))
     }
 
     /// The stream that `life` writes to, unless a later incarnation has been decided or heard from.
@@ -140,6 +164,7 @@ impl Streams {
         if matches!(to, Destination::Rank(_)) || roster.has_replaced(life) {
             return None;
         }
+        self.ranks = roster.ranks.len();
         let id = StreamId { rank: life.rank, to };
         let stream = self.stream(id);
         if stream.sender.is_some_and(|(latest, _)| latest > life.incarnation) {
@@ -162,6 +187,11 @@ mod tests {
     use regrow_protocol::ORIGIN;
     use regrow_protocol::message::Pressure;
     use regrow_protocol::roster::Placement;
+
+    fn placement(incarnation: Incarnation) -> Placement {
+        let machine = MachineId(incarnation.into());
+        Placement { machine, incarnation, sets: vec![], recovering: incarnation > 0, exit: None }
+    }
 
     /// Rank 0's stdout. Incarnation `i` speaks from machine `i`, and positions count from the origin.
     #[derive(Default)]
@@ -247,9 +277,7 @@ mod tests {
     #[test]
     fn an_incarnation_that_the_roster_has_replaced_is_ignored() {
         let mut script = Script::default();
-        let placement =
-            Placement { machine: MachineId(1), incarnation: 1, sets: vec![], recovering: true, exit: None };
-        script.roster.ranks.push(placement);
+        script.roster.ranks.push(placement(1));
         script.offer(0, b"", 0);
         script.payload(0, 0, b"late");
         assert_eq!((script.want(), script.journal.len()), (None, 0));
@@ -262,6 +290,23 @@ mod tests {
         script.payload(0, 5, b"kept\n");
         assert_eq!(script.journal, b"<gap>kept\n");
         assert_eq!(script.streams.poll_want().unwrap().1.received, Mark::START.after(b"gone\nkept\n"));
+    }
+
+    #[test]
+    fn a_large_job_has_little_on_its_way_and_a_lone_talker_a_whole_window() {
+        let (mut streams, mut roster) = (Streams::default(), Roster::default());
+        roster.ranks.resize(4096, placement(0));
+        let mut allowed_when_offered_by = |ranks: Rank| {
+            for rank in 0..ranks {
+                let (from, to, base) = (Life { rank, incarnation: 0 }, Destination::Stdout, Mark::START);
+                let offer =
+                    Offer { from, to, base, sent: ORIGIN, released: u64::MAX, pressure: Pressure::None };
+                streams.handle(&roster, MachineId(0), &Message::Offer(offer), &[]);
+            }
+            std::iter::from_fn(|| streams.poll_want()).map(|(_, want)| want.limit - ORIGIN).sum::<u64>()
+        };
+        assert_eq!(allowed_when_offered_by(1), *WINDOW.end());
+        assert_eq!(allowed_when_offered_by(4096), IN_FLIGHT);
     }
 
     proptest! {

@@ -5,7 +5,7 @@
 
 use crate::report::HALTED;
 use regrow_control::{Standing, View};
-use regrow_job::Farewell;
+use regrow_job::{Farewell, Headline};
 use regrow_protocol::Time;
 use regrow_protocol::roster::End;
 use std::time::Duration;
@@ -70,15 +70,22 @@ impl Verdict {
     }
 
     pub fn hear(&mut self, now: Time, view: View) {
+        self.hear_headline(now, &Headline::of(&view));
+        self.adopt(view);
+    }
+
+    pub fn hear_headline(&mut self, now: Time, headline: &Headline) {
         self.note_start(now);
         self.last_answer = Some(now);
-        if view.has_quorum {
+        if headline.has_quorum {
             self.last_quorum = Some(now);
         }
-        if let Standing::CutOff(end) = &view.standing {
-            self.note_lone_end(view.roster.version, end.clone());
+        if let Standing::CutOff(end) = &headline.standing {
+            self.note_lone_end(headline.version, end.clone());
         }
-        self.adopt(view);
+        if self.committed.is_none() {
+            self.committed.clone_from(&headline.end);
+        }
     }
 
     pub fn read(&mut self, now: Time, farewell: Farewell) {
@@ -137,7 +144,7 @@ impl Verdict {
         if self.committed.is_none() {
             self.committed.clone_from(&view.roster.end);
         }
-        if crate::survey::freshness(&view) >= crate::survey::freshness(&self.view) {
+        if Headline::of(&view).freshness() >= Headline::of(&self.view).freshness() {
             self.view = view;
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::sandbox::{Outcome, Sandbox};
 use regrow_control::{JobState, Standing, View};
-use regrow_job::{Farewell, JobDir, RankReport, Reply, Request};
+use regrow_job::{Farewell, Headline, JobDir, RankReport, Reply, Request};
 use regrow_protocol::message::{Message, Offer, Pressure, Want};
 use regrow_protocol::roster::{End, Machine, Placement, Roster};
 use regrow_protocol::{Destination, Life, MachineId, Mark, ORIGIN};
@@ -82,15 +82,14 @@ impl Daemon {
                 let Ok(Some(frame)) = connection.try_recv() else { continue };
                 let (request, rest) = Request::decode(frame).unwrap();
                 let picked = pick(&request, rest);
-                if matches!(request, Request::Status | Request::Watch) {
-                    connection.queue(|frame| {
-                        Reply::Status {
-                            view: view(&self.job, None),
-                            ranks: vec![],
-                            costs: Default::default(),
-                        }
-                        .encode(frame)
-                    });
+                let view = view(&self.job, None);
+                let reply = match request {
+                    Request::View => Some(Reply::View(view)),
+                    Request::Output => None,
+                    _ => Some(Reply::Headline(Headline::of(&view))),
+                };
+                if let Some(reply) = reply {
+                    connection.queue(|frame| reply.encode(frame));
                     let _ = connection.flush();
                 }
                 if let Some(picked) = picked {
@@ -104,7 +103,9 @@ impl Daemon {
 
     /// Waits for a new console, offers it `sent` bytes, and gives its answer.
     fn offer(&mut self, freed: &str, sent: u64) -> Want {
-        self.serve_until(|request, _| (*request == Request::Collect).then_some(()));
+        self.serve_until(|request, _| {
+            matches!(request, Request::Collect { insists: true, .. }).then_some(())
+        });
         let (base, sent) = (Mark::START.after(freed.as_bytes()), ORIGIN + sent);
         let offer = Offer {
             from: LIFE,

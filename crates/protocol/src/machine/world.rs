@@ -27,7 +27,8 @@ pub trait World {
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
 
-    /// Keeps output of an exited rank where a later console will look for it. Says whether it could.
+    /// Keeps output of an exited rank where a later console will look for it. Says whether it did,
+    /// which it need not while a console is at work.
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool;
 
     /// Puts a piece of a stream in a rank's inbox. After a refusal, report `RankEvent::InboxHasRoom`.

@@ -264,6 +264,11 @@ impl Mesh {
         self.peers.contains_key(&peer)
     }
 
+    /// How many descriptors it holds, for connections and for calls under way.
+    pub fn sockets(&self) -> usize {
+        self.slots.len()
+    }
+
     /// Bytes for `peer` that the kernel has not taken yet.
     pub fn queued(&self, peer: MachineId) -> usize {
         match self.peers.get(&peer) {

@@ -1,0 +1,135 @@
+//! Serves `regrow status`, `events` and `attach`.
+
+mod console;
+mod relay;
+
+pub use console::Console;
+pub use relay::send;
+
+use crate::courier::{costs, reports};
+use crate::site::{Site, Surroundings};
+use regrow_control::View;
+use regrow_job::{Arrival, Headline, Reply, Request, Route};
+use regrow_protocol::machine::{Machine, Peer};
+use regrow_protocol::message::Message;
+use regrow_protocol::{MachineId, Time};
+use regrow_wire::Mesh;
+use relay::Relay;
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+pub struct Clients {
+    pub mesh: Mesh,
+    watchers: BTreeSet<MachineId>,
+    relay: Relay,
+}
+
+impl Clients {
+    pub fn new(mesh: Mesh) -> Clients {
+        Clients { mesh, watchers: BTreeSet::new(), relay: Relay::default() }
+    }
+
+    pub fn serve(
+        &mut self,
+        machine: &mut Machine,
+        site: &mut Site,
+        peers: &mut Mesh,
+        view: &View,
+        now: Time,
+    ) {
+        self.mesh.receive(|clients, peer, frame| {
+            self.relay.hear(peer, &view.roster, now);
+            let (route, frame) = match Route::follow(frame, peer, site.me) {
+                Some(Arrival::Delivered(route, frame)) => (route, frame),
+                Some(Arrival::Passing { sender, next }) => {
+                    if !view.roster.machines.contains_key(&sender) {
+                        self.relay.note_request(peer, now);
+                    }
+                    return relay::pass(clients, &view.roster, next, |out| out.extend_from_slice(frame));
+                }
+                None => return,
+            };
+            let Some((request, rest)) = Request::decode(frame) else { return };
+            if request == Request::Watch {
+                self.watchers.insert(peer);
+            }
+            let world = &mut Surroundings { site, peers, clients };
+            if let Some(reply) = answer(request, rest, &route, machine, world, view, now) {
+                send(clients, &view.roster, &route.reversed(), |frame| reply.encode(frame));
+            }
+        });
+        // The client repeats what it still needs.
+        self.mesh.drain_failures().for_each(drop);
+    }
+
+    pub fn tick(&mut self, view: &View, now: Time) {
+        self.mesh.tick(Instant::now());
+        self.relay.tick(&mut self.mesh, &view.roster, now);
+    }
+
+    pub fn show(&mut self, me: MachineId, view: &View) {
+        self.relay.handle_view(me, view);
+        // After the end this daemon may be gone before it could be asked for the view.
+        let has_ended = view.roster.end.is_some();
+        let reply = if has_ended { Reply::View(view.clone()) } else { Reply::Headline(Headline::of(view)) };
+        self.watchers.retain(|&watcher| {
+            self.mesh.reply(watcher, |frame| reply.encode(frame));
+            !has_ended && self.mesh.is_connected(watcher)
+        });
+    }
+
+    /// Tells the console not to wait for this machine, which it cannot see leave if it is behind a relay.
+    pub fn say_goodbye(&mut self, console: &Console, view: &View) {
+        send(&mut self.mesh, &view.roster, &console.route, |frame| Reply::Goodbye.encode(frame));
+        self.mesh.flush();
+    }
+
+    pub fn is_needed_as_relay(&self, now: Time) -> bool {
+        self.relay.is_needed(&self.mesh, now)
+    }
+}
+
+fn answer(
+    request: Request,
+    rest: &[u8],
+    route: &Route,
+    machine: &mut Machine,
+    world: &mut Surroundings,
+    view: &View,
+    now: Time,
+) -> Option<Reply> {
+    let (client, site) = (route.sender(), &mut *world.site);
+    match request {
+        Request::Status => {
+            let (ranks, costs) = (reports(machine, site), costs(machine, site));
+            return Some(Reply::Status { ranks, costs, headline: Headline::of(view) });
+        }
+        Request::View => return Some(Reply::View(view.clone())),
+        Request::Headline | Request::Watch => {}
+        Request::Collect { term, insists } => {
+            let calling = Console { id: client, route: route.reversed(), term, heard: now };
+            let is_rival = |console: &Console| console.id != client && console.is_present(world.clients, now);
+            if insists || !site.console.as_ref().is_some_and(is_rival) {
+                let is_new = insists || site.console.as_ref().is_none_or(|last| !calling.continues(last));
+                site.console = Some(calling);
+                if is_new {
+                    machine.handle_new_console(now, world);
+                }
+            }
+        }
+        Request::Propose(proposal) => {
+            site.member.propose(proposal);
+            return None;
+        }
+        Request::Output => {
+            let console = site.console.as_mut().filter(|console| console.id == client)?;
+            console.heard = now;
+            if let Some((want @ Message::Want(_), _)) = Message::decode(rest) {
+                machine.handle_message(Peer::Console, &want, &[], now, world);
+            }
+            return None;
+        }
+        Request::Greeting => return None,
+    }
+    Some(Reply::Headline(Headline::of(view)))
+}
