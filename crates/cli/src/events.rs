@@ -1,7 +1,8 @@
-//! `regrow events`: the job's history, oldest first.
+//! `regrow events`: the job's history, oldest first. The text is condensed, and the JSON has every event.
 
 use crate::args::Question;
 use crate::report::{Result, answer, say};
+use crate::story;
 use crate::survey::Survey;
 use regrow_control::{Event, What};
 use regrow_job::JobDir;
@@ -30,7 +31,9 @@ pub fn events(question: &Question) -> Result<i32> {
     if question.json {
         answer(Value::from_iter(events.iter().map(flatten)));
     } else {
-        events.iter().for_each(|event| answer(format_args!("{}  {}", time(event), event.what)));
+        story::condense(&events)
+            .iter()
+            .for_each(|(event, line)| answer(format_args!("{}  {line}", time(event))));
     }
     Ok(0)
 }

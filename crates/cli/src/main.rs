@@ -21,6 +21,7 @@ mod report;
 mod run;
 mod signals;
 mod status;
+mod story;
 mod survey;
 
 use args::Command;

@@ -1,9 +1,9 @@
 //! Tells the job's events in a few lines for each failure, however many ranks it hit. Pure.
 
-use crate::report::spans;
+use crate::story::{self, ranks};
 use regrow_control::{Event, What};
 use regrow_protocol::Rank;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Narrator {
@@ -26,7 +26,11 @@ impl Narrator {
         let mut lines = Vec::new();
         for run in new.chunk_by(|a, b| is_failure(a) && is_failure(b)) {
             lines.extend(run.iter().filter_map(|event| self.line(event)));
-            lines.extend(restarts(run));
+            let (losses, restarts): (Vec<_>, Vec<_>) =
+                (run.iter().filter(|event| is_failure(event)).cloned())
+                    .partition(|event| matches!(event.what, What::MachineLost { .. }));
+            lines.extend(story::condense(&losses).into_iter().map(|(_, line)| line));
+            lines.extend((!restarts.is_empty()).then(|| story::restarts(restarts.iter())));
         }
         lines
     }
@@ -51,7 +55,7 @@ impl Narrator {
                 }),
             What::MachineLost { .. } => {
                 self.redundancy_lost = true;
-                Some(event.what.to_string())
+                None
             }
             What::RedundancyRestored { .. } => {
                 std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
@@ -63,29 +67,15 @@ impl Narrator {
     }
 }
 
-/// One line for each reason that ranks were restarted for.
-fn restarts(events: &[Event]) -> Vec<String> {
-    let mut by_reason: BTreeMap<&str, (BTreeSet<Rank>, BTreeSet<&str>)> = BTreeMap::new();
-    for event in events {
-        if let What::RankRestarted { rank, machine, reason, .. } = &event.what {
-            let (restarted, machines) = by_reason.entry(reason).or_default();
-            restarted.insert(*rank);
-            machines.insert(machine);
-        }
-    }
-    let line = |(reason, (restarted, machines)): (_, (_, BTreeSet<_>))| {
-        format!("restarting {} on {}: {reason}", ranks(&restarted), Vec::from_iter(machines).join(", "))
-    };
-    by_reason.into_iter().map(line).collect()
-}
-
-fn ranks(ranks: &BTreeSet<Rank>) -> String {
-    format!("rank{} {}", if ranks.len() == 1 { "" } else { "s" }, spans(ranks.iter().copied()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lost_rack_is_told_in_four_lines() {
+        let lines = Narrator::default().tell(&story::tests::loss_of(32));
+        assert_eq!(lines.len(), 4, "{lines:?}");
+    }
 
     #[test]
     fn a_lost_machine_is_told_once_and_in_four_lines() {
