@@ -25,6 +25,7 @@ pub struct Config {
     /// How long to wait for silent machines that the job cannot do without, before halting.
     pub wait_for_machines: Duration,
     /// How long after the latest founder's arrival the job starts without the others, if it can.
+    /// They get at least twice this from the start of the machine that decides.
     pub wait_for_founders: Duration,
     /// How long a machine must be silent to be declared lost.
     pub failure_timeout: Duration,
@@ -43,7 +44,7 @@ impl Config {
             contacts: Vec::new(),
             protected: true,
             wait_for_machines: Duration::from_secs(300),
-            wait_for_founders: Duration::from_secs(15),
+            wait_for_founders: Duration::from_secs(17),
             failure_timeout: Duration::from_secs(3),
         }
     }

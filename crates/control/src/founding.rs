@@ -29,6 +29,8 @@ pub(crate) struct Founding {
     arrivals: BTreeMap<String, (MachineId, Machine)>,
     /// Ticks since a new founder arrived.
     quiet: u64,
+    /// Ticks since this machine started.
+    age: u64,
     pub under_way: bool,
 }
 
@@ -44,7 +46,7 @@ impl Founding {
         let founders = config.founders.iter().map(|founder| (founder, founder.rack.as_str())).collect();
         let vote = |founder: &Founder| Vote { founder: founder.clone(), holder: None, silence: 0 };
         let votes = spread(founders, voters_for(config.k)).into_iter().map(vote).collect();
-        let mut founding = Founding { votes, arrivals: BTreeMap::new(), quiet: 0, under_way: false };
+        let mut founding = Founding { votes, arrivals: BTreeMap::new(), quiet: 0, age: 0, under_way: false };
         founding.arrive(config, config.id, config.machine.clone(), config.first_life);
         founding
     }
@@ -87,6 +89,7 @@ impl Founding {
 
     pub fn tick(&mut self) {
         self.quiet += 1;
+        self.age += 1;
         self.votes.iter_mut().for_each(|vote| vote.silence += 1);
     }
 
@@ -118,7 +121,11 @@ impl Founding {
         if absent == 0 {
             return 0;
         }
-        let short = pace::ticks(config, config.wait_for_founders.min(config.wait_for_machines));
+        let wait = |times: u32| {
+            pace::ticks(config, (config.wait_for_founders * times).min(config.wait_for_machines))
+        };
+        // A straggler gets as long as any scheduler takes, however promptly all the others came.
+        let short = wait(1).max(wait(2).saturating_sub(self.age - self.quiet));
         if self.quiet < short {
             return short;
         }

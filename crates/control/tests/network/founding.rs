@@ -42,6 +42,16 @@ fn a_slow_scheduler_is_waited_for() {
 }
 
 #[test]
+fn a_lone_founder_that_comes_half_a_minute_after_the_rest_keeps_its_ranks() {
+    let mut cluster = Cluster::new(0, 12, 1, 3);
+    cluster.boot_all(0..11);
+    cluster.run(30 * SECOND);
+    cluster.boot(11);
+    cluster.until_whole();
+    assert_eq!(cluster.view().events[0].what, What::Started { ranks: 48, machines: 12 });
+}
+
+#[test]
 fn any_two_machines_may_die_or_restart_at_any_moment_of_the_start() {
     for_seeds(200, |seed| {
         let mut cluster = Cluster::new(seed, 7, 1 + seed as usize % 4, 3);
