@@ -1,6 +1,7 @@
 //! Each line that a rank prints appears exactly once, whole, and in that rank's order.
 
 use regrow_tests::{Job, Outcome, Program};
+use std::time::Duration;
 
 const RANKS: usize = 12;
 const LINES: usize = 3000;
@@ -11,7 +12,11 @@ fn chatter() -> Job {
 }
 
 fn assert_each_line_once(outcome: &Outcome) {
-    for rank in 0..RANKS {
+    assert_lines(outcome, RANKS, LINES);
+}
+
+fn assert_lines(outcome: &Outcome, ranks: usize, lines: usize) {
+    for rank in 0..ranks {
         for (number, line) in outcome.lines_of(rank).into_iter().enumerate() {
             assert_eq!(line, format!("line {number}"), "in the stdout of rank {rank}");
         }
@@ -19,13 +24,13 @@ fn assert_each_line_once(outcome: &Outcome) {
         let remarks = outcome.stderr.lines().filter_map(|line| line.strip_prefix(&start)?.parse().ok());
         assert_eq!(
             remarks.collect::<Vec<usize>>(),
-            Vec::from_iter(0..LINES / 100),
+            Vec::from_iter(0..lines / 100),
             "the stderr of rank {rank}"
         );
         // There is one more after `MPI_Finalize`.
-        assert_eq!(outcome.lines_of(rank).len(), LINES + 1, "the lines of rank {rank}");
+        assert_eq!(outcome.lines_of(rank).len(), lines + 1, "the lines of rank {rank}");
     }
-    assert_eq!(outcome.stdout.lines().count(), RANKS * (LINES + 1), "stdout has lines that no rank printed");
+    assert_eq!(outcome.stdout.lines().count(), ranks * (lines + 1), "stdout has lines that no rank printed");
 }
 
 #[test]
@@ -47,4 +52,24 @@ fn when_a_silent_machine_wakes_after_being_replaced() {
     job.wait_for_checkpoints(1).pause_machine("m3").wait_for_recovery();
     job.resume_machines();
     assert_each_line_once(&job.finish());
+}
+
+/// More than 16 machines, so that the console and `status` reach some of them through others.
+#[test]
+fn through_relays_when_a_rack_is_killed() {
+    let mut job = Job::run("-n 24 --machines 24 --racks 4 --spares 4", &Program::new("chatter.c", "1000"));
+    job.wait_for_line("rank 23 line 0").kill_machines(&["m6", "m7", "m8", "m9", "m10", "m11", "m25"]);
+    let outcome = job.finish();
+    assert_lines(&outcome, 24, 1000);
+    let events = outcome.regrow("events job");
+    assert!(events.lines().count() < 3 * 6, "fewer than three lines for each restarted rank:\n{events}");
+}
+
+/// What a daemon leaves in its own copy of the job directory, this console would never see.
+#[test]
+fn when_ranks_exit_while_a_console_with_its_own_directory_is_behind() {
+    let mut job = Job::init("-n 3 --machines 5", &Program::new("chatter.c", "200"));
+    job.attach_to_copy().start_nodes(5).wait_for_line("rank 0 line 0");
+    job.pause_console_for(Duration::from_secs(4));
+    assert_lines(&job.finish(), 3, 200);
 }

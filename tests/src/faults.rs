@@ -77,6 +77,15 @@ impl Job {
         self
     }
 
+    pub fn pause_console_for(&mut self, pause: Duration) -> &mut Job {
+        let pid = self.console.as_ref().expect("a console is attached").id();
+        let console = Process::find(pid).expect("it has not been waited for");
+        console.signal(Signal::STOP);
+        std::thread::sleep(pause);
+        console.signal(Signal::CONT);
+        self
+    }
+
     pub fn resume_machines(&mut self) -> &mut Job {
         for process in std::mem::take(&mut self.paused) {
             process.signal(Signal::CONT);

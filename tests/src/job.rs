@@ -104,6 +104,13 @@ impl Job {
         self
     }
 
+    /// The same from a copy of the job's directory, as where there is no shared file system.
+    pub fn attach_to_copy(&mut self) -> &mut Job {
+        succeed(Command::new("cp").arg("-a").args([self.path("job"), self.path("copy")]));
+        self.console = Some(self.workspace.spawn("console", &mut self.workspace.regrow("attach copy")));
+        self
+    }
+
     pub fn stdout(&self) -> String {
         self.workspace.read("console.out")
     }

@@ -172,13 +172,14 @@ impl Survey {
         }
     }
 
-    /// Lost machines are not waited for, if it is a quorum that says which they are.
+    /// Lost machines and suspects are not waited for, if it is a quorum that says which they are.
     fn is_complete(&self, known: usize) -> bool {
         let machines = &self.view.roster.machines;
         if machines.is_empty() {
             return self.answered.len() + self.failed.len() >= known;
         }
-        let mut awaited = machines.iter().filter(|(_, machine)| !(machine.lost && self.view.has_quorum));
+        let is_excused = |id| self.view.roster.is_lost(id) || self.view.suspects.contains(&id);
+        let mut awaited = machines.iter().filter(|&(&id, _)| !(self.view.has_quorum && is_excused(id)));
         awaited
             .all(|(id, machine)| self.answered.contains_key(id) || self.failed.contains_key(&machine.address))
     }
