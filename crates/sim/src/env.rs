@@ -3,6 +3,7 @@
 use crate::agenda::Agenda;
 use crate::checkers::{Checkers, Fact};
 use crate::dice::Dice;
+use crate::meter::Meter;
 use crate::network::{Network, Node, node};
 use crate::{Bug, Moment, Scenario, consensus, console, daemon, faults};
 use regrow_protocol::machine::Peer;
@@ -41,6 +42,7 @@ pub struct Env {
     pub agenda: Agenda<Event>,
     pub network: Network,
     pub checkers: Checkers,
+    pub meter: Option<Meter>,
     pub censor: Option<Censor>,
     /// A machine that a story keeps from hearing of rosters.
     pub uninformed: Option<Node>,
@@ -69,8 +71,9 @@ impl Env {
             now: Time::ZERO,
             dice: Dice::new(!scenario.seed),
             agenda: Agenda::new(),
-            network: Network::new(scenario.weather, scenario.latency),
+            network: Network::new(&scenario),
             checkers: Checkers::new(&scenario),
+            meter: None,
             censor: None,
             uninformed: None,
             ambush: None,
@@ -121,6 +124,9 @@ impl Env {
         if let Some(forged) = self.scenario.bug.and_then(|bug| bug.tamper(&mut packet)) {
             self.arrive(self.now, forged);
         }
+        if let Some(meter) = &mut self.meter {
+            meter.count_packet(&packet);
+        }
         if self.censor.as_ref().is_some_and(|censor| censor(from, to, &packet.message)) {
             return;
         }
@@ -131,6 +137,18 @@ impl Env {
         if let Some(at) = first {
             self.arrive(at, packet);
         }
+    }
+
+    /// How long a checkpoint of this size takes from one machine to another's disk or memory.
+    pub fn carry(&mut self, from: Node, to: Node, bytes: u64) -> Duration {
+        let delay = self.dice.up_to(self.scenario.transfer);
+        if from == to {
+            return delay;
+        }
+        if let Some(meter) = &mut self.meter {
+            meter.count_checkpoint(from, to, bytes);
+        }
+        delay + self.network.carry(from, to, bytes, self.now, &mut self.dice)
     }
 
     fn arrive(&mut self, at: Time, packet: Packet) {

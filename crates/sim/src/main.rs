@@ -1,6 +1,7 @@
 //! Runs seeds of the simulator, and exits with 1 if any breaks a promise.
 
 use clap::Parser;
+use regrow_sim::scale::Trial;
 use regrow_sim::{Bug, Focus, Scenario, sweep};
 use std::ops::Range;
 use std::process::ExitCode;
@@ -10,7 +11,10 @@ const VIOLATIONS_SHOWN: usize = 40;
 
 /// Simulates Regrow jobs under faults, and checks every promise.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The seeds to run, as FIRST..END
     #[arg(long, default_value = "0..10000", value_parser = parse_range)]
     seeds: Range<u64>,
@@ -30,13 +34,23 @@ struct Arguments {
     bug: Option<Bug>,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run one large halo exchange through a loss, and count what it costs the busiest machine
+    Scale(Trial),
+}
+
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
     let ends = text.split_once("..").and_then(|(first, end)| first.parse().ok().zip(end.parse().ok()));
     ends.map(|(first, end)| first..end).ok_or_else(|| "write it like 0..1000".to_string())
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, seed, trace, jobs, focus, bug } = Arguments::parse();
+    let Arguments { command, seeds, seed, trace, jobs, focus, bug } = Arguments::parse();
+    if let Some(Command::Scale(trial)) = command {
+        let figures = trial.run().inspect(|figures| print!("{figures}"));
+        return figures.inspect_err(|why| println!("{why}")).map_or(ExitCode::FAILURE, |_| ExitCode::SUCCESS);
+    }
     let jobs = jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let started = Instant::now();
     let summary = sweep(seed.map_or(seeds, |seed| seed..seed + 1), jobs, |seed| {

@@ -1,13 +1,18 @@
 //! What lies between machines: how long a packet takes, and whether it arrives.
 
+use crate::Scenario;
 use crate::dice::Dice;
 use regrow_protocol::machine::Peer;
 use regrow_protocol::{MachineId, Time};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Counts daemons in the order of their start. It is also the low bits of a daemon's id.
 pub type Node = usize;
+
+/// A path goes cold once it has carried nothing for this long.
+const WARM_FOR: Duration = Duration::from_secs(30);
 
 pub const NODE_BITS: u32 = 12;
 
@@ -64,27 +69,37 @@ pub struct Site {
     pub console: Option<Time>,
     /// The latest arrival on each connection from here, which later packets usually follow.
     last_arrival: BTreeMap<Peer, Time>,
+    /// When the latest packet for each machine left, or will.
+    last_departure: BTreeMap<Node, Time>,
+    /// Until when checkpoints fill its link, outwards and inwards.
+    busy: [Time; 2],
 }
 
 pub struct Network {
     pub weather: Weather,
     latency: Duration,
+    cold_path: Duration,
+    bandwidth: Option<u64>,
     pub sites: Vec<Site>,
+    /// The latest daemon to have had each address.
+    pub addresses: BTreeMap<SocketAddr, Node>,
 }
 
 impl Network {
-    pub fn new(weather: Weather, latency: Duration) -> Network {
-        Network { weather, latency, sites: Vec::new() }
+    pub fn new(&Scenario { weather, latency, cold_path, bandwidth, .. }: &Scenario) -> Network {
+        Network { weather, latency, cold_path, bandwidth, sites: Vec::new(), addresses: BTreeMap::new() }
     }
 
-    pub fn add_site(&mut self) -> Node {
-        let last_arrival = BTreeMap::new();
+    pub fn add_site(&mut self, address: SocketAddr) -> Node {
+        self.addresses.insert(address, self.sites.len());
         self.sites.push(Site {
             health: Health::Up,
             cut: None,
             reset: Time::ZERO,
             console: None,
-            last_arrival,
+            last_arrival: BTreeMap::new(),
+            last_departure: BTreeMap::new(),
+            busy: [Time::ZERO; 2],
         });
         self.sites.len() - 1
     }
@@ -108,6 +123,30 @@ impl Network {
         from == to || !(blocks(from, Cut::Mute) || blocks(to, Cut::Deaf))
     }
 
+    /// How long a packet waits for its path to be set up.
+    pub fn warm_up(&mut self, from: Node, to: Node, now: Time, dice: &mut Dice) -> Duration {
+        if self.cold_path.is_zero() {
+            return Duration::ZERO;
+        }
+        let departures = &mut self.sites[from].last_departure;
+        let warm = departures.get(&to).filter(|&&last| now < last + WARM_FOR);
+        let departure = warm.map_or_else(|| now + dice.up_to(self.cold_path), |&last| last.max(now));
+        departures.insert(to, departure);
+        departure - now
+    }
+
+    /// How long a checkpoint takes. It waits for those before it, at both ends.
+    pub fn carry(&mut self, from: Node, to: Node, bytes: u64, now: Time, dice: &mut Dice) -> Duration {
+        let start = now + self.warm_up(from, to, now, dice);
+        let Some(bandwidth) = self.bandwidth else { return start - now };
+        let [sent, received] = [(from, 0), (to, 1)].map(|(node, way)| {
+            let busy = &mut self.sites[node].busy[way];
+            *busy = start.max(*busy) + Duration::from_micros(bytes * 1_000_000 / bandwidth);
+            *busy
+        });
+        sent.max(received) - now
+    }
+
     /// When the copies of a packet arrive. There may be none.
     pub fn arrivals(&mut self, from: Peer, to: Peer, now: Time, dice: &mut Dice) -> [Option<Time>; 2] {
         if from == to {
@@ -115,6 +154,9 @@ impl Network {
         }
         let Weather { lost, repeated, overtaken, delayed } = self.weather;
         let mut at = now + self.latency + dice.up_to(self.latency);
+        if let (Some(from), Some(to)) = (end(from), end(to)) {
+            at += self.warm_up(from, to, now, dice);
+        }
         if dice.percent(delayed) {
             at += dice.millis(5, 3000);
         } else if dice.percent(overtaken) {
@@ -142,7 +184,7 @@ impl Network {
     }
 }
 
-fn end(peer: Peer) -> Option<Node> {
+pub fn end(peer: Peer) -> Option<Node> {
     match peer {
         Peer::Machine(id) => Some(node(id)),
         Peer::Console => None,

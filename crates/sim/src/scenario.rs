@@ -14,10 +14,11 @@ pub struct Scenario {
     /// k.
     pub replicas: usize,
     pub protected: bool,
-    /// The last `spares` of them start with no ranks. Machine `i` is in rack `i % racks`.
+    /// The last `spares` of them start with no ranks.
     pub machines: usize,
     pub spares: usize,
     pub racks: usize,
+    pub layout: Layout,
     /// The first machine computes other bits than the rest, so nothing can stand in for it.
     pub odd_platform: bool,
     /// The percentage of dead machines for which another daemon comes.
@@ -41,6 +42,11 @@ pub struct Scenario {
     pub round: Duration,
     /// The longest that a checkpoint takes to reach a healthy disk.
     pub transfer: Duration,
+    pub image_len: u64,
+    /// The bytes of checkpoints that a machine can send in a second, and as many can it receive.
+    pub bandwidth: Option<u64>,
+    /// The longest that a packet is held up if its machine has not sent to that peer for half a minute.
+    pub cold_path: Duration,
     /// The longest that the modelled consensus takes to decide, and again to spread the news.
     pub deliberation: Duration,
     /// The percentage of rosters that take up to seconds longer still to reach a machine.
@@ -53,6 +59,17 @@ pub struct Scenario {
     pub faults: Vec<(Trigger, Fault)>,
     pub bug: Option<Bug>,
     pub trace: bool,
+}
+
+/// Which machines share a rack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Layout {
+    /// Machine `i` is in rack `i % racks`
+    Dealt,
+    /// Each rack has a block of neighbouring machines, and the spares are dealt over the racks
+    Blocks,
+    /// Likewise, but the spares have a rack of their own
+    SpareRack,
 }
 
 /// What every run must have, where a seed would leave it to chance.
@@ -83,6 +100,7 @@ impl Scenario {
             machines: workload.ops.len() + spares,
             spares,
             racks: 1,
+            layout: Layout::Dealt,
             odd_platform: false,
             replaced: 0,
             real_control: false,
@@ -97,6 +115,9 @@ impl Scenario {
             reaction: Duration::from_micros(10),
             round: Duration::ZERO,
             transfer: Duration::from_millis(2),
+            image_len: 1000,
+            bandwidth: None,
+            cold_path: Duration::ZERO,
             deliberation: Duration::from_millis(2),
             stale_rosters: 0,
             clock_skew: Duration::ZERO,
@@ -210,7 +231,13 @@ impl Scenario {
     }
 
     pub(crate) fn founders(&self) -> Vec<Founder> {
-        (0..self.machines).map(|slot| self.founder(slot, slot % self.racks)).collect()
+        let workers = self.machines - self.spares;
+        let rack = |slot| match self.layout {
+            Layout::Blocks | Layout::SpareRack if slot < workers => slot * self.racks / workers,
+            Layout::SpareRack => self.racks,
+            Layout::Dealt | Layout::Blocks => slot % self.racks,
+        };
+        (0..self.machines).map(|slot| self.founder(slot, rack(slot))).collect()
     }
 
     /// The machine in a slot. Slots beyond the founders' are for those that join.

@@ -17,8 +17,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const INSPECTION: Duration = Duration::from_millis(250);
-/// Catches a storm of messages in which time hardly passes.
+/// Catches a storm of messages in which time hardly passes. It is for each `FEW_RANKS` of the job.
 const MOST_EVENTS: u64 = 30_000_000;
+const FEW_RANKS: u32 = 64;
 
 pub struct Sim {
     pub(crate) env: Env,
@@ -108,8 +109,8 @@ impl Sim {
         let (at, event) = self.env.agenda.pop().expect("an inspection is always due");
         self.env.now = at;
         self.events += 1;
-        if self.events == MOST_EVENTS {
-            let what = format!("the job is still busy after {MOST_EVENTS} events");
+        if self.events == MOST_EVENTS * u64::from(self.env.scenario.workload.ranks().div_ceil(FEW_RANKS)) {
+            let what = format!("the job is still busy after {} events", self.events);
             self.env.checkers.violation = Some(Violation { promise: Promise::NeverHangs, what });
         }
         match event {
@@ -164,7 +165,7 @@ impl Sim {
 
     fn boot(&mut self, description: roster::Machine, first_life: bool) -> Node {
         let env = &mut self.env;
-        let node = env.network.add_site();
+        let node = env.network.add_site(description.address);
         // Ids order machines at random, as real ones do.
         let id = MachineId((env.dice.between(1, 255) << NODE_BITS | node) as u64);
         trace!(env, "{id:?} boots as {} in {}", description.name, description.rack);
@@ -200,7 +201,7 @@ impl Sim {
                 self.propose(from, proposal);
             }
             consensus::Event::Datagram { from, to, bytes } => {
-                let to = self.daemons.iter().rposition(|daemon| daemon.description.address == to);
+                let to = self.env.network.addresses.get(&to).copied();
                 if let Some(to) = to.filter(|_| self.env.network.reaches(Some(from), to, Plane::Control)) {
                     self.tell_member(to, member::Event::Message(bytes));
                 }
@@ -247,10 +248,11 @@ impl Sim {
         let member = self.daemons[node].member.as_ref().expect("only a member has a view");
         let (ledger, best) = (member.control.ledger(), self.ledger().expect("every member has a ledger"));
         let (version, best_version) = (ledger.roster().version, best.roster().version);
-        for event in ledger.events().iter().skip_while(|event| event.number <= self.narrated) {
+        let events = ledger.events();
+        for event in &events[events.partition_point(|event| event.number <= self.narrated)..] {
             trace!(self.env, "decided: {}", event.what);
         }
-        self.narrated = self.narrated.max(ledger.events().last().map_or(0, |event| event.number));
+        self.narrated = self.narrated.max(events.last().map_or(0, |event| event.number));
         if member.control.is_leader() {
             trace!(self.env, "{:?} leads {:?}", self.daemons[node].here.id, ledger.voting_machines());
         }

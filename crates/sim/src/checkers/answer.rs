@@ -9,6 +9,9 @@ use regrow_protocol::Rank;
 use regrow_protocol::roster::End;
 use std::collections::{BTreeMap, VecDeque};
 
+/// What was sent to one rank, by source.
+type Mail = BTreeMap<Rank, VecDeque<Letter>>;
+
 #[derive(Default)]
 pub struct Answer {
     records: BTreeMap<Rank, Record>,
@@ -27,7 +30,9 @@ impl Answer {
             }
             Fact::Ended(Some(End { code: 0, .. })) => {
                 ensure!(self.records.len() == workload.ops.len(), "the job finished before all ranks had");
-                self.records.iter().try_for_each(|(&rank, record)| self.check_mail(rank, record))?;
+                for ((&rank, record), unread) in self.records.iter().zip(self.mail()) {
+                    check_mail(rank, record, unread)?;
+                }
                 if !workload.sensitive && !common.diverges {
                     for ((rank, record), expected) in self.records.iter().zip(failure_free(workload)) {
                         ensure!(
@@ -42,35 +47,35 @@ impl Answer {
         Ok(())
     }
 
-    /// Each receive, in the order of posting, must have got its source's first remaining message that fits.
-    fn check_mail(&self, rank: Rank, record: &Record) -> Verdict {
-        let mut unread: Vec<VecDeque<Letter>> = (self.records.iter())
-            .map(|(&peer, sender)| {
-                sender
-                    .sent
-                    .iter()
-                    .filter(|sent| sent.peer == rank)
-                    .map(|&sent| Letter { peer, ..sent })
-                    .collect()
-            })
-            .collect();
-        for &(pattern, received) in &record.receives {
-            let (source, got) = match received {
-                Received::Cancelled => continue,
-                Received::Unseen => (pattern.source.expect("only named receives are forgotten"), None),
-                Received::Letter(letter) => (letter.peer, Some(letter)),
-            };
-            let fits =
-                |sent: &Letter| sent.context == pattern.context && pattern.tag.is_none_or(|t| t == sent.tag);
-            let queue = &mut unread[source as usize];
-            let due = queue.iter().position(fits).and_then(|index| queue.remove(index));
-            ensure!(
-                due.is_some() && got.is_none_or(|_| got == due) && pattern.source.is_none_or(|s| s == source),
-                "rank {rank} asked for {pattern:?}, and got {got:?} when {due:?} was due"
-            );
+    fn mail(&self) -> Vec<Mail> {
+        let mut mail = vec![Mail::new(); self.records.len()];
+        for (&peer, sender) in &self.records {
+            for &sent in &sender.sent {
+                mail[sent.peer as usize].entry(peer).or_default().push_back(Letter { peer, ..sent });
+            }
         }
-        let lost = unread.iter().flatten().next();
-        ensure!(lost.is_none(), "rank {rank} never got {lost:?}");
-        Ok(())
+        mail
     }
+}
+
+/// Each receive, in the order of posting, must have got its source's first remaining message that fits.
+fn check_mail(rank: Rank, record: &Record, mut unread: Mail) -> Verdict {
+    for &(pattern, received) in &record.receives {
+        let (source, got) = match received {
+            Received::Cancelled => continue,
+            Received::Unseen => (pattern.source.expect("only named receives are forgotten"), None),
+            Received::Letter(letter) => (letter.peer, Some(letter)),
+        };
+        let fits =
+            |sent: &Letter| sent.context == pattern.context && pattern.tag.is_none_or(|t| t == sent.tag);
+        let queue = unread.entry(source).or_default();
+        let due = queue.iter().position(fits).and_then(|index| queue.remove(index));
+        ensure!(
+            due.is_some() && got.is_none_or(|_| got == due) && pattern.source.is_none_or(|s| s == source),
+            "rank {rank} asked for {pattern:?}, and got {got:?} when {due:?} was due"
+        );
+    }
+    let lost = unread.values().flatten().next();
+    ensure!(lost.is_none(), "rank {rank} never got {lost:?}");
+    Ok(())
 }

@@ -6,29 +6,30 @@
 //! A provisional checkpoint counts for nothing until its very round is committed. By then it must be
 //! on k disks.
 
-use super::{Common, Fact, Verdict, ensure};
+use super::{Common, Fact, Taken, Verdict, ensure};
 use regrow_protocol::{Basis, CheckpointId, Destination, MachineId, ORIGIN, Rank, Round};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Durable {
     /// How much of each source's stream each checkpoint contains, and the disks that it has reached.
-    checkpoints: BTreeMap<CheckpointId, (Vec<u64>, BTreeSet<MachineId>)>,
+    checkpoints: BTreeMap<CheckpointId, (Option<Taken>, BTreeSet<MachineId>)>,
     /// The provisional checkpoints of each round that has not been committed.
     provisional: BTreeMap<Round, Vec<CheckpointId>>,
     covered: BTreeMap<(Rank, Destination), u64>,
-    freed: BTreeMap<(Rank, Destination), u64>,
+    /// The ranks whose last checkpoint is durable. They need nothing more from anybody.
+    finished: BTreeSet<Destination>,
+    freed: BTreeMap<Destination, Taken>,
 }
 
 impl Durable {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             Fact::Pinned { id, taken } => {
-                let taken = taken.map_or_else(|| vec![u64::MAX; common.incarnations.len()], <[u64]>::to_vec);
-                self.checkpoints.insert(id, (taken, BTreeSet::new()));
+                self.checkpoints.insert(id, (taken.cloned(), BTreeSet::new()));
             }
             Fact::Repinned { id, taken } => {
-                self.checkpoints.insert(id, (taken.to_vec(), BTreeSet::new()));
+                self.checkpoints.insert(id, (Some(taken.clone()), BTreeSet::new()));
                 if let Basis::Provisional(round) = id.basis {
                     self.provisional.entry(round).or_default().push(id);
                 }
@@ -52,10 +53,9 @@ impl Durable {
             Fact::Freed { rank, to, end } => self.free(rank, to, end)?,
             Fact::Started { life, taken, tails, .. } => {
                 tails.iter().try_for_each(|tail| self.free(life.rank, tail.stream, tail.base.position))?;
-                for (source, &has) in (0..).zip(taken.filter(|_| common.is_current(life)).unwrap_or_default())
-                {
-                    let freed =
-                        self.freed.get(&(source, Destination::Rank(life.rank))).map_or(ORIGIN, |&end| end);
+                let Some(taken) = taken.filter(|_| common.is_current(life)) else { return Ok(()) };
+                for (source, &freed) in self.freed.get(&Destination::Rank(life.rank)).into_iter().flatten() {
+                    let has = taken.get(source).map_or(ORIGIN, |&end| end);
                     ensure!(
                         has >= freed,
                         "{life:?} needs rank {source}'s bytes from {has}, freed up to {freed}"
@@ -68,7 +68,11 @@ impl Durable {
     }
 
     fn cover(&mut self, id: CheckpointId) {
-        for (source, &end) in (0..).zip(&self.checkpoints[&id].0) {
+        let Some(taken) = &self.checkpoints[&id].0 else {
+            self.finished.insert(Destination::Rank(id.rank));
+            return;
+        };
+        for (&source, &end) in taken {
             let covered = self.covered.entry((source, Destination::Rank(id.rank))).or_default();
             *covered = end.max(*covered);
         }
@@ -77,10 +81,10 @@ impl Durable {
     fn free(&mut self, rank: Rank, to: Destination, end: u64) -> Verdict {
         let covered = self.covered.get(&(rank, to)).map_or(ORIGIN, |&end| end);
         ensure!(
-            end <= covered,
+            end <= covered || self.finished.contains(&to),
             "rank {rank} dropped its bytes for {to:?} up to {end}, durable up to {covered}"
         );
-        let freed = self.freed.entry((rank, to)).or_default();
+        let freed = self.freed.entry(to).or_default().entry(rank).or_default();
         *freed = end.max(*freed);
         Ok(())
     }

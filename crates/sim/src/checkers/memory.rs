@@ -5,7 +5,7 @@
 
 use super::{Common, Fact, Survey, Verdict, ensure};
 use regrow_protocol::{Destination, ORIGIN, Rank};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 /// The bookkeeping for one rank, and for one stream, in bytes.
@@ -16,6 +16,8 @@ const PER_STREAM: usize = 400;
 pub struct Memory {
     /// How far any incarnation of a receiver has had each source's stream in its inbox.
     delivered: BTreeMap<(Rank, Rank), u64>,
+    /// What comes for a rank that has ended is dropped at once.
+    closed: BTreeSet<Rank>,
 }
 
 impl Memory {
@@ -25,12 +27,8 @@ impl Memory {
                 let delivered = self.delivered.entry((source, life.rank)).or_default();
                 *delivered = end.max(*delivered);
             }
-            // What comes for a rank that has ended is dropped at once.
-            Fact::Closed(rank) => {
-                self.delivered
-                    .extend((0..common.incarnations.len() as Rank).map(|from| ((from, rank), u64::MAX)));
-            }
-            Fact::Shipped { life, to: Destination::Rank(to), at, bytes } => {
+            Fact::Closed(rank) => drop(self.closed.insert(rank)),
+            Fact::Shipped { life, to: Destination::Rank(to), at, bytes } if !self.closed.contains(&to) => {
                 let delivered = self.delivered.get(&(life.rank, to)).map_or(ORIGIN, |&end| end);
                 let ahead = (at + bytes.len() as u64).saturating_sub(delivered);
                 ensure!(

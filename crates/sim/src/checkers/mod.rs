@@ -62,7 +62,10 @@ pub struct Violation {
     pub what: String,
 }
 
-/// Something that happened. `taken` is by source, and `None` if the rank has exited and needs nothing more.
+/// How far a rank has taken the stream of each source that it has heard from.
+pub type Taken = BTreeMap<Rank, u64>;
+
+/// Something that happened. `taken` is `None` if the rank has exited and needs nothing more.
 #[derive(Debug)]
 pub enum Fact<'a> {
     Decided(&'a Roster),
@@ -79,7 +82,7 @@ pub enum Fact<'a> {
         life: Life,
         at: u64,
         receipts: &'a [u8],
-        taken: Option<&'a [u64]>,
+        taken: Option<&'a Taken>,
         tails: &'a [Tail],
     },
     NewGround(Life),
@@ -130,12 +133,12 @@ pub enum Fact<'a> {
     },
     Pinned {
         id: CheckpointId,
-        taken: Option<&'a [u64]>,
+        taken: Option<&'a Taken>,
     },
     /// The capture that is pinned has been given another id.
     Repinned {
         id: CheckpointId,
-        taken: &'a [u64],
+        taken: &'a Taken,
     },
     Deposited(CheckpointId),
     Stored {
@@ -172,7 +175,7 @@ pub struct Survey<'a> {
     pub roster: &'a Roster,
     pub can_lose: usize,
     pub should_lose: usize,
-    /// Each machine that is up, with the size of its protocol state, and the checkpoints on its disk.
+    /// Each machine that is up, with the size of its protocol state, and its checkpoints in order.
     pub machines: Vec<(MachineId, usize, Vec<CheckpointId>)>,
 }
 
@@ -182,6 +185,7 @@ struct Common {
     scenario: Scenario,
     /// The latest that has been decided for each rank.
     incarnations: Vec<Incarnation>,
+    version: u64,
     is_beyond_limits: bool,
     /// The program depends on something unrecorded, so its incarnations need not agree.
     diverges: bool,
@@ -225,6 +229,7 @@ impl Checkers {
             now: Time::ZERO,
             scenario: scenario.clone(),
             incarnations: vec![0; scenario.workload.ops.len()],
+            version: 0,
             is_beyond_limits: false,
             diverges: scenario.workload.contains(|&op| op == crate::workload::Op::Diverge),
         };
@@ -250,7 +255,8 @@ impl Checkers {
     pub fn observe(&mut self, now: Time, fact: &Fact) {
         self.common.now = now;
         match fact {
-            Fact::Decided(roster) => {
+            Fact::Decided(roster) if roster.version > self.common.version => {
+                self.common.version = roster.version;
                 for (latest, placement) in self.common.incarnations.iter_mut().zip(&roster.ranks) {
                     *latest = placement.incarnation.max(*latest);
                 }

@@ -81,7 +81,8 @@ impl Redundancy {
             );
             if let Some(least) = self.checkpoints.get(&life) {
                 let holds = |ids: &[CheckpointId]| {
-                    ids.iter().any(|id| id.rank == rank && id >= least && self.counts(id))
+                    let later = ids[ids.partition_point(|id| id < least)..].iter();
+                    later.take_while(|id| id.rank == rank).any(|id| self.counts(id))
                 };
                 let copies = survey.machines.iter().filter(|(_, _, ids)| holds(ids)).count();
                 ensure!(copies >= common.k(), "{least:?} is on {copies} machines");

@@ -57,8 +57,15 @@ impl Member {
         while let Some(output) = self.control.poll_output() {
             let mut delay = env.scenario.latency + env.dice.up_to(env.scenario.latency);
             let weather = env.network.weather;
+            let is_frame = matches!(output, Output::Frame { .. });
             let event = match output {
                 Output::Datagram { address, bytes } | Output::Frame { address, bytes, .. } => {
+                    if let Some(&to) = env.network.addresses.get(&address) {
+                        delay += env.network.warm_up(from, to, env.now, &mut env.dice);
+                        if let Some(meter) = &mut env.meter {
+                            meter.count_control(from, to, bytes.len(), is_frame);
+                        }
+                    }
                     // Worse weather than this is, rightly, taken for the failure of a machine.
                     if env.dice.percent(weather.lost.min(5)) {
                         continue;

@@ -1,12 +1,13 @@
 //! The memory that a rank shares with its daemon: an inbox, the sender log, reports and a pipe for output.
 
+use crate::checkers::Taken;
 use crate::dice::mix;
 use crate::workload::{Entry, System};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::receipt::Call;
-use regrow_protocol::{Destination, Mark, Rank};
+use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -30,8 +31,7 @@ pub struct Link {
     /// The daemon has been refused, and waits to hear of room.
     inbox_is_awaited: bool,
     pub inbox_has_room: bool,
-    /// How far the rank has taken each source's stream.
-    pub taken: Vec<u64>,
+    pub taken: Taken,
     pub streams: BTreeMap<Destination, Stream>,
     log_size: usize,
     /// The bytes for other ranks that are not freed. Output does not count, as it is in the daemon's memory.
@@ -67,7 +67,7 @@ impl Link {
     pub fn new(
         inbox_size: usize,
         log_size: usize,
-        taken: Vec<u64>,
+        taken: Taken,
         streams: BTreeMap<Destination, Stream>,
         clock: u64,
     ) -> Link {
@@ -117,7 +117,7 @@ impl Port for Link {
         let (source, bytes, end) = self.inbox.pop_front()?;
         self.inbox_room += bytes.len();
         self.inbox_has_room |= std::mem::take(&mut self.inbox_is_awaited);
-        self.taken[source as usize] += bytes.len() as u64;
+        *self.taken.entry(source).or_insert(ORIGIN) += bytes.len() as u64;
         Some(consume(source, &bytes, end))
     }
 

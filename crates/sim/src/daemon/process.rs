@@ -15,7 +15,7 @@ use crate::{Moment, consensus};
 use regrow_protocol::machine::{RankEvent, diverged};
 use regrow_protocol::rank::Stall;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Life, ORIGIN, Time};
+use regrow_protocol::{Life, Time};
 use std::time::Duration;
 
 const SIGSEGV: i32 = 11;
@@ -62,7 +62,7 @@ impl Process {
         let scenario = &env.scenario;
         let tails = from.iter().flat_map(|from| from.manifest.tails.iter().zip(&from.tails));
         let streams = tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base, bytes.clone())));
-        let taken = from.map_or_else(|| vec![ORIGIN; scenario.workload.ops.len()], |from| from.taken.clone());
+        let taken = from.map(|from| from.taken.clone()).unwrap_or_default();
         let mut process = Process {
             life,
             program: from.map_or_else(|| Program::new(&scenario.workload, life.rank), |c| c.program.clone()),
@@ -206,7 +206,7 @@ impl Process {
         } else if self.program.engine.is_retracing() {
             env.count("captures while following forecasts");
         }
-        self.stop(State::Captured, RankEvent::Captured { capture, image_len: 1000 });
+        self.stop(State::Captured, RankEvent::Captured { capture, image_len: env.scenario.image_len });
         Ok(())
     }
 

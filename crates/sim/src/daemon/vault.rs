@@ -2,7 +2,7 @@
 
 use super::{Daemon, Premises};
 use crate::Moment;
-use crate::checkers::Fact;
+use crate::checkers::{Fact, Taken};
 use crate::env::{Env, trace};
 use crate::network::{Node, Plane, node};
 use crate::workload::Program;
@@ -18,7 +18,7 @@ pub struct Checkpoint {
     pub manifest: Manifest,
     pub program: Program,
     /// How much of each source's stream the program has really taken, whatever the manifest says.
-    pub taken: Vec<u64>,
+    pub taken: Taken,
     /// The bytes of each of the manifest's tails.
     pub tails: Vec<Vec<u8>>,
 }
@@ -102,7 +102,7 @@ impl Premises {
         env: &mut Env,
     ) {
         if is_linked(self.id, to, env) {
-            let delay = env.dice.up_to(env.scenario.transfer);
+            let delay = env.carry(self.node, node(to), checkpoint.manifest.bytes());
             tell(node(to), delay, Event::Write { id, checkpoint, from: self.id }, env);
         } else {
             time_out(self.node, VaultEvent::DepositFailed { id, to, reason: UNREACHABLE.into() }, env);
@@ -163,7 +163,8 @@ impl Daemon {
             Event::Read { id, by } => {
                 let read =
                     if is_linked(here.id, by, env) { here.read_copy(id, env) } else { Err(UNREACHABLE) };
-                let delay = env.dice.up_to(env.scenario.transfer);
+                let bytes = read.as_ref().map_or(0, |checkpoint| checkpoint.manifest.bytes());
+                let delay = env.carry(here.node, node(by), bytes);
                 let answer = match read {
                     Ok(checkpoint) => Event::Fetched { id, checkpoint },
                     Err(why) => {

@@ -114,7 +114,7 @@ impl World for Surroundings<'_> {
         let process = Process::start(life, self.here.node, from.as_deref(), script, self.env);
         let manifest = from.as_ref().map(|from| &from.manifest);
         let has_exited = manifest.is_some_and(|manifest| manifest.exit.is_some());
-        let taken = (!has_exited).then_some(&process.link.taken[..]);
+        let taken = (!has_exited).then_some(&process.link.taken);
         self.env.observe(Fact::Started {
             life,
             at: manifest.map_or(ORIGIN, |manifest| manifest.receipts),

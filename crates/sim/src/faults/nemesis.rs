@@ -44,6 +44,14 @@ pub struct Nemesis {
     mended: Time,
     /// When nothing was wrong any more.
     pub healed: Option<Time>,
+    /// Faults come from outside, and so does the word that they are over.
+    pub is_scripted: bool,
+}
+
+impl Nemesis {
+    pub fn has_struck(&self, node: Node) -> bool {
+        self.convalescent.contains_key(&node)
+    }
 }
 
 impl Sim {
@@ -99,6 +107,7 @@ impl Sim {
                 self.env.count("machines joined");
                 self.replace(dead, same_name);
             }
+            Event::ClearWeather if self.nemesis.is_scripted => {}
             Event::ClearWeather => {
                 self.env.network.weather = Weather::default();
                 self.nemesis.healed = Some(self.env.now);

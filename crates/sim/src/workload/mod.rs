@@ -131,6 +131,22 @@ impl Workload {
         Workload::of((0..ranks).map(|rank| (0..steps).flat_map(|context| step(rank, context)).collect()))
     }
 
+    /// In each step, every rank computes, and then trades a message with its four neighbours on a torus.
+    pub fn halo(width: u32, height: u32, steps: u64, compute: Duration) -> Workload {
+        let ops = |rank: Rank| {
+            let at = |right, down| (rank / width + down) % height * width + (rank + right) % width;
+            let neighbours = [at(1, 0), at(width - 1, 0), at(0, 1), at(0, height - 1)];
+            let mut step = vec![Op::Compute(compute)];
+            step.extend(
+                neighbours.map(|from| Op::Post(Pattern { source: Some(from), context: 0, tag: None })),
+            );
+            step.extend(neighbours.map(|to| Op::send(to, 0, 40)));
+            step.extend([Op::Complete { how_many: HowMany::One, blocking: true }, Op::Fold]);
+            step.repeat(steps as usize)
+        };
+        Workload { foresight: Foresight::USUAL, ..Workload::of((0..width * height).map(ops)) }
+    }
+
     pub fn ranks(&self) -> u32 {
         self.ops.len() as u32
     }

@@ -9,6 +9,7 @@ use regrow_protocol::rank::{
 };
 use regrow_protocol::receipt::{self, GLANCE_BITS, Outcome};
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,9 +106,10 @@ pub struct Program {
     /// A sum over this step's messages, which their order does not affect.
     arrived: u64,
     latest_source: Rank,
-    sent_to: Vec<u64>,
+    sent_to: BTreeMap<Rank, u64>,
     /// How many messages of each source are known to have a receive.
-    claimed: Vec<u64>,
+    claimed: BTreeMap<Rank, u64>,
+    ranks: u32,
     /// Added to the length of the next message, by a program that has diverged.
     padding: usize,
 }
@@ -121,7 +123,8 @@ impl Program {
             foresight,
             number: ORIGIN,
             shown: 0,
-            claimed: vec![0; workload.ops.len()],
+            claimed: BTreeMap::new(),
+            ranks: workload.ranks(),
             record: Record { state: rank.into(), ..Record::default() },
             ops: workload.ops[rank as usize].clone(),
             sensitive: workload.sensitive,
@@ -132,7 +135,7 @@ impl Program {
             arrived: 0,
             latest_source: 0,
             padding: 0,
-            sent_to: vec![0; workload.ops.len()],
+            sent_to: BTreeMap::new(),
         }
     }
 
@@ -150,7 +153,8 @@ impl Program {
         let is_between_calls = matches!(self.call, Call::None) && self.op() != Op::Linger;
         if is_between_calls && system.clock() % 100 < self.foresight.wild {
             let (dice, next) = (&mut Dice::new(system.clock()), self.engine.next_numbers());
-            self.engine.forecast(system, wild::draw(dice, next, &self.claimed, &self.ops[self.next..]));
+            let claimed = Vec::from_iter((0..self.ranks).map(|rank| *self.claimed.get(&rank).unwrap_or(&0)));
+            self.engine.forecast(system, wild::draw(dice, next, &claimed, &self.ops[self.next..]));
         }
         if let Some(&(request, place)) = self.due.last() {
             let (status, buffer) = self.call(|engine| engine.poll_wait(system, request))?;
@@ -278,14 +282,14 @@ impl Program {
     ) -> Result<(), Stall> {
         if let Call::None = self.call {
             let Address { to, context, tag } = address;
-            self.sent_to[to as usize] += 1;
-            let seed = mix(mix(self.record.state, to.into()), self.sent_to[to as usize]);
+            let count = *self.sent_to.entry(to).and_modify(|count| *count += 1).or_insert(1);
+            let seed = mix(mix(self.record.state, to.into()), count);
             let len = if self.sensitive && len > 0 { len + seed as usize % 4 } else { len };
             let len = len + std::mem::take(&mut self.padding);
             let payload: Vec<u8> = (0..).flat_map(|word| mix(seed, word).to_le_bytes()).take(len).collect();
             let letter = Letter { peer: to, context, tag, payload: Mark::START.after(&payload) };
             self.record.sent.push(letter);
-            system.note(Entry::Sent(ORIGIN + self.sent_to[to as usize] - 1, letter));
+            system.note(Entry::Sent(ORIGIN + count - 1, letter));
             self.call = Call::Sending(self.engine.start_send(address, len, synchronous), payload);
         }
         let Call::Sending(sending, payload) = &mut self.call else { unreachable!("one call at a time") };
@@ -297,7 +301,7 @@ impl Program {
 
     fn post(&mut self, system: &mut impl System, pattern: Pattern) -> (Request, Option<usize>) {
         self.record.receives.push((pattern, Received::Unseen));
-        pattern.source.into_iter().for_each(|source| self.claimed[source as usize] += 1);
+        pattern.source.into_iter().for_each(|source| *self.claimed.entry(source).or_default() += 1);
         (self.engine.receive(system, pattern, Bytes::default()), Some(self.record.receives.len() - 1))
     }
 
@@ -307,7 +311,7 @@ impl Program {
         if status.cancelled {
             *received = Received::Cancelled;
             self.notice(1);
-            pattern.source.into_iter().for_each(|source| self.claimed[source as usize] -= 1);
+            pattern.source.into_iter().for_each(|source| *self.claimed.entry(source).or_default() -= 1);
             // The wait is the call after the one that cancelled.
             let call = self.number - GLANCE_BITS - 1;
             system.note(Entry::Saw(Sight::Answer { call, choice: None, outcome: Outcome::Cancelled, of: 0 }));
@@ -319,7 +323,7 @@ impl Program {
         let letter = Letter { peer: status.source, context: pattern.context, tag: status.tag, payload };
         *received = Received::Letter(letter);
         system.note(Entry::Saw(Sight::Delivery { receive: ORIGIN + place as u64, letter }));
-        self.claimed[status.source as usize] += u64::from(pattern.source.is_none());
+        *self.claimed.entry(status.source).or_default() += u64::from(pattern.source.is_none());
         let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest.into());
         self.arrived = self.arrived.wrapping_add(gist);
         self.latest_source = status.source;

@@ -4,14 +4,14 @@ use super::{Entry, Foresight, Program, Record, Step, System, Workload};
 use regrow_protocol::rank::{Port, Report, Stall};
 use regrow_protocol::receipt::Call;
 use regrow_protocol::{Destination, Mark, Rank};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 struct Wires {
     /// The rank that is running.
     rank: Rank,
     inboxes: Vec<VecDeque<(Rank, Vec<u8>, Mark)>>,
-    /// By sender, then by receiver.
-    ends: Vec<Vec<Mark>>,
+    /// By sender and receiver.
+    ends: BTreeMap<(Rank, Rank), Mark>,
 }
 
 /// What each rank would have recorded. The workload must have no flaw.
@@ -19,8 +19,7 @@ pub fn failure_free(workload: &Workload) -> Vec<Record> {
     let workload = &Workload { foresight: Foresight::NONE, ..workload.clone() };
     let count = workload.ops.len();
     let mut programs: Vec<_> = (0..workload.ranks()).map(|rank| Program::new(workload, rank)).collect();
-    let mut wires =
-        Wires { rank: 0, inboxes: vec![VecDeque::new(); count], ends: vec![vec![Mark::START; count]; count] };
+    let mut wires = Wires { rank: 0, inboxes: vec![VecDeque::new(); count], ends: BTreeMap::new() };
     let mut running: VecDeque<Rank> = (0..workload.ranks()).collect();
     let mut idle = 0;
     while let Some(rank) = running.pop_front() {
@@ -47,7 +46,7 @@ impl Port for Wires {
 
     fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize {
         let bytes = parts.concat();
-        let (len, end) = (bytes.len(), &mut self.ends[self.rank as usize][to as usize]);
+        let (len, end) = (bytes.len(), self.ends.entry((self.rank, to)).or_insert(Mark::START));
         *end = end.after(&bytes);
         self.inboxes[to as usize].push_back((self.rank, bytes, *end));
         len

@@ -1,0 +1,88 @@
+//! Counts what each machine sends and receives, and to whom.
+
+use crate::env::Packet;
+use crate::network::{Node, end};
+use regrow_protocol::message::Message;
+use std::collections::BTreeSet;
+
+pub struct Meter {
+    /// Indexed by node.
+    pub machines: Vec<Traffic>,
+    scratch: Vec<u8>,
+}
+
+/// Sizes are before sealing and framing. What a machine says to itself, or to the console, is left out.
+#[derive(Clone, Debug, Default)]
+pub struct Traffic {
+    pub payloads: u64,
+    /// All that the data path sends, but for the bodies of payloads.
+    pub protocol: Flow,
+    pub control_sent: Flow,
+    pub control_received: Flow,
+    pub checkpoints_sent: u64,
+    pub checkpoints_received: u64,
+    /// Those that it has sent anything to.
+    pub peers: BTreeSet<Node>,
+    pub connections: BTreeSet<(Lane, Node)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flow {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Data,
+    Vault,
+    Control,
+}
+
+impl Flow {
+    fn add(&mut self, bytes: usize) {
+        self.messages += 1;
+        self.bytes += bytes as u64;
+    }
+}
+
+impl Meter {
+    pub fn new(machines: usize) -> Meter {
+        Meter { machines: vec![Traffic::default(); machines], scratch: Vec::new() }
+    }
+
+    pub fn count_packet(&mut self, packet: &Packet) {
+        let Some((from, to)) = end(packet.from).zip(end(packet.to)).filter(|(from, to)| from != to) else {
+            return;
+        };
+        self.scratch.clear();
+        packet.message.encode(&mut self.scratch);
+        let is_payload = matches!(packet.message, Message::Payload { .. });
+        let sender = &mut self.machines[from];
+        sender.payloads += u64::from(is_payload);
+        sender.protocol.add(self.scratch.len() + if is_payload { 0 } else { packet.body.len() });
+        self.connect(Lane::Data, from, to);
+    }
+
+    pub fn count_control(&mut self, from: Node, to: Node, bytes: usize, is_frame: bool) {
+        self.machines[from].control_sent.add(bytes);
+        self.machines[to].control_received.add(bytes);
+        self.machines[from].peers.insert(to);
+        if is_frame {
+            self.connect(Lane::Control, from, to);
+        }
+    }
+
+    pub fn count_checkpoint(&mut self, from: Node, to: Node, bytes: u64) {
+        self.machines[from].checkpoints_sent += bytes;
+        self.machines[to].checkpoints_received += bytes;
+        self.connect(Lane::Vault, from, to);
+    }
+
+    fn connect(&mut self, lane: Lane, from: Node, to: Node) {
+        for (one, other) in [(from, to), (to, from)] {
+            self.machines[one].peers.insert(other);
+            self.machines[one].connections.insert((lane, other));
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! One large job, with Raft, gossip and every checker: a halo exchange runs calmly, loses machines, and finishes.
+//!
+//! The load on a machine is the same at every size, so whatever grows in the [`Figures`] is the runtime's doing.
+
+mod figures;
+mod loss;
+
+pub use figures::{Figures, Load, Repair};
+pub use loss::Loss;
+
+use crate::meter::{Meter, Traffic};
+use crate::network::{Node, node};
+use crate::workload::Workload;
+use crate::{Layout, Scenario, Sim};
+use regrow_protocol::machine::Limits;
+use regrow_protocol::roster::{End, Placement, Roster};
+use std::time::Duration;
+
+const REPLICAS: usize = 3;
+const RANKS_PER_MACHINE: u32 = 8;
+const STEP: Duration = Duration::from_millis(500);
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+/// How often the job is looked at, and so how exact its times are.
+const GLANCE: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Trial {
+    /// Machines that start with 8 ranks each: an even number, from 6
+    #[arg(long, default_value_t = 512)]
+    pub machines: usize,
+    #[arg(long, default_value_t = 16)]
+    pub racks: usize,
+    /// Further machines, that start with no ranks
+    #[arg(long, default_value_t = 32)]
+    pub spares: usize,
+    #[arg(long, default_value = "blocks")]
+    pub layout: Layout,
+    /// What falls silent. Each further loss comes when the job has repaired the one before
+    #[arg(long, default_value = "rack", value_delimiter = ',')]
+    pub lose: Vec<Loss>,
+    /// How long the job runs before the first loss
+    #[arg(long, default_value_t = 40)]
+    pub calm_seconds: u64,
+    /// The size of each rank's checkpoint
+    #[arg(long, default_value_t = 16)]
+    pub state_mib: u64,
+    /// How fast a machine sends checkpoints, and receives them
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
+    pub link_mib_s: u64,
+    /// The longest delay of a packet to a peer that has been sent nothing for 30 s
+    #[arg(long, default_value_t = 0)]
+    pub cold_ms: u64,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+impl Trial {
+    /// Fails if a promise is broken, or the job does not finish.
+    pub fn run(&self) -> Result<Figures, String> {
+        let mut sim = Sim::new(self.scenario()?);
+        // The losses are struck from here. Until the last is repaired, the job is not held to be at rest.
+        sim.nemesis.is_scripted = true;
+        sim.take_traffic();
+        let start =
+            sim.wait_for(|sim| sim.daemons.iter().all(|daemon| daemon.machine.roster().version > 0))?;
+        // The first quarter is left out, as it is part of starting.
+        let calm = Duration::from_secs(self.calm_seconds);
+        sim.wait(calm / 4)?;
+        sim.take_traffic();
+        sim.wait(calm - calm / 4)?;
+        let calm = Load::new(&sim.take_traffic(), sim.roster(), calm - calm / 4);
+
+        let repairs = self.lose.iter().map(|&loss| sim.suffer(loss)).collect::<Result<_, _>>()?;
+        sim.nemesis.healed = Some(sim.env.now);
+        let outcome = sim.run();
+        match (outcome.violation, outcome.end) {
+            (Some(violation), _) => Err(violation.to_string()),
+            (None, Some(End { code: 0, .. })) => Ok(Figures { start, calm, repairs, events: outcome.events }),
+            (None, end) => Err(format!("the job did not finish: {end:?}")),
+        }
+    }
+
+    fn scenario(&self) -> Result<Scenario, String> {
+        // Each machine has a strip of a row, and so four other machines for neighbours, or three in a small job.
+        let is_fit = |across: &usize| {
+            self.machines.is_multiple_of(*across)
+                && across * across * RANKS_PER_MACHINE as usize >= self.machines
+        };
+        let Some(across) = (2..=self.machines / 3).find(is_fit) else {
+            return Err(format!(
+                "{} machines do not make a grid. Give an even number, from 6",
+                self.machines
+            ));
+        };
+        // Nobody gets on during a stall, so these steps outlast the losses.
+        let busy = Duration::from_secs(self.calm_seconds) + 2 * CHECKPOINT_EVERY * self.lose.len() as u32;
+        let steps = (busy.as_millis() / STEP.as_millis()) as u64;
+        let (width, height) = (across as u32 * RANKS_PER_MACHINE, (self.machines / across) as u32);
+        let mut workload = Workload::halo(width, height, steps, STEP);
+        workload.linger(0);
+        Ok(Scenario {
+            seed: self.seed,
+            machines: self.machines + self.spares,
+            spares: self.spares,
+            racks: self.racks.max(1),
+            layout: self.layout,
+            real_control: true,
+            // Real tails are long, and then each round is committed.
+            limits: Limits { short_tails: 0, ..Limits::default() },
+            checkpoint_every: CHECKPOINT_EVERY,
+            failure_timeout: Duration::from_secs(3),
+            wait_for_machines: Duration::from_secs(60),
+            latency: Duration::from_micros(400),
+            round: Duration::from_micros(200),
+            image_len: self.state_mib << 20,
+            bandwidth: Some(self.link_mib_s << 20),
+            cold_path: Duration::from_millis(self.cold_ms),
+            ..Scenario::calm(workload, REPLICAS)
+        })
+    }
+}
+
+impl Sim {
+    fn suffer(&mut self, loss: Loss) -> Result<Repair, String> {
+        let (before, struck) = (self.roster().clone(), self.env.now);
+        let mut victims = self.victims_of(loss);
+        victims.iter().for_each(|&victim| self.kill(victim, false));
+        self.wait_for(|sim| sim.all_know_of(&victims))?;
+        let detection = self.env.now - struck;
+        if loss == Loss::RackThenOne {
+            let newcomer = self.newcomer();
+            self.kill(newcomer, false);
+            victims.push(newcomer);
+            self.wait_for(|sim| sim.all_know_of(&victims))?;
+        }
+        let all = |sim: &Sim, holds: fn(&Placement) -> bool| sim.roster().ranks.iter().all(holds);
+        self.wait_for(|sim| all(sim, |rank| !rank.recovering))?;
+        let stall = self.env.now - struck;
+        self.wait_for(|sim| all(sim, |rank| rank.sets.len() == 1) && sim.budget() == REPLICAS - 1)?;
+        let redundancy = self.env.now - struck;
+        let load = Load::new(&self.take_traffic(), self.roster(), redundancy);
+
+        let (after, mut verdicts) = (self.roster(), self.verdicts_since(struck));
+        verdicts.dedup();
+        if let Some(wronged) =
+            after.machines.iter().find(|(id, it)| it.lost && !self.nemesis.has_struck(node(**id)))
+        {
+            return Err(format!("{} was healthy, and was declared lost", wronged.1.name));
+        }
+        let pairs = || before.ranks.iter().zip(&after.ranks);
+        let restarted = pairs().filter(|(old, new)| old.incarnation != new.incarnation).count();
+        let resettled = pairs().filter(|(old, new)| old.sets != new.sets).count() - restarted;
+        let (machines, verdicts) = (victims.len(), verdicts.len());
+        Ok(Repair { loss, machines, verdicts, restarted, resettled, detection, stall, redundancy, load })
+    }
+
+    /// When each machine was declared lost.
+    fn verdicts_since(&self, since: Duration) -> Vec<u64> {
+        let events = self.ledger().expect("every member has a ledger").events().iter();
+        let losses = events.filter(|event| matches!(event.what, regrow_control::What::MachineLost { .. }));
+        losses.map(|event| event.unix_ms).filter(|&at| at >= since.as_millis() as u64).collect()
+    }
+
+    fn all_know_of(&self, victims: &[Node]) -> bool {
+        let mut survivors = self.daemons.iter().filter(|daemon| !self.env.network.is_dead(daemon.here.node));
+        survivors
+            .all(|it| victims.iter().all(|&lost| it.machine.roster().is_lost(self.daemons[lost].here.id)))
+    }
+
+    fn roster(&self) -> &Roster {
+        self.ledger().expect("every member has a ledger").roster()
+    }
+
+    /// What the machines that are up have sent and received since this was last asked.
+    fn take_traffic(&mut self) -> Vec<Traffic> {
+        let meter = self.env.meter.replace(Meter::new(self.daemons.len()));
+        let machines = meter.into_iter().flat_map(|meter| meter.machines).enumerate();
+        machines.filter(|&(node, _)| !self.env.network.is_dead(node)).map(|(_, traffic)| traffic).collect()
+    }
+
+    fn wait(&mut self, time: Duration) -> Result<(), String> {
+        let until = self.env.now + time;
+        while self.env.now < until {
+            if !self.step() {
+                let ended = || format!("the job ended too soon: {:?}", self.end());
+                return Err(self.env.checkers.violation.as_ref().map_or_else(ended, ToString::to_string));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how long it took.
+    fn wait_for(&mut self, has_happened: impl Fn(&Sim) -> bool) -> Result<Duration, String> {
+        let began = self.env.now;
+        while !has_happened(self) {
+            if self.env.now > began + PATIENCE {
+                return Err(format!("the job has been stuck since {began:.1?}"));
+            }
+            self.wait(GLANCE)?;
+        }
+        Ok(self.env.now - began)
+    }
+}
