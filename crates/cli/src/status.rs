@@ -136,7 +136,7 @@ fn time_to_saved(machines: &[MachineStatus]) -> Option<TimeToSaved> {
 
 fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
     let roster = &survey.view.roster;
-    let placements = (0..).zip(&roster.ranks);
+    let placements = (0..).zip(roster.ranks.iter());
     let statuses = placements.map(|(rank, placement)| {
         let incarnation = placement.incarnation;
         let report = survey.reports.get(&Life { rank, incarnation }).cloned().unwrap_or_default();

@@ -20,7 +20,8 @@ pub(crate) struct Decision {
     pub follows: u64,
     /// Its place in Raft's log.
     pub index: u64,
-    pub batch: Batch,
+    /// A [`Batch`], encoded. That is a tenth of its size, and many are kept.
+    pub batch: Vec<u8>,
 }
 
 /// Decisions come from Raft and from other machines, whichever is first. It never falls behind Raft.
@@ -40,6 +41,7 @@ impl History {
     pub fn commit(&mut self, index: u64, batch: Batch) {
         let counts = self.index > 0 || matches!(batch.commands.first(), Some(Command::Start(_)));
         if counts && index > self.index {
+            let batch = postcard::to_stdvec(&batch).expect("a Vec accepts every write");
             self.follow(Decision { follows: self.index, index, batch });
         }
     }
@@ -49,7 +51,8 @@ impl History {
         if decision.follows != self.index {
             return;
         }
-        self.ledger.apply(decision.batch.unix_ms, &decision.batch.commands);
+        let Ok(Batch { unix_ms, commands }) = postcard::from_bytes(&decision.batch) else { return };
+        self.ledger.apply(unix_ms, &commands);
         self.index = decision.index;
         if self.recent.len() == DECISIONS_KEPT {
             self.recent.pop_front();
@@ -57,9 +60,8 @@ impl History {
         self.recent.push_back(decision);
     }
 
-    pub fn install(&mut self, index: u64, mut ledger: Ledger) {
+    pub fn install(&mut self, index: u64, ledger: Ledger) {
         if index > self.index {
-            ledger.share_sets();
             *self = History { ledger, index, recent: VecDeque::new() };
         }
     }

@@ -99,7 +99,10 @@ mod tests {
             let (name, rack, address) = (String::new(), String::new(), ([127, 0, 0, 1], 1).into());
             (MachineId(hasher.finish()), Machine { name, rack, address, pid: 0, platform: 0, lost: false })
         };
-        let roster = Roster { machines: (0..machines).map(machine).collect(), ..Roster::default() };
+        let roster = Roster {
+            machines: std::sync::Arc::new((0..machines).map(machine).collect()),
+            ..Roster::default()
+        };
         View { roster: roster.into(), ..View::default() }
     }
 

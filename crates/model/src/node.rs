@@ -158,7 +158,7 @@ impl Node {
         let world = &mut Surroundings { site: &mut self.site, output, scenario };
         self.machine.handle_roster(roster.clone(), self.now, world);
         if scenario.bug == Some(Bug::SettleEarly) {
-            for (rank, placement) in (0..).zip(&roster.ranks) {
+            for (rank, placement) in (0..).zip(roster.ranks.iter()) {
                 let life = Life { rank, incarnation: placement.incarnation };
                 world.propose(Proposal::Settled { life, set: roster.version });
             }

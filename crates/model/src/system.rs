@@ -251,7 +251,7 @@ impl System {
     }
 
     fn has_recovered(&self, steps: &Steps) -> bool {
-        (0..).zip(&self.roster(steps).ranks).all(|(rank, placement)| {
+        (0..).zip(self.roster(steps).ranks.iter()).all(|(rank, placement)| {
             let node = &steps.nodes[self.nodes[index_of(placement.machine)].expect("a home is alive")];
             let life = Life { rank, incarnation: placement.incarnation };
             let status = node.machine.statuses().find(|status| status.life == life);

@@ -21,7 +21,8 @@ impl Cores {
             })
         };
         let daemons = roster.machines.keys().filter(|id| is_here(id)).count();
-        let ranks = roster.ranks.iter().filter(|placement| is_here(&placement.machine)).count();
+        let runs = roster.ranks.runs().filter(|(_, placement)| is_here(&placement.machine));
+        let ranks: usize = runs.map(|(ranks, _)| ranks.len()).sum();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         if ranks + 2 * daemons <= cores { Cores::ToSpare } else { Cores::Shared }
     }

@@ -352,7 +352,7 @@ mod tests {
             daemons[10].member.unreachable(id);
             until(what, &daemons, |view| view.roster.is_lost(id));
             let roster = daemons[0].member.view().roster;
-            for (rank, placement) in (0..).zip(&roster.ranks) {
+            for (rank, placement) in (0..).zip(roster.ranks.iter()) {
                 let life = Life { rank, incarnation: placement.incarnation };
                 let set = placement.sets.last().unwrap().version;
                 daemons[5].member.propose(Proposal::Settled { life, set });

@@ -295,7 +295,7 @@ mod tests {
     #[test]
     fn a_large_job_has_little_on_its_way_and_a_lone_talker_a_whole_window() {
         let (mut streams, mut roster) = (Streams::default(), Roster::default());
-        roster.ranks.resize(4096, placement(0));
+        (roster.ranks.len()..4096).for_each(|_| roster.ranks.push(placement(0)));
         let mut allowed_when_offered_by = |ranks: Rank| {
             for rank in 0..ranks {
                 let (from, to, base) = (Life { rank, incarnation: 0 }, Destination::Stdout, Mark::START);

@@ -38,8 +38,8 @@ fn view(job: &JobDir, end: Option<End>) -> View {
     let (version, state) = if end.is_some() { (2, JobState::Finished) } else { (1, JobState::Running) };
     let roster = Roster {
         version,
-        machines: [(ME, machine)].into(),
-        ranks: vec![placement],
+        machines: std::sync::Arc::new([(ME, machine)].into()),
+        ranks: [placement].into_iter().collect(),
         end,
         ..Roster::default()
     };

@@ -120,7 +120,7 @@ impl Control {
         let Some(target) = self.member(machine) else { return };
         let seats = self.history.ledger.seats();
         let first = self.rng.random_range(0..seats.len());
-        let others = seats[first..].iter().chain(&seats[..first]).flatten().copied();
+        let others = seats[first..].iter().chain(&seats[..first]).copied();
         let is_sound = |&other: &MachineId| other != self.config.id && !self.inquests.is_open(other);
         for relay in others.filter(is_sound).take(RELAYS).collect::<Vec<_>>() {
             self.send_to_member(relay, &Body::Relay { target, asked: self.tick });

@@ -105,6 +105,7 @@ impl Control {
     /// Leaves the founding behind, on first seeing a ledger.
     pub(super) fn enter(&mut self) {
         self.founding = None;
+        (self.config.founders, self.config.contacts) = Default::default();
         self.standing = crate::Standing::Member;
         // A founding vote counts only if the start recognised it. To drop it is no worse than to crash.
         let vote = self.ledger().voters().id_of(self.config.id);

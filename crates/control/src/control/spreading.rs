@@ -14,7 +14,7 @@ pub(super) struct Spread {
     /// The latest decision sent to the children.
     pushed: u64,
     /// The live machines as of `digested`, by seat.
-    seats: Vec<Option<MachineId>>,
+    seats: Vec<MachineId>,
     /// The latest machine to show a later decision than this one had, and that decision's index.
     ahead: Option<(Peer, u64)>,
     /// No fetch is made before this tick.
@@ -38,8 +38,8 @@ impl Control {
             self.standing = Standing::Lost;
         } else if self.spread.seats != self.ledger().seats() {
             let before = std::mem::replace(&mut self.spread.seats, self.history.ledger.seats().to_vec());
-            let live: BTreeSet<MachineId> = self.spread.seats.iter().flatten().copied().collect();
-            self.dismiss(before.into_iter().flatten().filter(|id| !live.contains(id)));
+            let live: BTreeSet<MachineId> = self.spread.seats.iter().copied().collect();
+            self.dismiss(before.into_iter().filter(|id| !live.contains(id)));
             self.inquests.retain(|id| live.contains(&id));
             self.watch.retain(|id| live.contains(&id));
             self.swim.set_members(live);

@@ -34,7 +34,7 @@ impl Ledger {
 
     /// The end with more bad links is likely their cause. Between equals, the cheaper one to replace goes.
     fn scapegoat(&self, ends: Ends, urgency: Urgency) -> Option<MachineId> {
-        let ranks = |id: MachineId| self.ranks_on(id).count();
+        let ranks = |id: MachineId| self.roster.ranks.on(id).count();
         // Replicas have stand-ins, so a link to a machine without ranks seldom matters. And what goes
         // comes back without ranks, behind the same link: it must not be lost again every few seconds.
         let due = if ends.iter().all(|&id| ranks(id) > 0) { Urgency::Overdue } else { Urgency::Expired };

@@ -22,7 +22,8 @@ impl Ledger {
                 None => absent.push(berth),
             }
         }
-        self.lineage = self.seats.first().copied().flatten();
+        self.lineage = self.seats.first().copied();
+        self.seats = partners::interleave(&self.roster, &self.seats);
         for berth in &absent {
             self.record(What::MachineLost { machine: berth.name.clone(), reason: "it never started".into() });
         }
@@ -58,7 +59,7 @@ impl Ledger {
             exit: None,
         };
         Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
-        self.partners = partners::found(self.k, &self.roster, self.seats.iter().flatten().copied());
+        self.partners = partners::found(self.k, &self.seats);
         self.repair_partners();
         self.append_sets();
         self.record(What::Started { ranks: count, machines: present as u32 });
@@ -73,7 +74,6 @@ impl Ledger {
     pub(super) fn join(&mut self, id: MachineId, machine: &Machine, born: u64) {
         let predecessors = self.namesakes(machine).collect();
         self.revise();
-        // The predecessors go first, so that the joiner can take over a seat.
         self.mark_lost(&predecessors, "a new daemon has taken its place");
         self.admit(id, machine, None, born);
         self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
@@ -126,14 +126,14 @@ impl Ledger {
 
     fn admit(&mut self, id: MachineId, machine: &Machine, voter: Option<super::VoterId>, born: u64) {
         self.births.insert(id, born);
-        Arc::make_mut(&mut self.roster).machines.insert(id, Machine { lost: false, ..machine.clone() });
-        self.take_seat(id);
+        self.machines_mut().insert(id, Machine { lost: false, ..machine.clone() });
+        self.seats.push(id);
         self.voters.enrol(id, voter);
     }
 
     fn mark_lost(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {
         for &id in lost {
-            let machine = Arc::make_mut(&mut self.roster).machines.get_mut(&id).expect("it was live");
+            let machine = self.machines_mut().get_mut(&id).expect("it was live");
             machine.lost = true;
             let machine = machine.name.clone();
             self.record(What::MachineLost { machine, reason: reason.into() });
@@ -156,7 +156,7 @@ impl Ledger {
         let mut loads = Loads::new(self, self.roster.ranks.iter().map(|rank| rank.machine));
         let mut moves = Vec::new();
         for &id in lost {
-            let ranks: Vec<Rank> = self.ranks_on(id).collect();
+            let ranks: Vec<Rank> = self.roster.ranks.on(id).collect();
             let Some(&first) = ranks.first() else { continue };
             let Machine { name, platform, .. } = &self.roster.machines[&id];
             if !self.protected {
@@ -190,34 +190,33 @@ impl Ledger {
     /// and repair copies only durable ones.
     pub(super) fn append_sets(&mut self) {
         let roster = Arc::make_mut(&mut self.roster);
-        let next_round = roster.round + 1;
-        for rank in &mut roster.ranks {
-            let members = &self.partners[&rank.machine];
-            if !rank.sets.last().is_some_and(|set| set.writer == rank.incarnation && set.members == *members)
-            {
-                let members = members.clone();
-                rank.sets.push(ReplicaSet { version: roster.version, writer: rank.incarnation, members });
-                roster.round = next_round;
+        let before = roster.ranks.clone();
+        for (ranks, Placement { machine, incarnation, sets, .. }) in before.runs() {
+            let members = self.partners[machine].clone();
+            let due = ReplicaSet { version: roster.version, writer: *incarnation, members };
+            if !sets.last().is_some_and(|set| set.writer == due.writer && set.members == due.members) {
+                ranks.for_each(|rank| roster.ranks.update(rank, |rank| rank.sets.push(due.clone())));
             }
+        }
+        if roster.ranks != before {
+            roster.round += 1;
+            self.seat_hosts();
         }
     }
 
     fn forget_departed(&mut self) {
         while self.departed.len() > LOST_KEPT {
             let oldest = self.departed[0];
-            if self.roster.ranks.iter().flat_map(|rank| &rank.sets).any(|set| set.members.contains(&oldest)) {
+            let names_it = |set: &ReplicaSet| set.members.contains(&oldest);
+            if self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(names_it) {
                 return;
             }
             self.departed.pop_front();
-            Arc::make_mut(&mut self.roster).machines.remove(&oldest);
+            self.machines_mut().remove(&oldest);
         }
     }
 
     pub(crate) fn live(&self) -> impl Iterator<Item = (MachineId, &Machine)> {
         self.roster.machines.iter().filter(|(_, machine)| !machine.lost).map(|(&id, machine)| (id, machine))
-    }
-
-    pub(super) fn ranks_on(&self, machine: MachineId) -> impl Iterator<Item = Rank> {
-        (0..).zip(&self.roster.ranks).filter(move |(_, rank)| rank.machine == machine).map(|(rank, _)| rank)
     }
 }

@@ -84,8 +84,8 @@ pub struct Ledger {
     roster: Arc<Roster>,
     /// The set that each live machine's ranks write to.
     partners: BTreeMap<MachineId, Arc<[MachineId]>>,
-    /// Each live machine's place in the tree that spreads decisions.
-    seats: Vec<Option<MachineId>>,
+    /// The live machines, by their places in the tree that spreads decisions.
+    seats: Vec<MachineId>,
     voters: Voters,
     suspects: Arc<BTreeSet<MachineId>>,
     /// Some suspects are overdue, and the job cannot do without them.
@@ -191,7 +191,7 @@ impl Ledger {
             Some(End { halted: true, .. }) => JobState::Halted,
             Some(_) => JobState::Finished,
             None if !self.has_started() => JobState::Starting,
-            None if self.waiting || self.roster.ranks.iter().any(|rank| rank.recovering) => {
+            None if self.waiting || self.roster.ranks.distinct().any(|rank| rank.recovering) => {
                 JobState::Recovering
             }
             None => JobState::Running,
@@ -202,22 +202,15 @@ impl Ledger {
         self.lineage
     }
 
-    /// Makes equal sets share their members again, which decoding a ledger does not.
-    pub(crate) fn share_sets(&mut self) {
-        let mut known: BTreeSet<Arc<[MachineId]>> = self.partners.values().cloned().collect();
-        for set in Arc::make_mut(&mut self.roster).ranks.iter_mut().flat_map(|rank| &mut rank.sets) {
-            match known.get(&set.members) {
-                Some(members) => set.members = members.clone(),
-                None => drop(known.insert(set.members.clone())),
-            }
-        }
-    }
-
     /// The roster, as its next version.
     fn revise(&mut self) -> &mut Roster {
         let roster = Arc::make_mut(&mut self.roster);
         roster.version += 1;
         roster
+    }
+
+    fn machines_mut(&mut self) -> &mut BTreeMap<MachineId, Machine> {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.roster).machines)
     }
 
     fn record(&mut self, what: What) {

@@ -10,27 +10,30 @@ use std::sync::Arc;
 
 pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
 
-/// The first sets. Where racks are uneven, [`repair`] must still enforce their limits.
-pub(super) fn found(k: usize, roster: &Roster, machines: impl Iterator<Item = MachineId>) -> Sets {
+/// Spreads each rack evenly along a line, so that any short stretch has as many racks as it can.
+pub(super) fn interleave(roster: &Roster, machines: &[MachineId]) -> Vec<MachineId> {
     let mut racks: BTreeMap<&str, Vec<MachineId>> = BTreeMap::new();
-    machines.for_each(|id| racks.entry(&roster.machines[&id].rack).or_default().push(id));
-    // Each rack is spread evenly along the line, so any short stretch has as many racks as it can.
+    machines.iter().for_each(|&id| racks.entry(&roster.machines[&id].rack).or_default().push(id));
     let mut line = Vec::new();
     for (rack, members) in racks.values().enumerate() {
         let at = |i: usize| ((2 * i as u64 + 1) << 32) / members.len() as u64;
         line.extend(members.iter().enumerate().map(|(i, &id)| (at(i), rack, id)));
     }
     line.sort_unstable();
+    line.into_iter().map(|(.., id)| id).collect()
+}
 
+/// The first sets. Where racks are uneven, [`repair`] must still enforce their limits.
+pub(super) fn found(k: usize, line: &[MachineId]) -> Sets {
     let width = 2 * k - 1;
     let mut sets = Sets::new();
-    let mut rest = &line[..];
+    let mut rest = line;
     while !rest.is_empty() {
         // The last group takes the remainder and is used as a ring, which keeps the load even.
         let (group, later) = rest.split_at(if rest.len() < 2 * width { rest.len() } else { width });
-        for (i, &(_, _, owner)) in group.iter().enumerate() {
+        for (i, &owner) in group.iter().enumerate() {
             let ring = group.iter().cycle().skip(i).take(width.min(group.len()));
-            sets.insert(owner, ring.map(|&(_, _, id)| id).collect());
+            sets.insert(owner, ring.copied().collect());
         }
         rest = later;
     }

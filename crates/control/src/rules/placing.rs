@@ -28,7 +28,7 @@ impl<'a> Loads<'a> {
             suspect: ledger.suspects.contains(&id),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };
-        Loads { hosts: ledger.seats.iter().flatten().map(host).collect() }
+        Loads { hosts: ledger.seats.iter().map(host).collect() }
     }
 
     /// Homes for `count` neighbouring ranks: one spare for them all, or else the least loaded machines.

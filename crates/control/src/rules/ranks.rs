@@ -86,7 +86,7 @@ impl Ledger {
                 self.record(What::Warning { rank: life.rank, text: text.clone() })
             }
             Proposal::Settled { life, set } => {
-                self.revise().ranks[life.rank as usize].sets.retain(|kept| kept.version >= set);
+                self.revise().ranks.update(life.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
             }
             Proposal::Commit { round } => {
                 let roster = self.revise();
@@ -94,10 +94,10 @@ impl Ledger {
             }
             Proposal::Exited { life, code } => {
                 self.caught_up(life);
-                self.revise().ranks[life.rank as usize].exit.get_or_insert(code);
+                self.revise().ranks.update(life.rank, |rank| rank.exit = rank.exit.or(Some(code)));
                 self.notes.entry(life.rank).and_modify(|notes| notes.is_encore = false);
                 // Only a finished replay shows that what a rank did first fits what others have done since.
-                if self.roster.ranks.iter().all(|rank| rank.exit.is_some())
+                if self.roster.ranks.distinct().all(|rank| rank.exit.is_some())
                     && !self.notes.values().any(|notes| notes.is_encore)
                 {
                     match self.first_failure() {
@@ -131,12 +131,13 @@ impl Ledger {
 
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn restart(&mut self, rank: Rank, home: MachineId, reason: String) {
-        let placement = &mut Arc::make_mut(&mut self.roster).ranks[rank as usize];
-        placement.machine = home;
-        placement.incarnation += 1;
-        placement.recovering = true;
-        let incarnation = placement.incarnation;
-        self.notes.entry(rank).or_default().is_encore = placement.exit.is_some();
+        Arc::make_mut(&mut self.roster).ranks.update(rank, |placement| {
+            placement.machine = home;
+            placement.incarnation += 1;
+            placement.recovering = true;
+        });
+        let Placement { incarnation, exit, .. } = self.roster.ranks[rank as usize];
+        self.notes.entry(rank).or_default().is_encore = exit.is_some();
         self.record(What::RankRestarted {
             rank,
             incarnation,
@@ -205,7 +206,7 @@ impl Ledger {
 
     fn caught_up(&mut self, Life { rank, incarnation }: Life) {
         if self.roster.ranks[rank as usize].recovering {
-            self.revise().ranks[rank as usize].recovering = false;
+            self.revise().ranks.update(rank, |placement| placement.recovering = false);
             self.notes.entry(rank).or_default().unfit.clear();
             self.record(What::RankCaughtUp { rank, incarnation });
         }
@@ -216,8 +217,8 @@ impl Ledger {
     }
 
     fn first_failure(&self) -> Option<(Rank, i32)> {
-        let mut ranks = (0..).zip(&self.roster.ranks);
-        ranks.find_map(|(rank, placement)| Some((rank, placement.exit.filter(|&code| code != 0)?)))
+        let mut runs = self.roster.ranks.runs();
+        runs.find_map(|(ranks, placement)| Some((ranks.start, placement.exit.filter(|&code| code != 0)?)))
     }
 }
 

@@ -1,8 +1,8 @@
 //! What the job can do without: now, and if more machines were to fail.
 
 use super::Ledger;
-use regrow_protocol::MachineId;
 use regrow_protocol::roster::Placement;
+use regrow_protocol::{MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
@@ -15,15 +15,16 @@ impl Ledger {
         if !self.protected || !self.has_started() {
             return 0;
         }
-        let is_gone = |id: MachineId| self.roster.is_lost(id) || suspects.contains(&id);
+        // Every machine asks this after each decision, and few machines are ever gone.
+        let gone: BTreeSet<MachineId> = suspects.iter().chain(&self.departed).copied().collect();
+        let is_gone = |id: MachineId| gone.contains(&id);
         let platforms = self.platforms(suspects);
         let mut margin = (self.k - 1).min(platforms.values().sum::<usize>().saturating_sub(self.k));
         margin = margin.min(self.voters.margin(is_gone).unwrap_or(margin));
-        // Neighbouring ranks mostly have the same machine and sets, which need only one look.
-        for alike in self.roster.ranks.chunk_by(|a, b| a.machine == b.machine && a.sets == b.sets) {
-            let hosts = platforms.get(&self.roster.machines[&alike[0].machine].platform);
+        for placement in self.roster.ranks.distinct() {
+            let hosts = platforms.get(&self.roster.machines[&placement.machine].platform);
             margin = margin.min(hosts.map_or(0, |hosts| hosts - 1));
-            for set in &alike[0].sets {
+            for set in &placement.sets {
                 let gone = set.members.iter().filter(|&&member| is_gone(member)).count();
                 margin = margin.min((self.k - 1).saturating_sub(gone));
             }
@@ -35,7 +36,7 @@ impl Ledger {
     /// until it has new replicas. They may come back, so that is worth waiting for, but not halting for.
     pub(super) fn would_expose(&self, silent: &BTreeSet<MachineId>) -> bool {
         let is_kept = |id| !self.roster.is_lost(id);
-        self.roster.ranks.iter().flat_map(|rank| &rank.sets).any(|set| {
+        self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(|set| {
             set.is_readable(self.k, is_kept)
                 && !set.is_readable(self.k, |id| is_kept(id) && !silent.contains(&id))
         })
@@ -53,18 +54,18 @@ impl Ledger {
         let platforms = self.platforms(silent);
         let (mut unreadable, mut holders) = (Vec::new(), BTreeSet::new());
         let (mut homeless, mut homes) = (Vec::new(), BTreeSet::new());
-        for (rank, placement) in self.roster.ranks.iter().enumerate() {
+        for (ranks, placement) in self.roster.ranks.runs() {
             let must_move = is_gone(placement.machine);
             if !must_move && !placement.recovering {
                 continue;
             }
             let needed = placement.sets.iter().filter(|set| must_move || set.writer < placement.incarnation);
             if let Some(set) = needed.into_iter().find(|set| !set.is_readable(self.k, |id| !is_gone(id))) {
-                unreadable.push(rank);
+                unreadable.extend(ranks.clone());
                 holders.extend(set.members.iter().copied().filter(|&id| is_gone(id)));
             }
             if !platforms.contains_key(&self.roster.machines[&placement.machine].platform) {
-                homeless.push(rank);
+                homeless.extend(ranks);
                 homes.insert(placement.machine);
             }
         }
@@ -101,7 +102,7 @@ impl Ledger {
 
     pub(super) fn is_repaired(&self) -> bool {
         let is_whole = |rank: &Placement| !rank.recovering && rank.sets.len() == 1;
-        self.roster.ranks.iter().all(is_whole) && self.voters.are_complete()
+        self.roster.ranks.distinct().all(is_whole) && self.voters.are_complete()
     }
 
     /// How many machines of each platform are neither lost nor `silent`.
@@ -114,7 +115,7 @@ impl Ledger {
     }
 }
 
-fn ranks(ranks: &[usize]) -> String {
+fn ranks(ranks: &[Rank]) -> String {
     format!("{} {}", if ranks.len() == 1 { "rank" } else { "ranks" }, list(ranks.iter()))
 }
 

@@ -6,12 +6,14 @@
 //!          8..15 16..23     64..71       seat s has the seats 8(s+1) to 8(s+1)+7 below it
 //! ```
 //!
-//! A machine keeps its seat for life, so one loss changes only a few machines' neighbours.
+//! Racks are interleaved, so that none holds the top of the tree. The last machine moves up into a seat
+//! that falls empty. So nobody's row grows, and a loss gives only a few machines new neighbours.
 
 use super::Ledger;
 use regrow_protocol::MachineId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 const FAN_OUT: usize = 8;
 
@@ -105,20 +107,27 @@ impl Ledger {
         self.voters.machines().collect()
     }
 
-    pub(crate) fn seats(&self) -> &[Option<MachineId>] {
+    pub(crate) fn seats(&self) -> &[MachineId] {
         &self.seats
-    }
-
-    pub(super) fn take_seat(&mut self, machine: MachineId) {
-        match self.seats.iter_mut().find(|seat| seat.is_none()) {
-            Some(seat) => *seat = Some(machine),
-            None => self.seats.push(Some(machine)),
-        }
     }
 
     pub(super) fn leave_seat(&mut self, machine: MachineId) {
         let seat = self.seat_of(machine).expect("a live machine has a seat");
-        self.seats[seat] = None;
+        self.seats.swap_remove(seat);
+    }
+
+    /// Mends the tree of rounds in the same way. A machine that has begun to host ranks takes an empty seat first.
+    pub(super) fn seat_hosts(&mut self) {
+        let mut unseated: BTreeSet<MachineId> =
+            self.roster.ranks.distinct().map(|rank| rank.machine).collect();
+        let mut hosts = Vec::clone(&self.roster.hosts);
+        let empty: Vec<usize> = (0..hosts.len()).filter(|&seat| !unseated.remove(&hosts[seat])).collect();
+        for seat in empty.into_iter().rev() {
+            hosts.extend(unseated.pop_first());
+            hosts.swap_remove(seat);
+        }
+        hosts.extend(unseated);
+        Arc::make_mut(&mut self.roster).hosts = Arc::new(hosts);
     }
 
     /// Those that hear of decisions from the leader.
@@ -134,16 +143,16 @@ impl Ledger {
     /// `None` at the top of the tree.
     pub(crate) fn parent(&self, machine: MachineId) -> Option<MachineId> {
         let above = |seat: &usize| (seat / FAN_OUT).checked_sub(1);
-        let mut ancestors = std::iter::successors(self.seat_of(machine), above).skip(1);
-        ancestors.find_map(|seat| self.seats[seat].filter(|id| !self.suspects.contains(id)))
+        let ancestors = std::iter::successors(self.seat_of(machine), above).skip(1);
+        ancestors.map(|seat| self.seats[seat]).find(|id| !self.suspects.contains(id))
     }
 
-    /// The machines in a row of seats, and those below any seat that is empty or suspect.
+    /// The machines in a row of seats, and those below any that is suspect.
     fn occupants(&self, first: usize) -> Vec<MachineId> {
         let mut found = Vec::new();
         for seat in first..self.seats.len().min(first + FAN_OUT) {
-            found.extend(self.seats[seat]);
-            if self.seats[seat].is_none_or(|id| self.suspects.contains(&id)) {
+            found.push(self.seats[seat]);
+            if self.suspects.contains(&self.seats[seat]) {
                 found.extend(self.occupants((seat + 1) * FAN_OUT));
             }
         }
@@ -151,7 +160,7 @@ impl Ledger {
     }
 
     fn seat_of(&self, machine: MachineId) -> Option<usize> {
-        self.seats.iter().position(|&seat| seat == Some(machine))
+        self.seats.iter().position(|&seat| seat == machine)
     }
 }
 

@@ -8,7 +8,7 @@ use regrow_protocol::{Life, MachineId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -23,6 +23,8 @@ pub struct Cluster {
     pub wait_for_machines: Duration,
     pub loss: f64,
     pub jitter: Duration,
+    /// The longest that a packet is held up if its machine has not sent to that peer for half a minute.
+    pub cold_path: Duration,
     /// What the first machine sends to the second is lost.
     pub cuts: BTreeSet<(usize, usize)>,
     /// These get datagrams, and no frames.
@@ -44,10 +46,16 @@ pub struct Slot {
     /// Whether its kernel refuses connections while no daemon runs.
     pub refuses: bool,
     pub paused_until: Time,
+    /// Until then its socket is full, and drops whatever comes.
+    pub flooded_until: Time,
+    /// The real time that its control plane has taken.
+    pub busy: Duration,
     pub sent: u64,
     pub sent_bytes: u64,
     /// Those it has exchanged frames with.
     pub connections: BTreeSet<usize>,
+    /// When its latest packet for each machine left, or will.
+    pub departures: BTreeMap<usize, Time>,
     timer: Option<Time>,
     is_tending: bool,
 }
@@ -89,6 +97,7 @@ impl Cluster {
             wait_for_machines: 60 * SECOND,
             loss: 0.0,
             jitter: MS,
+            cold_path: Duration::ZERO,
             cuts: BTreeSet::new(),
             firewalled: BTreeSet::new(),
             trace: DefaultHasher::new(),
@@ -293,7 +302,9 @@ impl Cluster {
             let waking = slot.paused_until;
             return self.schedule(waking, machine, happening);
         }
+        let began = Instant::now();
         match happening {
+            Happening::Message(_) if slot.flooded_until > now => return,
             Happening::Message(bytes) => control.handle_message(now, &bytes),
             Happening::Refused(id) => control.handle_refused(now, id),
             Happening::Timer(time) if slot.timer == Some(time) => {
@@ -303,7 +314,7 @@ impl Cluster {
             Happening::Timer(_) => return,
             Happening::Tend => {
                 slot.is_tending = false;
-                for (rank, placement) in (0..).zip(&slot.view.roster.ranks) {
+                for (rank, placement) in (0..).zip(slot.view.roster.ranks.iter()) {
                     let life = Life { rank, incarnation: placement.incarnation };
                     if Some(placement.machine) == slot.id && placement.sets.len() > 1 {
                         control.propose(
@@ -315,15 +326,18 @@ impl Cluster {
                 }
             }
         }
+        slot.busy += began.elapsed();
         self.drain(machine);
     }
 
     fn drain(&mut self, machine: usize) {
         let mut control = self.machines[machine].control.take().unwrap();
-        while let Some(output) = control.poll_output() {
-            self.transmit(machine, output);
-        }
-        if let Some(view) = control.poll_view() {
+        let began = Instant::now();
+        let (outputs, view) =
+            (Vec::from_iter(std::iter::from_fn(|| control.poll_output())), control.poll_view());
+        self.machines[machine].busy += began.elapsed();
+        outputs.into_iter().for_each(|output| self.transmit(machine, output));
+        if let Some(view) = view {
             self.check(machine, &view);
             let slot = &mut self.machines[machine];
             slot.view = view;
@@ -363,6 +377,7 @@ impl Cluster {
                 return;
             }
         };
+        let arrival = arrival + self.warm_up(from, to);
         (self.now, from, to, &bytes).hash(&mut self.trace);
         self.machines[from].sent += 1;
         self.machines[from].sent_bytes += bytes.len() as u64;
@@ -374,6 +389,17 @@ impl Cluster {
             self.schedule(late, to, Happening::Message(bytes.clone()));
         }
         self.schedule(arrival, to, Happening::Message(bytes));
+    }
+
+    /// How long a packet waits for its path to be set up.
+    fn warm_up(&mut self, from: usize, to: usize) -> Duration {
+        let departure = match self.machines[from].departures.get(&to) {
+            Some(&last) if self.now < last + 30 * SECOND => last.max(self.now),
+            _ if self.cold_path.is_zero() => self.now,
+            _ => self.now + self.random_time(self.cold_path),
+        };
+        self.machines[from].departures.insert(to, departure);
+        departure - self.now
     }
 
     fn check(&mut self, machine: usize, view: &View) {

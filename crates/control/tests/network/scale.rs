@@ -1,6 +1,7 @@
 //! The figures in `journal/failure-detection.md`. `MACHINES=1000` sets the size, and `--nocapture` shows them.
 
 use crate::cluster::{Cluster, SECOND};
+use crate::large_cluster;
 use regrow_protocol::Life;
 use regrow_protocol::roster::Proposal;
 
@@ -60,4 +61,47 @@ fn a_large_job_costs_each_machine_little() {
     assert!(connections <= 32);
     cluster.propose(machines - 3, Proposal::Interrupt { signal: 2 });
     println!("all left {:?} after the end", cluster.until(SECOND, |cluster| cluster.running().is_empty()));
+}
+
+/// Also prints the figures in `journal/roster-size.md`.
+#[test]
+fn a_machine_keeps_little_for_each_of_the_others() {
+    let mut cluster = large_cluster(0).started();
+    let machines = cluster.machines.len();
+    let report = |what: &str, cluster: &mut Cluster| {
+        let busy = cluster.machines.iter_mut().map(|slot| std::mem::take(&mut slot.busy));
+        let mut busy: Vec<_> = busy.filter(|busy| !busy.is_zero()).collect();
+        busy.sort();
+        println!(
+            "{what}: {:?} of CPU on the median machine, and {:?} at most",
+            busy[busy.len() / 2],
+            busy[busy.len() - 1]
+        );
+    };
+    report("the start", &mut cluster);
+    cluster.run(10 * SECOND);
+    report("10 s idle", &mut cluster);
+    for round in 1..=10 {
+        cluster.propose(machines - 1, Proposal::Commit { round });
+        cluster.run(SECOND);
+    }
+    report("10 s with 10 commits", &mut cluster);
+    let rack: Vec<usize> = (0..machines).filter(|&machine| cluster.rack(machine) == "r1").collect();
+    let calm = power_off_and_weigh(&mut cluster, rack);
+    cluster.until_whole();
+    report("a rack's loss", &mut cluster);
+    let survivors = cluster.running();
+    let repaired = power_off_and_weigh(&mut cluster, survivors);
+    println!("the most heap: {} KiB while calm, and {} KiB after the loss", calm >> 10, repaired >> 10);
+    assert!(calm <= (64 << 10) + 800 * machines);
+}
+
+/// The most heap that the control plane of any of these had, with its view.
+fn power_off_and_weigh(cluster: &mut Cluster, machines: Vec<usize>) -> usize {
+    let weigh = |machine: usize| {
+        let slot = &mut cluster.machines[machine];
+        let kept = (slot.control.take(), std::mem::take(&mut slot.view));
+        allocation_counter::measure(|| drop(kept)).bytes_current.unsigned_abs() as usize
+    };
+    machines.into_iter().map(weigh).max().unwrap()
 }

@@ -203,9 +203,8 @@ impl Machine {
         }
         self.rounds.handle_roster(cx);
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
-        for (rank, placement) in
-            (0..).zip(&cx.roster.ranks).filter(|(_, placement)| placement.machine == cx.config.me)
-        {
+        for rank in cx.roster.ranks.on(cx.config.me) {
+            let placement = &cx.roster.ranks[rank as usize];
             let life = Life { rank, incarnation: placement.incarnation };
             match self.tenants.get_mut(&rank) {
                 Some((_, Tenant::Hosted(host))) => host.handle_roster(cx),

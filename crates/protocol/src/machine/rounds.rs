@@ -18,7 +18,6 @@ use super::{Context, Peer, World};
 use crate::message::Message;
 use crate::roster::Proposal;
 use crate::{MachineId, Round, Time};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 const FAN_OUT: usize = 8;
@@ -71,9 +70,8 @@ impl Rounds {
         if self.round == cx.roster.round {
             return;
         }
-        let homes = cx.roster.ranks.chunk_by(|a, b| a.machine == b.machine).map(|ranks| ranks[0].machine);
-        let tree = Vec::from_iter(homes.collect::<BTreeSet<_>>());
-        let seat = tree.binary_search(&cx.config.me).ok();
+        let tree = &cx.roster.hosts;
+        let seat = tree.iter().position(|&host| host == cx.config.me);
         let children = |seat| tree.iter().copied().skip(seat * FAN_OUT + 1).take(FAN_OUT).collect();
         (self.round, self.stage, self.is_in_tree) = (cx.roster.round, Stage::Uncalled, seat.is_some());
         self.parent = seat.and_then(|seat| seat.checked_sub(1)).map(|before| tree[before / FAN_OUT]);

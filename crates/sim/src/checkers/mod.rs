@@ -257,7 +257,7 @@ impl Checkers {
         match fact {
             Fact::Decided(roster) if roster.version > self.common.version => {
                 self.common.version = roster.version;
-                for (latest, placement) in self.common.incarnations.iter_mut().zip(&roster.ranks) {
+                for (latest, placement) in self.common.incarnations.iter_mut().zip(roster.ranks.iter()) {
                     *latest = placement.incarnation.max(*latest);
                 }
             }

@@ -73,7 +73,7 @@ impl Redundancy {
     pub fn inspect(&self, survey: &Survey, common: &Common) -> Verdict {
         let Survey { can_lose, should_lose, .. } = *survey;
         ensure!(can_lose >= should_lose, "the job can lose {can_lose} machines, rather than {should_lose}");
-        for (rank, placement) in (0..).zip(&survey.roster.ranks) {
+        for (rank, placement) in (0..).zip(survey.roster.ranks.iter()) {
             let life = Life { rank, incarnation: placement.incarnation };
             ensure!(
                 !placement.recovering && placement.sets.len() == 1,

@@ -1,7 +1,7 @@
 //! Survivors never roll back: a rank is restarted only if it crashed, or its own machine failed.
 
 use super::{Common, Fact, Verdict, ensure};
-use regrow_protocol::roster::Placement;
+use regrow_protocol::roster::Placements;
 use regrow_protocol::{Life, MachineId};
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ pub struct Survivors {
     started: BTreeSet<Life>,
     /// The latest roster's version and placements.
     version: u64,
-    placements: Vec<Placement>,
+    placements: Placements,
 }
 
 impl Survivors {
@@ -27,7 +27,7 @@ impl Survivors {
                 ensure!(!common.is_current(life), "{life:?} was stopped, and has no successor");
             }
             Fact::Decided(roster) if roster.version > self.version => {
-                for ((rank, old), new) in (0..).zip(&self.placements).zip(&roster.ranks) {
+                for ((rank, old), new) in (0..).zip(self.placements.iter()).zip(roster.ranks.iter()) {
                     let life = Life { rank, incarnation: old.incarnation };
                     ensure!(
                         new.incarnation == old.incarnation

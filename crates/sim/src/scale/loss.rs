@@ -33,9 +33,7 @@ impl Sim {
                     |&it: &Node| self.daemons[it].member.as_ref().is_some_and(|it| it.control.is_leader());
                 self.rack_of(self.survivors().find(leads).expect("a whole job has a leader"))
             }
-            Loss::RootsRack => {
-                self.rack_of(node(self.roster().ranks.iter().map(|rank| rank.machine).min().unwrap()))
-            }
+            Loss::RootsRack => self.rack_of(node(self.roster().hosts[0])),
         }
     }
 

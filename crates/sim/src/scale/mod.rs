@@ -148,7 +148,7 @@ impl Sim {
         {
             return Err(format!("{} was healthy, and was declared lost", wronged.1.name));
         }
-        let pairs = || before.ranks.iter().zip(&after.ranks);
+        let pairs = || before.ranks.iter().zip(after.ranks.iter());
         let restarted = pairs().filter(|(old, new)| old.incarnation != new.incarnation).count();
         let resettled = pairs().filter(|(old, new)| old.sets != new.sets).count() - restarted;
         let (machines, verdicts) = (victims.len(), verdicts.len());

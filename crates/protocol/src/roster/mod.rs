@@ -3,19 +3,26 @@
 //! The data path only reads the roster, and may skip versions. It asks for changes with a
 //! [`Proposal`]. The rules that turn proposals into the next roster are in `regrow-control`.
 
+mod placements;
+
+pub use placements::Placements;
+
 use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+/// A copy shares all that is large with its original, so that a commit costs the same in a job of any size.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
     /// Grows with every change.
     pub version: u64,
-    pub machines: BTreeMap<MachineId, Machine>,
-    /// Indexed by rank. Empty until the job has started.
-    pub ranks: Vec<Placement>,
+    pub machines: Arc<BTreeMap<MachineId, Machine>>,
+    /// Empty until the job has started.
+    pub ranks: Placements,
+    /// The machines that host ranks, by their places in the tree of rounds. It changes only with `round`.
+    pub hosts: Arc<Vec<MachineId>>,
     /// The round of checkpoints that is open. It ends with its commit, or is given up when any rank
     /// gets a new replica set, as each new incarnation does.
     pub round: Round,
