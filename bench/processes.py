@@ -82,3 +82,33 @@ def memory(pids):
     for kind, size in files.values():
         sizes[kind] += size
     return sizes
+
+
+def busy_seconds():
+    """Of the whole machine, so that the kernel's work for the network counts too."""
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def usage(pid):
+    """What one process holds now, and the CPU time of all the threads that it has had. Empty once it has ended."""
+    status = dict(line.split(":", 1) for line in _text(f"/proc/{pid}/status").splitlines())
+    times = _text(f"/proc/{pid}/stat").rpartition(") ")[2].split()[11:13]
+    if "RssAnon" not in status or not times:
+        return {}
+    targets = []
+    for descriptor in _entries(pid, "fd"):
+        with contextlib.suppress(OSError):
+            targets.append(os.readlink(descriptor))
+    return {
+        "cpu": sum(map(int, times)) / os.sysconf("SC_CLK_TCK"),
+        "mib": int(status["RssAnon"].split()[0]) / 1024,
+        "descriptors": len(targets),
+        "sockets": sum(target.startswith("socket:") for target in targets),
+    }
+
+
+def machine_mib():
+    """All the memory on this machine that is not a cache of files."""
+    sizes = dict(line.split(":") for line in _text("/proc/meminfo").splitlines())
+    return sum(int(sizes[kind].split()[0]) for kind in ("AnonPages", "Shmem")) / 1024

@@ -1,0 +1,94 @@
+"""One machine's part in one trial of bench/scale: its daemon, its faults, and what it measures."""
+
+import json
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import processes
+
+SAMPLE_EVERY = 1
+ASK_EVERY = 3
+
+
+class Run:
+    def __init__(self, kit, plan, trial, job, address, scratch):
+        self.regrow, self.plan, self.trial, self.address = kit / "bin/regrow", plan, trial, address
+        self.job, self.scratch, self.is_first = scratch / "job", scratch, address == job["addresses"][0]
+        shutil.copytree(kit / "jobs" / job["name"], self.job)
+        self.record = {"address": address, "job": job["name"], "samples": []}
+        self.threads = []
+
+    def ask(self, what):
+        answer = subprocess.run([self.regrow, what, self.job, "--json"], capture_output=True)
+        return json.loads(answer.stdout) if answer.returncode == 0 else None
+
+    def run(self, start):
+        """Returns when the job has ended, or this machine has fallen silent. `start` is the same on all machines."""
+        time.sleep(max(0, start - time.time()))
+        self.record.update(began=time.time(), start=start)
+        busy = processes.busy_seconds()
+        with open(self.scratch / "daemon.log", "w") as log:
+            self.daemon = subprocess.Popen([self.regrow, "node", self.job, "--name", self.address], stderr=log)
+        if self.is_first:
+            self.threads = [threading.Thread(target=work) for work in (self.attach, self.watch)]
+        for thread in self.threads:
+            thread.start()
+        mine = [start + after for after, victims in self.trial["faults"] if self.address in victims]
+        until = min([start + self.plan.timeout, *mine])
+        while self.daemon.poll() is None and time.time() < until:
+            self.sample()
+            time.sleep(max(0, min(SAMPLE_EVERY, until - time.time())))
+        self.record.update(busy=processes.busy_seconds() - busy, ended=time.time(), code=self.daemon.poll())
+        if self.record["code"] is None:
+            # A stopped process closes no connection, and answers nothing, as when the power fails.
+            self.daemon.send_signal(signal.SIGSTOP if mine else signal.SIGKILL)
+            processes.send(processes.descendants(), signal.SIGSTOP if mine else signal.SIGKILL)
+        for thread in self.threads:
+            thread.join()
+        if self.record["code"] is not None:
+            self.read_counters()
+        self.record["log"] = (self.scratch / "daemon.log").read_text()[-2000:]
+        return self.record
+
+    def clear_up(self):
+        processes.send(processes.descendants(), signal.SIGKILL)
+        self.daemon.wait()
+        shutil.rmtree(Path(self.plan.store) / self.address, ignore_errors=True)
+
+    def sample(self):
+        if usage := processes.usage(self.daemon.pid):
+            self.record["samples"].append({"time": time.time(), "machine_mib": processes.machine_mib(), **usage})
+
+    def attach(self):
+        progress, lines, count = [], [], 0
+        with open(self.scratch / "attach.log", "w") as log:
+            self.console = subprocess.Popen([self.regrow, "attach", self.job], stdout=subprocess.PIPE, stderr=log, text=True)
+        for count, line in enumerate(self.console.stdout, 1):
+            if line.startswith("step "):
+                progress.append((time.time(), int(line.split()[1])))
+            elif line.split(" ", 1)[0].isupper():
+                lines.append(line.strip())
+        self.record.update(progress=progress, lines=lines, line_count=count, job_code=self.console.wait())
+        self.record["said"] = (self.scratch / "attach.log").read_text()[-4000:]
+
+    def watch(self):
+        self.record.update(statuses=[], console=[])
+        while self.daemon.returncode is None and "ended" not in self.record:
+            time.sleep(ASK_EVERY)
+            self.record["console"].append(processes.usage(self.console.pid))
+            asked = time.time()
+            if self.trial["is_watched"] and (status := self.ask("status")):
+                counted = sum(rank["deliveries"] > 0 for rank in status["ranks"])
+                summary = {"state": status["state"], "can_lose": status["can_lose"], "counted": counted}
+                self.record["statuses"].append({"time": asked, "seconds": time.time() - asked, **summary})
+
+    def read_counters(self):
+        status = self.ask("status") or {"machines": [], "ranks": []}
+        self.record["ranks"] = [rank for rank in status["ranks"] if rank["machine"] == self.address]
+        self.record["sent"] = next((one["sent"] for one in status["machines"] if one["name"] == self.address), None)
+        if self.is_first:
+            self.record["events"] = self.ask("events")

@@ -1,0 +1,46 @@
+"""What bench/scale can run. A trial keeps every machine busy: with one job, or with many small ones side by side."""
+
+from dataclasses import dataclass, field
+
+SIZES = (8, 32, 128)
+PATTERNS = {}
+
+
+@dataclass
+class Trial:
+    program: list
+    flags: list = field(default_factory=list)
+    # Machines in each job. By default there is one job, and it has the spares too.
+    size: int = 0
+    # Seconds after the daemons start, and the machines that then fall silent.
+    faults: list = field(default_factory=list)
+    # Whether `regrow status` is timed throughout. That would spoil a measurement of costs.
+    is_watched: bool = False
+    # Arguments for programs/sequential.c, if that can compute the answer soon enough.
+    sequential: list = field(default_factory=list)
+
+
+def catalogue(options):
+    machines, rack, steps = options.machines, options.rack, options.steps
+
+    def halo(program, work, count, mib=options.state):
+        return [program, "-w", str(work), "-m", str(mib), "-s", str(count), "-p", "10"]
+
+    # Little work, so that the cores are busy with messages, and so that one thread can check the answer.
+    light = halo("halo", 100, steps["faults"])
+    last_rack = list(range(machines - rack, machines))
+    faults = [[machines // 3], [1, machines // 2], last_rack]
+    timed = [(options.gap * (turn + 1), victims) for turn, victims in enumerate(faults)]
+    short = halo("halo", 100, steps["short"])
+    trials = {
+        "faults": Trial(light, faults=timed, is_watched=True, sequential=light[1:]),
+        "fault": Trial(short, faults=timed[:1], is_watched=True, sequential=short[1:]),
+        "watched": Trial(short, is_watched=True, sequential=short[1:]),
+    }
+    for size in sorted({*(size for size in SIZES if machines % size == 0), machines}):
+        paced = halo("paced", 100, steps["paced"])
+        trials[f"paced-{size}"] = Trial(paced, size=size, sequential=[*paced[1:], "-c", "8"])
+        for protection in ("on", "off"):
+            named = halo("halo", 40000, steps["named"])
+            trials[f"named-{size}-{protection}"] = Trial(named, ["--protection", protection], size)
+    return trials
