@@ -43,4 +43,8 @@ def catalogue(options):
         for protection in ("on", "off"):
             named = halo("halo", 40000, steps["named"])
             trials[f"named-{size}-{protection}"] = Trial(named, ["--protection", protection], size)
+    for trial in trials.values():
+        trial.flags += options.flags.split()
+    for number, flags in enumerate(options.variant):
+        trials[f"variant-{number}"] = Trial(named, flags.split(), machines)
     return trials

@@ -33,7 +33,7 @@ pub const RANKS: usize = 1 << 21;
 /// How long the loop sleeps while a logger is being waited for, and may have to be passed over.
 const DOZE: Duration = Duration::from_millis(4);
 
-/// How long receipts that nobody waits for may linger, before they get a write of their own.
+/// Receipts that nobody waits for may linger at least this long, before they get a write of their own.
 const LINGER: Duration = Duration::from_micros(600);
 
 /// From the daemon's other threads.
@@ -146,12 +146,7 @@ impl Courier {
         let has_backlog =
             self.peers.has_backlog() || self.clients.mesh.has_backlog() || !self.site.loopback.is_empty();
         let is_drowsy = !has_backlog && now >= self.last_work + self.site.cores.spin();
-        // A write of their own is best made when no payload is waiting behind it.
-        let patience = if has_worked { 2 * LINGER } else { LINGER };
-        if is_drowsy || !self.peers.has_lingering() || now >= self.last_cleared + patience {
-            self.peers.flush_lingering();
-            self.last_cleared = now;
-        }
+        let most = most.min(self.flush_lingering(now, has_worked));
         let mut timeout = Duration::ZERO;
         if is_drowsy && !self.peers.has_backlog() {
             self.site.tenants.values().for_each(|tenant| tenant.link.doze());
@@ -184,6 +179,20 @@ impl Courier {
             }
         }
         Ok(!self.events.is_empty())
+    }
+
+    /// Writes the frames that have lingered long enough. Says how soon to ask again.
+    fn flush_lingering(&mut self, now: Time, has_worked: bool) -> Duration {
+        // Forecasts of the clock are the most frequent, and are written a third of its slack before they are needed.
+        let linger = LINGER.max(self.site.job.description().clock_slack / 16);
+        // A write of their own is best made when no payload is waiting behind it.
+        let due = self.last_cleared + if has_worked { 2 * linger } else { linger };
+        if self.peers.has_lingering() && now < due {
+            return due - now;
+        }
+        self.peers.flush_lingering();
+        self.last_cleared = now;
+        TICK
     }
 
     fn handle_notice(&mut self, notice: Notice, now: Time) {
