@@ -1,12 +1,18 @@
 """Checks one trial of bench/scale, and turns its machines' records into figures."""
 
 from collections import Counter
+from itertools import accumulate
 from statistics import median
 
 
 def spread(values, digits=1):
     values = list(values)
     return f"{median(values):.{digits}f} (most {max(values):.{digits}f})" if values else "none"
+
+
+def percentile(counts, percent):
+    below = accumulate(counts[value] for value in sorted(counts))
+    return next((value for value, count in zip(sorted(counts), below) if count >= counts.total() * percent / 100), 0)
 
 
 def problems(trial, records):
@@ -17,7 +23,7 @@ def problems(trial, records):
     answers = {line for record in firsts for line in record["lines"] if line.startswith("RESULT")}
     if len(firsts) != len(trial["jobs"]):
         yield "a job's first machine has vanished"
-    if len(answers) != 1 or trial["answer"] not in (None, *answers):
+    if trial["has_answer"] and (len(answers) != 1 or trial["answer"] not in (None, *answers)):
         yield f"the answer is {sorted(answers)}, and should be {trial['answer'] or 'one line'}"
     for record in firsts:
         events = record.get("events") or []
@@ -38,10 +44,10 @@ def costs(records):
     """Of each machine that had ranks to the end."""
     for record in records:
         messages, samples = sum(rank["deliveries"] for rank in record.get("ranks", [])), record["samples"]
-        if messages and record["sent"] and samples:
+        if messages and record["machine"] and samples:
             middle = samples[len(samples) // 4 : len(samples) * 3 // 4 + 1]
             yield {
-                "protocol bytes a message": sum(record["sent"][kind] for kind in ("receipts", "notices", "tails")) / messages,
+                "protocol bytes a message": sum(record["machine"]["sent"][kind] for kind in ("receipts", "notices", "tails")) / messages,
                 "daemon CPU us a message": samples[-1]["cpu"] / messages * 1e6,
                 "daemon share of a core, %": 100 * samples[-1]["cpu"] / max(1, samples[-1]["time"] - record["began"]),
                 "machine's cores busy, %": 100 * record["busy"] / (record["ended"] - record["began"]),
@@ -68,12 +74,28 @@ def recoveries(trial, first):
         yield f"{len(victims)} silent, {restarted} ranks restarted: {said}; stall {gap:.1f}, over at {end:.1f}"
 
 
+def receipts(records, lines):
+    """What the generator of receipts achieved, and how long they took to be saved."""
+    ranks = [dict(word.split("=") for word in line.split()[1:]) for line in lines]
+    yield f"receipts a second: {sum(float(rank['rate']) for rank in ranks):,.0f} from {len(ranks)} ranks, the slowest {min(float(rank['rate']) for rank in ranks):,.0f}"
+    yield f"ms that a rank was ever behind: {spread(float(rank['most_behind_ms']) for rank in ranks)}"
+    delays = [Counter(dict(record["machine"]["time_to_saved"])) for record in records if record.get("machine")]
+    for percent in (50, 99):
+        each = (percentile(one, percent) / 1000 for one in delays)
+        yield f"ms to saved, p{percent}: {percentile(sum(delays, Counter()), percent) / 1000:.1f}; on one machine {spread(each)}"
+    kept = (record["machine"]["most_logger_bytes"] / 2**20 for record in records if record.get("machine"))
+    yield f"MiB in a logger, at most: {spread(kept)}"
+
+
 def report(name, trial, records):
     """Prints the figures, and says whether all is right."""
     firsts = [record for record in records if "job_code" in record]
     print(f"\n## {name}: {len(trial['jobs'])} job(s) on {len(records)} machines: {' '.join(trial['program'])}")
-    for line, count in Counter(line for record in firsts for line in record["lines"]).most_common(1 + 12 * (len(firsts) == 1)):
-        print(line, f"({count} times)" * (count > 1))
+    lines = [line for record in firsts for line in record["lines"]]
+    if loads := [line for line in lines if line.startswith("LOAD")]:
+        print(*receipts(records, loads), sep="\n")
+    elif len(firsts) == 1:
+        print(*lines[:12], f"lines: {firsts[0]['line_counts']}", sep="\n")
     timings = [dict(word.split("=") for word in line.split()[1:]) for one in firsts for line in one["lines"] if line.startswith("TIMING seconds")]
     if len(timings) > 1:
         print("seconds of steps:", spread((float(timing["seconds"]) for timing in timings), 2))

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 import processes
@@ -64,15 +65,17 @@ class Run:
             self.record["samples"].append({"time": time.time(), "machine_mib": processes.machine_mib(), **usage})
 
     def attach(self):
-        progress, lines, count = [], [], 0
+        progress, lines, counts = [], [], Counter()
         with open(self.scratch / "attach.log", "w") as log:
             self.console = subprocess.Popen([self.regrow, "attach", self.job], stdout=subprocess.PIPE, stderr=log, text=True)
-        for count, line in enumerate(self.console.stdout, 1):
-            if line.startswith("step "):
+        for line in self.console.stdout:
+            kind = line.split(" ", 1)[0]
+            counts[kind[:20]] += 1
+            if kind == "step":
                 progress.append((time.time(), int(line.split()[1])))
-            elif line.split(" ", 1)[0].isupper():
+            elif kind != "LINE":
                 lines.append(line.strip())
-        self.record.update(progress=progress, lines=lines, line_count=count, job_code=self.console.wait())
+        self.record.update(progress=progress, lines=lines, line_counts=counts, job_code=self.console.wait())
         self.record["said"] = (self.scratch / "attach.log").read_text()[-4000:]
 
     def watch(self):
@@ -89,6 +92,6 @@ class Run:
     def read_counters(self):
         status = self.ask("status") or {"machines": [], "ranks": []}
         self.record["ranks"] = [rank for rank in status["ranks"] if rank["machine"] == self.address]
-        self.record["sent"] = next((one["sent"] for one in status["machines"] if one["name"] == self.address), None)
+        self.record["machine"] = next((one for one in status["machines"] if one["name"] == self.address), None)
         if self.is_first:
             self.record["events"] = self.ask("events")

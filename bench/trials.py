@@ -3,7 +3,13 @@
 from dataclasses import dataclass, field
 
 SIZES = (8, 32, 128)
-PATTERNS = {}
+PATTERNS = {
+    "inward": "-d 500 named:8:10 any:8:10 named:65536 any:65536 gather:512 gatherv:16384 ring:8:100",
+    "print": "print:80:10 print:8192:2",
+    "collectives": "others:64 alltoall:8 ring:8:100",
+    "alltoall": "alltoallv:64 alltoall:1024 ring:8:200",
+    "byhand": "byhand:64 ring:8:200",
+}
 
 
 @dataclass
@@ -18,6 +24,7 @@ class Trial:
     is_watched: bool = False
     # Arguments for programs/sequential.c, if that can compute the answer soon enough.
     sequential: list = field(default_factory=list)
+    has_answer: bool = True
 
 
 def catalogue(options):
@@ -37,6 +44,10 @@ def catalogue(options):
         "fault": Trial(short, faults=timed[:1], is_watched=True, sequential=short[1:]),
         "watched": Trial(short, is_watched=True, sequential=short[1:]),
     }
+    trials |= {name: Trial(["patterns", *arguments.split()], size=machines) for name, arguments in PATTERNS.items()}
+    for period in (1000, 5000):
+        load = ["receipt-load", "--rate", "40000", "--seconds", "45", "--period", str(period)]
+        trials[f"receipts-{period}us"] = Trial(load, size=machines, has_answer=False)
     for size in sorted({*(size for size in SIZES if machines % size == 0), machines}):
         paced = halo("paced", 100, steps["paced"])
         trials[f"paced-{size}"] = Trial(paced, size=size, sequential=[*paced[1:], "-c", "8"])
