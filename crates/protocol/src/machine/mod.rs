@@ -15,6 +15,7 @@ mod rounds;
 mod saving;
 mod sender_log;
 mod storing;
+mod tape;
 mod world;
 
 pub use manifest::{Exit, Manifest, Tail};
@@ -151,9 +152,9 @@ impl Machine {
         self.hosts().map(Host::status)
     }
 
-    /// Whether the driver should leave the rank's events where they are, until its loggers catch up.
+    /// Whether the driver should leave the rank's events where they are, until its loggers or vaults catch up.
     pub fn is_congested(&self, rank: Rank) -> bool {
-        matches!(self.tenants.get(&rank), Some((_, Tenant::Hosted(host))) if host.is_congested(self.config.limits.unsaved))
+        matches!(self.tenants.get(&rank), Some((_, Tenant::Hosted(host))) if host.is_congested(&self.config.limits))
     }
 
     /// The bytes of a rank's sender log that have been received, and only await receivers' checkpoints.

@@ -3,16 +3,18 @@
 //! The two share one seal. Once it has answered a later incarnation, it acknowledges nothing more
 //! from an earlier one, so what recovery has read includes all that can ever count.
 
+use super::tape::Tape;
 use super::{Context, Peer, World};
 use crate::message::{Message, ReceiptLog, ReceiptSpan, Writer};
 use crate::roster::Committed;
 use crate::{CheckpointId, Incarnation, Life, Rank, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Log {
-    span: ReceiptSpan,
-    bytes: VecDeque<u8>,
+    tape: Tape,
+    /// Where the receipts that its writer inherited end.
+    inherited: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,12 +37,12 @@ pub struct Replica {
 
 impl Log {
     fn end(&self) -> u64 {
-        self.span.base + self.bytes.len() as u64
+        self.tape.end()
     }
 
     /// Whether it has all that its writer inherited, and so all that any earlier writer had saved.
     fn supersedes(&self) -> bool {
-        self.end() >= self.span.inherited
+        self.end() >= self.inherited
     }
 }
 
@@ -65,14 +67,12 @@ impl Replica {
             return;
         }
         let incarnation = writer.life.incarnation;
-        let log = self.logs.entry(incarnation).or_insert(Log { span: batch.span, bytes: VecDeque::new() });
-        if let Some(covered @ 1..) = batch.span.base.checked_sub(log.span.base) {
-            log.bytes.drain(..log.bytes.len().min(covered as usize));
-            log.span.base = batch.span.base;
-        }
+        let ReceiptSpan { base, inherited } = batch.span;
+        let log = self.logs.entry(incarnation).or_insert(Log { tape: Tape::starting_at(base), inherited });
+        log.tape.trim(base);
         let repeated = log.end().checked_sub(batch.at);
-        log.bytes
-            .extend(repeated.and_then(|repeated| batch.body.get(repeated as usize..)).unwrap_or_default());
+        log.tape
+            .append(repeated.and_then(|repeated| batch.body.get(repeated as usize..)).unwrap_or_default());
         let Batch { sent, urgent, .. } = batch;
         let saved = Message::Saved { writer, end: log.end(), sent, gap: repeated.is_none(), urgent };
         if log.supersedes() && self.logs.len() > 1 {
@@ -114,7 +114,7 @@ impl Replica {
     }
 
     pub fn logger_bytes(&self) -> u64 {
-        self.logs.values().map(|log| log.bytes.len() as u64).sum()
+        self.logs.values().map(|log| log.tape.size()).sum()
     }
 
     pub fn has(&self, id: CheckpointId) -> bool {
@@ -126,7 +126,8 @@ impl Replica {
             return;
         }
         let best = self.logs.iter().rfind(|(_, log)| log.supersedes());
-        let receipts = best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.span.base });
+        let receipts =
+            best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.tape.base() });
         let checkpoint = self.checkpoints.keys().copied().rfind(|&id| committed.admits(id));
         cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint, durable: self.durable }, &[]);
     }
@@ -139,13 +140,11 @@ impl Replica {
         at: u64,
         cx: &mut Context<impl World>,
     ) {
-        let Some(log) = self.logs.get_mut(&writer).filter(|log| (log.span.base..log.end()).contains(&at))
-        else {
-            return;
-        };
-        let rest = &log.bytes.make_contiguous()[(at - log.span.base) as usize..];
-        let body = &rest[..rest.len().min(cx.config.limits.batch as usize)];
-        cx.world.send(peer, &Message::Excerpt { by, writer, at }, body);
+        if let Some(body @ [_, ..]) =
+            self.logs.get(&writer).map(|log| log.tape.run(at, cx.config.limits.batch))
+        {
+            cx.world.send(peer, &Message::Excerpt { by, writer, at }, body);
+        }
     }
 
     /// Deletes everything, if the roster shows that no recovery will ask here. Says whether it did.

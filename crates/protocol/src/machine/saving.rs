@@ -4,6 +4,7 @@
 //! batches, and so are never far behind when one of the first falls silent.
 
 use super::storing::DurableCheckpoint;
+use super::tape::Tape;
 use super::{Context, Peer, World};
 use crate::message::{Message, ReceiptSpan, Writer};
 use crate::receipt::Receipt;
@@ -38,9 +39,10 @@ struct Logger {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Saving {
     writer: Writer,
-    span: ReceiptSpan,
-    /// The receipts from `span.base`.
-    log: VecDeque<u8>,
+    /// The receipts that no durable checkpoint covers.
+    tape: Tape,
+    /// Where those that this incarnation replays end.
+    inherited: u64,
     /// Zero until even the inherited receipts are saved again, under this incarnation.
     saved: u64,
     /// How far receipts must be saved before what the rank sends next may leave.
@@ -48,7 +50,7 @@ pub struct Saving {
     /// Where each forecast ends that is not yet needed, and how many came before those.
     forecasts: VecDeque<u64>,
     forecasts_passed: u64,
-    /// When `span.base` last moved. Loggers free their copies when they next get a batch.
+    /// When the tape was last trimmed. Loggers free their copies when they next get a batch.
     trimmed: Option<Time>,
     loggers: Vec<Logger>,
     scratch: Vec<u8>,
@@ -56,13 +58,15 @@ pub struct Saving {
 
 impl Saving {
     pub fn new(life: Life, base: u64, inherited: Vec<u8>) -> Saving {
+        let mut tape = Tape::starting_at(base);
+        tape.append(&inherited);
         Saving {
             writer: Writer { life, set: 0 },
-            span: ReceiptSpan { base, inherited: base + inherited.len() as u64 },
-            needed: base + inherited.len() as u64,
+            inherited: tape.end(),
+            needed: tape.end(),
             forecasts: VecDeque::new(),
             forecasts_passed: 0,
-            log: inherited.into(),
+            tape,
             saved: if life.incarnation == 0 { base } else { 0 },
             trimmed: None,
             loggers: Vec::new(),
@@ -71,12 +75,17 @@ impl Saving {
     }
 
     pub fn end(&self) -> u64 {
-        self.span.base + self.log.len() as u64
+        self.tape.end()
     }
 
     /// Where the receipts that this incarnation replays end.
     pub fn inherited(&self) -> u64 {
-        self.span.inherited
+        self.inherited
+    }
+
+    /// How many bytes of receipts await a durable checkpoint.
+    pub fn uncovered(&self) -> u64 {
+        self.tape.size()
     }
 
     pub fn saved(&self) -> u64 {
@@ -85,7 +94,7 @@ impl Saving {
 
     /// How many bytes of this incarnation's own receipts are not saved.
     pub fn unsaved(&self) -> u64 {
-        self.end() - self.saved.max(self.span.inherited)
+        self.end() - self.saved.max(self.inherited)
     }
 
     /// Whether all that has been saved is on k members of the current set.
@@ -101,7 +110,7 @@ impl Saving {
     pub fn append(&mut self, receipt: &Receipt) {
         self.scratch.clear();
         receipt.encode(&mut self.scratch);
-        self.log.extend(&self.scratch);
+        self.tape.append(&self.scratch);
         if receipt.holds_sends() {
             self.need_all();
         } else if let Receipt::Forecast(_) = receipt {
@@ -129,10 +138,9 @@ impl Saving {
     }
 
     pub fn trim(&mut self, checkpoint: &DurableCheckpoint, now: Time) {
-        let covered = checkpoint.receipts() - self.span.base;
-        self.log.drain(..covered as usize);
-        self.span.base += covered;
-        if covered > 0 {
+        assert!((self.tape.base()..=self.end()).contains(&checkpoint.receipts()), "it covers other receipts");
+        if checkpoint.receipts() > self.tape.base() {
+            self.tape.trim(checkpoint.receipts());
             self.trimmed = Some(now);
         }
     }
@@ -166,8 +174,8 @@ impl Saving {
             let idle_for = |time| logger.last_sent.is_none_or(|sent| now >= sent + time);
             let is_awaited = prompt < cx.config.replicas;
             prompt += usize::from(!is_late(logger));
-            let window = logger.acknowledged.max(self.span.base) + cx.config.limits.receipts_in_flight;
-            let has_news = logger.sent.max(self.span.base) < end.min(window);
+            let window = logger.acknowledged.max(self.tape.base()) + cx.config.limits.receipts_in_flight;
+            let has_news = logger.sent.max(self.tape.base()) < end.min(window);
             let is_behind =
                 logger.acknowledged < end || self.trimmed.is_some() && logger.heard <= self.trimmed;
             let is_urgent = is_awaited && self.needed > self.saved.max(logger.acknowledged);
@@ -206,7 +214,7 @@ impl Saving {
         }
         logger.waiting_since = (logger.acknowledged < logger.sent).then_some(sent);
         let acknowledged = self.acknowledged_by(k);
-        if acknowledged >= self.span.inherited {
+        if acknowledged >= self.inherited {
             self.saved = self.saved.max(acknowledged);
         }
     }
@@ -218,16 +226,14 @@ impl Saving {
     /// Sends a logger what it lacks up to `end`, and at least an empty batch.
     fn send(&mut self, index: usize, end: u64, urgent: bool, cx: &mut Context<impl World>) {
         let (now, batch) = (cx.now, cx.config.limits.batch);
+        let span = ReceiptSpan { base: self.tape.base(), inherited: self.inherited };
         let logger = &mut self.loggers[index];
         logger.last_sent = Some(now);
         logger.waiting_since.get_or_insert(now);
         loop {
-            let at = logger.sent.max(self.span.base);
-            let offset = (at - self.span.base) as usize;
-            let (front, back) = self.log.as_slices();
-            let run = if offset < front.len() { &front[offset..] } else { &back[offset - front.len()..] };
-            let body = &run[..run.len().min(end.saturating_sub(at).min(batch) as usize)];
-            let message = Message::Receipts { writer: self.writer, span: self.span, at, sent: now, urgent };
+            let at = logger.sent.max(self.tape.base());
+            let body = self.tape.run(at, end.saturating_sub(at).min(batch));
+            let message = Message::Receipts { writer: self.writer, span, at, sent: now, urgent };
             cx.world.send(Peer::Machine(logger.machine), &message, body);
             logger.sent = at + body.len() as u64;
             if urgent {

@@ -105,7 +105,7 @@ pub struct Limits {
     pub receipts_in_flight: u64,
     /// Unsaved receipts and held sends, beyond which a rank has to wait.
     pub unsaved: u64,
-    /// Receipts since the last checkpoint that bring on the next.
+    /// Receipts since the last checkpoint that bring on the next. With twice as many, a rank waits for it.
     pub receipts_per_checkpoint: u64,
     /// Tails that add up to no more than this are not worth waiting for a notice or a commit.
     pub short_tails: u64,

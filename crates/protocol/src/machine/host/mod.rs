@@ -12,7 +12,7 @@ use super::recovery::Inheritance;
 use super::saving::Saving;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::storing::Storing;
-use super::{Context, Exit, Peer, RankStatus, World};
+use super::{Context, Exit, Limits, Peer, RankStatus, World};
 use crate::message::{Message, Pressure};
 use crate::rank::Report;
 use crate::receipt::Receipt;
@@ -165,9 +165,11 @@ impl Host {
         }
     }
 
-    /// Whether the rank has run so far ahead of its loggers that it has to wait.
-    pub fn is_congested(&self, unsaved: u64) -> bool {
-        self.saving.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64 > unsaved
+    /// Whether the rank has run so far ahead of its loggers, or of its vaults, that it has to wait.
+    pub fn is_congested(&self, limits: &Limits) -> bool {
+        // Only a checkpoint that has been captured becomes durable with nothing more from the rank.
+        self.saving.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64 > limits.unsaved
+            || self.storing.is_busy() && self.saving.uncovered() > 2 * limits.receipts_per_checkpoint
     }
 
     pub fn unsaved(&self) -> Range<u64> {

@@ -1,0 +1,102 @@
+//! A rank's encoded receipts between two positions, as its own machine and each logger keep them.
+//!
+//! They reach tens of MiB for each of dozens of ranks. One buffer for each would stop the daemon to be copied
+//! whenever it doubled, and would never give memory back. So they lie in segments, which trimming frees.
+
+use std::collections::VecDeque;
+
+/// Segments end at multiples of this, so equal contents are laid out alike.
+const SEGMENT: u64 = 256 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Tape {
+    base: u64,
+    end: u64,
+    /// None is empty.
+    segments: VecDeque<Vec<u8>>,
+}
+
+impl Tape {
+    pub fn starting_at(base: u64) -> Tape {
+        Tape { base, end: base, segments: VecDeque::new() }
+    }
+
+    pub fn base(&self) -> u64 {
+        self.base
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn size(&self) -> u64 {
+        self.end - self.base
+    }
+
+    pub fn append(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let room = SEGMENT - self.end % SEGMENT;
+            if room == SEGMENT || self.segments.is_empty() {
+                // Most ranks write few receipts, and never need a whole segment.
+                let capacity = if self.size() >= SEGMENT / 2 { SEGMENT } else { 0 };
+                self.segments.push_back(Vec::with_capacity(capacity as usize));
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(room as usize));
+            self.segments.back_mut().expect("there is one").extend_from_slice(now);
+            (self.end, bytes) = (self.end + now.len() as u64, later);
+        }
+    }
+
+    /// Forgets what comes before `position`. One beyond the end leaves the tape empty, and starting there.
+    pub fn trim(&mut self, position: u64) {
+        while self.base < position
+            && let Some(first) = self.segments.front_mut()
+        {
+            let covered = (position - self.base).min(first.len() as u64);
+            first.drain(..covered as usize);
+            self.segments.pop_front_if(|first| first.is_empty());
+            self.base += covered;
+        }
+        (self.base, self.end) = (self.base.max(position), self.end.max(position));
+    }
+
+    /// Up to `most` bytes from `at`. They are none only if the tape has none there.
+    pub fn run(&self, at: u64, most: u64) -> &[u8] {
+        if !(self.base..self.end).contains(&at) {
+            return &[];
+        }
+        let segment = &self.segments[(at / SEGMENT - self.base / SEGMENT) as usize];
+        let run = &segment[(at % SEGMENT).min(at - self.base) as usize..];
+        &run[..most.min(run.len() as u64) as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+        #[test]
+        fn a_tape_gives_back_what_was_appended_and_not_trimmed(
+            steps in prop::collection::vec((0..2 * SEGMENT, 0..2 * SEGMENT, 1..2 * SEGMENT), 1..6),
+        ) {
+            let bytes = |from: u64, to: u64| (from..to).map(|at| (at % 251) as u8).collect::<Vec<_>>();
+            let (mut tape, mut base, mut end) = (Tape::starting_at(crate::ORIGIN), crate::ORIGIN, crate::ORIGIN);
+            for (appended, trimmed, most) in steps {
+                tape.append(&bytes(end, end + appended));
+                base += trimmed;
+                end = base.max(end + appended);
+                tape.trim(base);
+                let mut read = Vec::new();
+                while let run @ [_, ..] = tape.run(base + read.len() as u64, most) {
+                    read.extend_from_slice(run);
+                }
+                let mut alike = Tape::starting_at(base);
+                alike.append(&bytes(base, end));
+                prop_assert!(read == bytes(base, end) && tape == alike);
+            }
+        }
+    }
+}
