@@ -77,6 +77,8 @@ pub struct Tenant {
     pub stirred: bool,
     /// Until the first capture.
     warming: Option<Warming>,
+    /// Likewise: the receipts that it inherited. By then it has read them.
+    inherited: Option<File>,
     /// Its pipes may hold something.
     has_unread: bool,
     /// How much they gave in this tick, and in the last.
@@ -162,6 +164,7 @@ impl Tenant {
             printed: [0; 2],
             pid,
             board,
+            inherited: Some(receipts_file),
             warming: job.protection.then(Warming::default),
             process,
             ranks: job.ranks,
@@ -316,6 +319,10 @@ impl Tenant {
             }
             Record::Captured { capture, image_len } => {
                 (self.is_capturing, self.warming) = (false, None);
+                if let Some(inherited) = self.inherited.take() {
+                    // The rank keeps the file open.
+                    let _ = inherited.set_len(0);
+                }
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => {

@@ -54,6 +54,7 @@ impl Checkpointer {
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };
         let began = clock();
+        crate::heap::release_unused();
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
                 daemon.tell(&Record::Captured { capture, image_len: len });

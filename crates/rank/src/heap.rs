@@ -6,7 +6,7 @@
 
 use crate::turn::Turn;
 use dlmalloc::Dlmalloc;
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::UnsafeCell;
 use std::ptr::null_mut;
@@ -20,9 +20,14 @@ const LARGE_SPAN: usize = 0x0100 << 32;
 /// A block of this size is a mapping of its own, and goes back to the kernel when it is freed.
 const LARGE: usize = 32 << 20;
 const PAGE: usize = 4096;
+/// Smaller gaps are not worth giving back.
+const LEAST_RELEASED: usize = 128 << 10;
 
 #[global_allocator]
-static HEAP: Heap = Heap { turn: Turn::new(), small: UnsafeCell::new(Dlmalloc::new_with_allocator(Arena)) };
+static HEAP: Heap = Heap {
+    turn: Turn::new(),
+    small: UnsafeCell::new(Dlmalloc::new_with_allocator(Arena { may_grow: true })),
+};
 
 struct Heap {
     turn: Turn,
@@ -35,6 +40,36 @@ unsafe impl Sync for Heap {}
 /// True if a signal has interrupted this thread inside the allocator.
 pub fn is_entered() -> bool {
     HEAP.turn.is_mine()
+}
+
+/// Gives the pages of free blocks back to the kernel, so that no checkpoint has to carry what one burst of
+/// unmatched messages once needed. The allocator cannot list those blocks, so they are all allocated for a moment.
+pub fn release_unused() {
+    type Link = (*mut u8, usize);
+    HEAP.with_small(|small| {
+        small.allocator_mut().may_grow = false;
+        let (mut taken, mut size): (Link, usize) = ((null_mut(), 0), LARGE);
+        // SAFETY: each block is ours from `malloc` to `free`. It holds the link to the one before, and only whole
+        // pages behind that link are dropped.
+        unsafe {
+            while size >= LEAST_RELEASED {
+                let block = small.malloc(size, align_of::<Link>());
+                if block.is_null() {
+                    size /= 2;
+                    continue;
+                }
+                block.cast::<Link>().write(std::mem::replace(&mut taken, (block, size)));
+                let first = block.map_addr(|start| (start + size_of::<Link>()).next_multiple_of(PAGE));
+                let len = (block.addr() + size - first.addr()) / PAGE * PAGE;
+                let _ = madvise(first.cast(), len, Advice::LinuxDontNeed);
+            }
+            while let (block, size @ 1..) = taken {
+                taken = block.cast::<Link>().read();
+                small.free(block, size, align_of::<Link>());
+            }
+        }
+        small.allocator_mut().may_grow = true;
+    });
 }
 
 impl Heap {
@@ -81,13 +116,18 @@ fn map(near: usize, len: usize) -> *mut u8 {
         .map_or(null_mut(), <*mut _>::cast)
 }
 
-/// It only grows: a collective that needs a large buffer will need it again in the next step.
-struct Arena;
+/// It never shrinks by itself: a collective that needs a large buffer will need it again in the next step.
+struct Arena {
+    may_grow: bool,
+}
 
 // SAFETY: what it hands out is fresh memory that nothing else uses.
 unsafe impl dlmalloc::Allocator for Arena {
     fn alloc(&self, len: usize) -> (*mut u8, usize, u32) {
         static MAPPED: AtomicUsize = AtomicUsize::new(0);
+        if !self.may_grow {
+            return (null_mut(), 0, 0);
+        }
         (map(SMALL_FROM + MAPPED.fetch_add(len, Relaxed), len), len, 0)
     }
 
