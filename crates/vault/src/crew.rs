@@ -14,8 +14,12 @@ const MAX_THREADS: usize = 64;
 /// `None` is this machine.
 type Party = Option<MachineId>;
 
-/// It is given an error, and must return at once, if no thread could be started for it.
-type Job = Box<dyn FnOnce(io::Result<()>) + Send>;
+struct Job {
+    party: Party,
+    is_wanted: Box<dyn Fn() -> bool + Send>,
+    /// It is given an error, and must return at once, if no thread could be started for it.
+    run: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
 
 pub enum Priority {
     Background(Arc<Share>),
@@ -34,7 +38,7 @@ pub struct Crew {
 struct State {
     threads: usize,
     busy: HashMap<Party, usize>,
-    waiting: VecDeque<(Party, Job)>,
+    waiting: VecDeque<Job>,
 }
 
 impl Crew {
@@ -43,18 +47,28 @@ impl Crew {
     }
 
     pub fn submit(self: &Arc<Self>, party: Party, job: impl FnOnce(io::Result<()>) + Send + 'static) {
+        self.submit_while(party, || true, job);
+    }
+
+    /// A job that is no longer wanted may be dropped instead of run. Behind a hung disk there would be no end of them.
+    pub fn submit_while(
+        self: &Arc<Self>,
+        party: Party,
+        is_wanted: impl Fn() -> bool + Send + 'static,
+        job: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
         let mut state = self.state.lock().unwrap();
-        state.waiting.push_back((party, Box::new(job)));
+        state.waiting.push_back(Job { party, is_wanted: Box::new(is_wanted), run: Box::new(job) });
         if state.threads == MAX_THREADS || !self.has_room(&state, party) {
-            return;
+            return state.waiting.retain(|job| job.party != party || (job.is_wanted)());
         }
         let crew = Arc::clone(self);
         match thread::Builder::new().name(self.name.into()).spawn(move || crew.work()) {
             Ok(_) => state.threads += 1,
             Err(error) => {
-                let (_, job) = state.waiting.pop_back().expect("it was pushed under this lock");
+                let job = state.waiting.pop_back().expect("it was pushed under this lock");
                 drop(state);
-                job(Err(error));
+                (job.run)(Err(error));
             }
         }
     }
@@ -68,25 +82,49 @@ impl Crew {
             share.join();
         }
         let mut finished = None;
-        while let Some((party, job)) = self.next(finished) {
-            job(Ok(()));
+        while let Some(Job { party, run, .. }) = self.next(finished) {
+            run(Ok(()));
             finished = Some(party);
         }
     }
 
     /// A thread that gets `None` is no longer counted.
-    fn next(&self, finished: Option<Party>) -> Option<(Party, Job)> {
+    fn next(&self, finished: Option<Party>) -> Option<Job> {
         let mut state = self.state.lock().unwrap();
         if let Some(party) = finished {
             state.busy.entry(party).and_modify(|busy| *busy -= 1);
             state.busy.retain(|_, busy| *busy > 0);
         }
-        let position = state.waiting.iter().position(|&(party, _)| self.has_room(&state, party));
+        let position = state.waiting.iter().position(|job| self.has_room(&state, job.party));
         let next = position.and_then(|position| state.waiting.remove(position));
         match &next {
-            Some((party, _)) => *state.busy.entry(*party).or_default() += 1,
+            Some(job) => *state.busy.entry(job.party).or_default() += 1,
             None => state.threads -= 1,
         }
         next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc::channel;
+
+    #[test]
+    fn jobs_that_are_no_longer_wanted_do_not_pile_up_behind_one_that_hangs() {
+        let (crew, (started, has_started)) = (Crew::new("test", Priority::Normal, 1), channel());
+        let (release, released) = channel::<()>();
+        let (ran, has_run) = channel();
+        crew.submit(None, move |_| {
+            started.send(()).unwrap();
+            released.recv().unwrap_err();
+        });
+        has_started.recv().unwrap();
+        for number in 0..100 {
+            let ran = ran.clone();
+            crew.submit_while(None, move || number == 50, move |_| ran.send(number).unwrap());
+        }
+        drop((ran, release));
+        assert_eq!(has_run.iter().collect::<Vec<_>>(), [50]);
     }
 }

@@ -31,6 +31,10 @@ impl Loan {
         self.source.lock().unwrap().take()
     }
 
+    pub fn is_taken_back(&self) -> bool {
+        self.source.lock().unwrap().is_none()
+    }
+
     pub fn blocks(&self) -> Result<Borrowed<'_>, Failure> {
         let source = self.source()?;
         Ok(Borrowed { loan: self, length: source.len(), stretch: source.stretch(), buffer: Vec::new() })

@@ -13,6 +13,7 @@ use crate::calls::Calls;
 use crate::throttle::Throttle;
 use regrow_protocol::CheckpointId;
 use regrow_wire::{Bare, Connection};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ pub enum Message<'a> {
 /// A connection on which every step must finish within `patience`.
 pub struct Channel {
     connection: Connection,
-    _listing: Option<Arc<OwnedFd>>,
+    listing: Option<Arc<OwnedFd>>,
     pub patience: Duration,
     /// For blocks that nobody is waiting for.
     pub throttle: Option<Throttle>,
@@ -40,7 +41,17 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(connection: Connection, patience: Duration, calls: &Calls) -> Channel {
-        Channel { _listing: calls.list(&connection), connection, patience, throttle: None }
+        Channel { listing: calls.list(&connection), connection, patience, throttle: None }
+    }
+
+    /// Gives a way to ask, from any thread, whether the other vault may still be there.
+    pub fn is_open(&self) -> impl Fn() -> bool + Send + use<> {
+        let socket = self.listing.as_ref().map(Arc::downgrade).unwrap_or_default();
+        move || {
+            socket.upgrade().is_none_or(|socket| {
+                poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) != Ok(1)
+            })
+        }
     }
 
     pub fn send(&mut self, message: &Message<'_>) -> Result<(), Failure> {

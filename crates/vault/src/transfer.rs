@@ -4,7 +4,7 @@ use crate::block::{Blocks, each_block};
 use crate::calls::Calls;
 use crate::message::{Arriving, Channel, Message};
 use crate::scratch::Scratch;
-use crate::shelf::{Reading, Shelf, Synced};
+use crate::shelf::{Partial, Reading, Shelf, Synced};
 use crate::throttle::Throttles;
 use crate::{Event, Failure, Place};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
@@ -22,6 +22,8 @@ const ANSWER: Duration = Duration::from_secs(10);
 pub struct Store {
     pub shelf: Shelf,
     pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
+    /// Copies that are no longer held, and whose files are still there.
+    pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
     pub calls: Calls,
     pub throttles: Throttles,
     pub credentials: Credentials,
@@ -45,7 +47,7 @@ impl Store {
     ) -> Result<Option<Synced>, Failure> {
         let length = blocks.length();
         let Place::There(machine, address) = to else {
-            return self.shelf.begin(id, length)?.fill(blocks).map(Some);
+            return self.begin(id, length)?.fill(blocks).map(Some);
         };
         let mut channel = self.call(machine, address, self.patience)?;
         channel.send(&Message::Deposit { id, length })?;
@@ -59,7 +61,7 @@ impl Store {
     }
 
     pub fn take_deposit(&self, id: CheckpointId, length: u64, channel: &mut Channel) -> Result<(), Failure> {
-        let partial = self.shelf.begin(id, length)?;
+        let partial = self.begin(id, length)?;
         channel.send(&Message::Ready)?;
         self.hold(id, partial.fill(Arriving::new(channel, length))?);
         channel.send(&Message::Stored)
@@ -110,13 +112,25 @@ impl Store {
         outcome
     }
 
-    /// Ends a copy that is no longer held. Its file is kept if the rank's checkpoints still come here.
-    pub fn retire(&self, id: CheckpointId, copy: Arc<Synced>) {
-        let ranks: HashSet<Rank> = self.held.lock().unwrap().keys().map(|id| id.rank).collect();
-        if let Some(name) = Arc::into_inner(copy).and_then(Synced::into_reusable) {
-            self.shelf.blanks.keep(id.rank, name);
+    /// Ends the rank's superseded copies. One file is kept if its checkpoints still come here.
+    pub fn retire(&self, rank: Rank) {
+        let take = || {
+            let mut superseded = self.superseded.lock().unwrap();
+            superseded.iter().position(|&(of, _)| of == rank).map(|index| superseded.swap_remove(index).1)
+        };
+        while let Some(copy) = take() {
+            let ranks: HashSet<Rank> = self.held.lock().unwrap().keys().map(|id| id.rank).collect();
+            if let Some(name) = Arc::into_inner(copy).and_then(Synced::into_reusable) {
+                self.shelf.blanks.keep(rank, name);
+            }
+            self.shelf.blanks.delete(|rank| !ranks.contains(&rank));
         }
-        self.shelf.blanks.delete(|rank| !ranks.contains(&rank));
+    }
+
+    /// Many threads write and only one deletes, so on a slow disk each writer clears up first.
+    fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
+        self.retire(id.rank);
+        self.shelf.begin(id, length)
     }
 
     fn send_blocks(&self, blocks: &mut impl Blocks, channel: &mut Channel) -> Result<(), Failure> {

@@ -83,6 +83,7 @@ impl Vault {
             store: Store {
                 shelf,
                 held: Mutex::default(),
+                superseded: Mutex::default(),
                 calls: Calls::default(),
                 throttles: Throttles::default(),
                 credentials,
@@ -106,19 +107,21 @@ impl Vault {
         let mut channel = Channel::new(connection, self.0.store.patience, &self.0.store.calls);
         let inner = Arc::clone(&self.0);
         // Without a thread the connection is dropped, and its caller reports that.
-        self.0.answerers.submit(peer, move |thread| match thread.map(|()| channel.receive()) {
-            Ok(Ok(Message::Fetch { id })) => {
-                let outcome = inner.store.serve_fetch(id, &mut channel);
-                channel.conclude(outcome);
-            }
-            Ok(Ok(Message::Deposit { id, length })) => {
-                Arc::clone(&inner.receivers).submit(peer, move |thread| {
-                    let outcome =
-                        started(thread).and_then(|()| inner.store.take_deposit(id, length, &mut channel));
+        self.0.answerers.submit_while(peer, channel.is_open(), move |thread| {
+            match thread.map(|()| channel.receive()) {
+                Ok(Ok(Message::Fetch { id })) => {
+                    let outcome = inner.store.serve_fetch(id, &mut channel);
                     channel.conclude(outcome);
-                })
+                }
+                Ok(Ok(Message::Deposit { id, length })) => {
+                    Arc::clone(&inner.receivers).submit_while(peer, channel.is_open(), move |thread| {
+                        let outcome =
+                            started(thread).and_then(|()| inner.store.take_deposit(id, length, &mut channel));
+                        channel.conclude(outcome);
+                    })
+                }
+                _ => {}
             }
-            _ => {}
         });
     }
 
@@ -165,8 +168,9 @@ impl Vault {
     pub fn remove(&self, id: CheckpointId) {
         let copy = self.0.store.held.lock().unwrap().remove(&id);
         if let Some(copy) = copy {
+            self.0.store.superseded.lock().unwrap().push((id.rank, copy));
             let inner = Arc::clone(&self.0);
-            self.0.deleters.submit(None, move |_| inner.store.retire(id, copy));
+            self.0.deleters.submit(None, move |_| inner.store.retire(id.rank));
         }
     }
 
@@ -184,7 +188,8 @@ impl Vault {
         self.0.store.shelf.close();
         self.abandon(|_, _| true);
         let held = std::mem::take(&mut *self.0.store.held.lock().unwrap());
-        drop(held);
+        let superseded = std::mem::take(&mut *self.0.store.superseded.lock().unwrap());
+        drop((held, superseded));
         self.0.store.shelf.blanks.delete(|_| true);
     }
 
@@ -207,8 +212,9 @@ impl Vault {
         outgoing.insert(name, new);
         drop(outgoing);
 
-        let inner = Arc::clone(&self.0);
-        self.0.depositors.submit(to.machine(), move |thread| {
+        let (inner, lent) = (Arc::clone(&self.0), Arc::clone(&loan));
+        let is_wanted = move || is_forward || !lent.is_taken_back();
+        self.0.depositors.submit_while(to.machine(), is_wanted, move |thread| {
             let store = &inner.store;
             let outcome = started(thread).and_then(|()| match is_forward {
                 true => store.read(id, |copy| store.deposit(id, copy, to)),

@@ -61,6 +61,19 @@ fn a_slow_disk_and_a_hung_one_stop_no_checkpoint_and_no_recovery() {
 }
 
 #[test]
+fn a_disk_that_writes_faster_than_it_deletes_does_not_fill_up() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    cluster.hang_disk("m1", &[DiskCall::Remove]).wait_for_hang(&["m1"], DiskCall::Remove);
+    let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    cluster.wait_for_checkpoints(before + 10);
+    // Two are in use, and each of the five threads that may delete can be stuck with another.
+    let copies = cluster.checkpoints("m1", 1);
+    assert!(copies.len() <= 7, "{copies:?}");
+    cluster.mend_disk("m1");
+    cluster.end_orphans();
+}
+
+#[test]
 fn a_machine_that_hangs_reading_its_spilled_log_is_replaced() {
     // A log spills only while its receiver has less than the budget, so that is above any window.
     let mut cluster =
