@@ -24,9 +24,7 @@ pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
         while let Some(&first) = rest.first() {
             let alike: Vec<_> = rest.extract_if(.., |event| are_alike(&event.what, &first.what)).collect();
             match first.what {
-                _ if alike.len() <= FEW_EVENTS => {
-                    lines.extend(alike.iter().map(|&it| (it, it.what.to_string())))
-                }
+                _ if alike.len() <= FEW_EVENTS => lines.extend(alike.iter().map(|&it| (it, line(&it.what)))),
                 What::RankCaughtUp { .. } => lines.push((alike[alike.len() - 1], summary(&alike))),
                 _ => lines.push((first, summary(&alike))),
             }
@@ -34,6 +32,15 @@ pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
     }
     lines.sort_by_key(|(event, _)| event.number);
     lines
+}
+
+pub fn line(what: &What) -> String {
+    match what {
+        What::Waiting { machines } => {
+            What::Waiting { machines: vec![names(machines.iter().map(String::as_str).collect())] }.to_string()
+        }
+        _ => what.to_string(),
+    }
 }
 
 /// The kinds that come by the hundred.
@@ -55,7 +62,7 @@ fn summary(alike: &[&Event]) -> String {
     let (number, ranks) = (count(machines.len(), "machine"), self::ranks(&ranks.collect()));
     match &alike[0].what {
         What::MachineLost { reason, .. } => {
-            format!("{number} are lost ({}). Of each: {reason}", names(machines))
+            format!("{number} are lost ({}), each because {reason}", names(machines))
         }
         What::MachineJoined { .. } => format!("{number} joined ({})", names(machines)),
         What::RankRestarted { .. } => restarts(alike.iter().copied()),
@@ -107,6 +114,7 @@ fn names(names: BTreeSet<&str>) -> String {
         are_many && a == b && m.zip(*n).is_some_and(|(m, n)| m.checked_add(1) == Some(n))
     });
     let told = runs.clone().take(FEW_NAMES).map(|run| match run {
+        [(_, first), (_, second)] => format!("{first}, {second}"),
         [(_, first), .., (_, last)] => format!("{first} to {last}"),
         _ => run[0].1.to_owned(),
     });
@@ -139,7 +147,8 @@ pub mod tests {
         let (mut story, ranks) = (vec![What::Started { ranks: 4096, machines: 544 }], 64..64 + 8 * machines);
         for lost in Vec::from_iter(8..8 + machines).chunks(20) {
             story.extend(
-                lost.iter().map(|n| What::MachineLost { machine: format!("m{n}"), reason: "silent".into() }),
+                lost.iter()
+                    .map(|n| What::MachineLost { machine: format!("m{n}"), reason: "it was silent".into() }),
             );
             story.extend(lost.iter().flat_map(|n| 8 * n..8 * n + 8).map(|rank| What::RankRestarted {
                 rank,
@@ -162,13 +171,13 @@ pub mod tests {
         assert_eq!(
             lines(loss_of(32))[1..5],
             [
-                "32 machines are lost (m8 to m39). Of each: silent",
+                "32 machines are lost (m8 to m39), each because it was silent",
                 "restarting ranks 64-319 on m512 to m543: m10 was lost; m11 was lost; and 30 more",
                 "ranks 64-319 are restored, and replay",
                 "ranks 64-319 have caught up",
             ]
         );
-        assert_eq!(lines(loss_of(1))[1], "machine m8 is lost: silent");
+        assert_eq!(lines(loss_of(1))[1], "machine m8 is lost: it was silent");
         assert_eq!([lines(loss_of(1)).len(), lines(loss_of(32)).len()], [6, 6]);
     }
 }

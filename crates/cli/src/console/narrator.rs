@@ -21,20 +21,22 @@ impl Narrator {
     pub fn tell(&mut self, events: &[Event]) -> Vec<String> {
         let new = &events[events.partition_point(|event| event.number <= self.told)..];
         self.told = new.last().map_or(self.told, |event| event.number);
-        let is_failure =
-            |event: &Event| matches!(event.what, What::RankRestarted { .. } | What::MachineLost { .. });
+        let is_restart = |event: &Event| matches!(event.what, What::RankRestarted { .. });
+        let is_change = |event: &Event| {
+            is_restart(event) || matches!(event.what, What::MachineLost { .. } | What::MachineJoined { .. })
+        };
         let mut lines = Vec::new();
-        for run in new.chunk_by(|a, b| is_failure(a) && is_failure(b)) {
+        for run in new.chunk_by(|a, b| is_change(a) && is_change(b)) {
             lines.extend(run.iter().filter_map(|event| self.line(event)));
-            let (losses, restarts): (Vec<_>, Vec<_>) =
-                (run.iter().filter(|event| is_failure(event)).cloned())
-                    .partition(|event| matches!(event.what, What::MachineLost { .. }));
-            lines.extend(story::condense(&losses).into_iter().map(|(_, line)| line));
+            let (restarts, machines): (Vec<_>, Vec<_>) =
+                run.iter().filter(|event| is_change(event)).cloned().partition(is_restart);
+            lines.extend(story::condense(&machines).into_iter().map(|(_, line)| line));
             lines.extend((!restarts.is_empty()).then(|| story::restarts(restarts.iter())));
         }
         lines
     }
 
+    /// Machines that come and go, and restarts, are only noted. `tell` gives them a line together.
     fn line(&mut self, event: &Event) -> Option<String> {
         match event.what {
             What::RankRestarted { rank, .. } => {
@@ -60,9 +62,10 @@ impl Narrator {
             What::RedundancyRestored { .. } => {
                 std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
             }
+            What::MachineJoined { .. } => None,
             // The end is told last of all, after the program's output.
             What::Started { .. } | What::RankRestored { .. } | What::Ended(_) => None,
-            _ => Some(event.what.to_string()),
+            _ => Some(story::line(&event.what)),
         }
     }
 }
