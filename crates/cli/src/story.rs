@@ -25,7 +25,9 @@ pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
             let alike: Vec<_> = rest.extract_if(.., |event| are_alike(&event.what, &first.what)).collect();
             match first.what {
                 _ if alike.len() <= FEW_EVENTS => lines.extend(alike.iter().map(|&it| (it, line(&it.what)))),
-                What::RankCaughtUp { .. } => lines.push((alike[alike.len() - 1], summary(&alike))),
+                What::RankCaughtUp { .. } | What::Waiting { .. } => {
+                    lines.push((alike[alike.len() - 1], summary(&alike)))
+                }
                 _ => lines.push((first, summary(&alike))),
             }
         }
@@ -45,7 +47,7 @@ pub fn line(what: &What) -> String {
 
 /// The kinds that come by the hundred.
 fn is_common(what: &What) -> bool {
-    rank_of(what).is_some() || matches!(what, What::MachineLost { .. } | What::MachineJoined { .. })
+    rank_of(what).is_some() || machine_of(what).is_some() || matches!(what, What::Waiting { .. })
 }
 
 fn are_alike(a: &What, b: &What) -> bool {
@@ -68,7 +70,7 @@ fn summary(alike: &[&Event]) -> String {
         What::RankRestarted { .. } => restarts(alike.iter().copied()),
         What::RankRestored { .. } => format!("{ranks} are restored, and replay"),
         What::RankCaughtUp { .. } => format!("{ranks} have caught up"),
-        _ => unreachable!("other kinds are episodes of their own"),
+        _ => line(&alike[alike.len() - 1].what),
     }
 }
 

@@ -5,6 +5,9 @@ use regrow_control::{Event, What};
 use regrow_protocol::Rank;
 use std::collections::BTreeSet;
 
+/// Machines that fall silent together are found one by one, and each is an event.
+const RETELL_MS: u64 = 5000;
+
 #[derive(Default)]
 pub struct Narrator {
     /// The number of the last event told.
@@ -14,6 +17,8 @@ pub struct Narrator {
     since_ms: u64,
     replaying: BTreeSet<Rank>,
     redundancy_lost: bool,
+    /// When the present wait was last told of.
+    waiting_ms: Option<u64>,
 }
 
 impl Narrator {
@@ -63,9 +68,16 @@ impl Narrator {
                 std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
             }
             What::MachineJoined { .. } => None,
+            What::Waiting { .. } if self.waiting_ms.is_some_and(|told| event.unix_ms < told + RETELL_MS) => {
+                None
+            }
+            What::Waiting { .. } | What::WaitOver => {
+                self.waiting_ms = (event.what != What::WaitOver).then_some(event.unix_ms);
+                Some(story::line(&event.what))
+            }
             // The end is told last of all, after the program's output.
             What::Started { .. } | What::RankRestored { .. } | What::Ended(_) => None,
-            _ => Some(story::line(&event.what)),
+            _ => Some(event.what.to_string()),
         }
     }
 }
