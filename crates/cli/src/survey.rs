@@ -41,7 +41,7 @@ impl Survey {
         let started = Instant::now();
         let mut survey = Survey::default();
         let addresses = job.addresses();
-        if !job.has_ended() {
+        if job.committed_end().is_none() {
             survey.ask(job, &addresses, started, PATIENCE)?;
         } else if addresses.len() <= TRUNK {
             survey.ask(job, &addresses, started, PATIENCE_AFTER_END)?;

@@ -74,9 +74,11 @@ impl JobDir {
         files::publish(&self.path().join(NOTES), &name, &encode(&note))
     }
 
-    /// Whether a daemon has left with a committed end. It reads no file, so every machine can afford to ask.
-    pub fn has_ended(&self) -> bool {
-        files::published(&self.path().join(VIEWS)).any(|name| name.ends_with(COMMITTED))
+    /// The end that some daemon has left with, if it was committed. Only one file is read, so all can afford to ask.
+    pub fn committed_end(&self) -> Option<End> {
+        let directory = self.path().join(NOTES);
+        let mut committed = files::published(&directory).filter(|name| name.ends_with(COMMITTED));
+        committed.find_map(|name| read::<Note>(&directory.join(name))).map(|note| note.end)
     }
 
     /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.

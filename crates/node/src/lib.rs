@@ -15,6 +15,7 @@ mod cores;
 mod courier;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod heap;
 mod life;
 mod links;
 mod log;

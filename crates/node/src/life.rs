@@ -1,6 +1,7 @@
 //! A daemon's life: it serves until the job ends, it is given up for lost, or it is told to go.
 
 use crate::courier::{Courier, costs, reports};
+use crate::heap::Holes;
 use crate::start::{NodeOptions, StartError, start};
 use crate::tenant::Tenant;
 use regrow_control::Standing;
@@ -66,9 +67,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
 }
 
 fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
-    let mut looked = Instant::now();
+    let (mut looked, mut holes) = (Instant::now(), Holes::default());
     loop {
         courier.run_for_a_tick()?;
+        holes.tend(&courier.view.roster, courier.site.clock.now());
         match (&courier.view.standing, &courier.view.roster.end, signal.load(Ordering::Relaxed)) {
             (Standing::Lost, Some(end), _) => return Ok(Parting::Missed(end.clone())),
             (_, Some(end), _) => return Ok(Parting::Ended(end.clone())),
@@ -81,8 +83,8 @@ fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
             looked = Instant::now();
         } else if looked.elapsed() > LOOK_FOR_FAREWELL {
             looked = Instant::now();
-            if let Some(farewell) = courier.site.job.last_farewell().filter(|farewell| farewell.committed) {
-                return Ok(Parting::Missed(farewell.end));
+            if let Some(end) = courier.site.job.committed_end() {
+                return Ok(Parting::Missed(end));
             }
         }
     }

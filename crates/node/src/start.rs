@@ -54,7 +54,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     let credentials = Credentials { source: Some(address.ip()), ..job.credentials() };
     let me = credentials.me;
 
-    give_back_large_buffers();
+    crate::heap::give_back_large_buffers();
     let launcher = Launcher::new()?;
     let listener = Listener::bind(address)?;
     let udp = UdpSocket::bind(address).map_err(|error| StartError::Datagrams(address, error))?;
@@ -140,15 +140,6 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
         last_cleared: clock.now(),
     };
     Ok((courier, serving))
-}
-
-/// Left alone, glibc comes to keep freed buffers in each thread's arena. The vault's threads come and go
-/// with a block each, and a daemon would grow with the most that have ever run at once.
-fn give_back_large_buffers() {
-    for (setting, bytes) in [(libc::M_MMAP_THRESHOLD, 256 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)] {
-        // SAFETY: this takes no pointers, and glibc makes the change under its own lock.
-        unsafe { libc::mallopt(setting, bytes) };
-    }
 }
 
 fn remove_old_spills(store: &Path) {
