@@ -7,7 +7,7 @@ use crate::{Costs, Headline, Pauses};
 use regrow_control::View;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Incarnation, Rank};
+use regrow_protocol::{Incarnation, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub enum Reply {
     Output,
     /// The job has ended, and this daemon has no more output for the console.
     Goodbye,
+    /// To the console, from a relay: nothing listens where this machine should.
+    Refused(MachineId),
 }
 
 /// The counters of one rank, as its own daemon sees them.

@@ -5,7 +5,7 @@ use crate::heap::Holes;
 use crate::start::{NodeOptions, StartError, start};
 use crate::tenant::Tenant;
 use regrow_control::Standing;
-use regrow_job::{Farewell, JobDir};
+use regrow_job::{Farewell, JobDir, Reply};
 use regrow_protocol::roster::End;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io;
@@ -122,8 +122,10 @@ fn relay_for_others(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<(
 }
 
 fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
+    // A console that is still there has had its chance.
     let console = courier.site.console.take();
     courier.leave_output();
+    courier.site.console = console;
     let (code, site) = (end.code, &courier.site);
     if end.report.is_empty() {
         tracing::info!("the job has ended with code {code}");
@@ -137,9 +139,7 @@ fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
     if let Err(error) = site.job.say_farewell(&farewell) {
         tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
     }
-    if let Some(console) = console {
-        courier.clients.say_goodbye(&console, &courier.view);
-    }
+    courier.clients.tell_console(site, &Reply::Goodbye);
     code
 }
 

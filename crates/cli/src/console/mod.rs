@@ -216,6 +216,9 @@ impl Console {
                     self.sources.note_view();
                 }
                 Reply::Goodbye => self.sources.note_goodbye(daemon),
+                Reply::Refused(machine) => {
+                    self.sources.note_refusal(machine, self.now, self.quiet_since.is_some())
+                }
                 Reply::Output if outcome.is_ok() => {
                     if let (Some(collector), Some((message, body))) =
                         (&mut self.collector, Message::decode(rest))

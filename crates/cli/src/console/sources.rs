@@ -57,12 +57,16 @@ impl Sources {
         for source in self.sources.values_mut().filter(|source| source.route.first_hop() == peer) {
             source.must_insist = true;
         }
-        if job_has_ended {
-            self.departed.insert(peer);
-        }
         if job_has_ended || failure.error.is_refusal() {
-            self.shun(peer, now);
+            self.note_refusal(peer, now, job_has_ended);
         }
+    }
+
+    pub fn note_refusal(&mut self, machine: MachineId, now: Time, job_has_ended: bool) {
+        if job_has_ended {
+            self.departed.insert(machine);
+        }
+        self.shun(machine, now);
     }
 
     /// Keeps the client's routes up to date, which a console that does not collect needs too.
@@ -115,18 +119,16 @@ impl Sources {
 
     /// The first hop towards each machine that may have output still to hand over.
     pub fn awaited(&self, view: &View) -> impl Iterator<Item = MachineId> {
-        // A rank's exit is decided only after its output, so all that a wait could add is the farewell.
-        let is_complete = view.roster.ranks.iter().all(|placement| placement.exit.is_some());
         self.sources.iter().filter_map(move |(machine, Source { route, .. })| {
             let is_gone = self.departed.contains(machine) || view.suspects.contains(machine);
-            let is_excused = !route.is_direct() && (is_complete || self.shunned.contains_key(machine));
+            let is_excused = !route.is_direct() && self.shunned.contains_key(machine);
             (!is_gone && !is_excused).then(|| route.first_hop())
         })
     }
 
     /// If half of the job seems at fault, then other routes will be no better.
     fn shun(&mut self, machine: MachineId, now: Time) {
-        if self.shunned.len() < self.sources.len() / 2 {
+        if self.shunned.len() < self.sources.len() / 2 || self.departed.contains(&machine) {
             self.routes_are_stale |= self.shunned.insert(machine, now + SHUN_FOR).is_none();
         }
     }

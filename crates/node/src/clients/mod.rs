@@ -58,8 +58,14 @@ impl Clients {
                 send(clients, &view.roster, &route.reversed(), |frame| reply.encode(frame));
             }
         });
-        // The client repeats what it still needs.
-        self.mesh.drain_failures().for_each(drop);
+        // After any other failure, the client repeats what it still needs.
+        let refusals = self
+            .mesh
+            .drain_failures()
+            .filter(|failure| failure.address.is_some() && failure.error.is_refusal());
+        for machine in refusals.filter_map(|failure| failure.peer) {
+            self.tell_console(site, &Reply::Refused(machine));
+        }
     }
 
     pub fn tick(&mut self, view: &View, now: Time) {
@@ -78,10 +84,12 @@ impl Clients {
         });
     }
 
-    /// Tells the console not to wait for this machine, which it cannot see leave if it is behind a relay.
-    pub fn say_goodbye(&mut self, console: &Console, view: &View) {
-        send(&mut self.mesh, &view.roster, &console.route, |frame| Reply::Goodbye.encode(frame));
-        self.mesh.flush();
+    /// It cannot see for itself what becomes of a machine that is behind a relay.
+    pub fn tell_console(&mut self, site: &Site, reply: &Reply) {
+        if let Some(console) = &site.console {
+            send(&mut self.mesh, &site.roster, &console.route, |frame| reply.encode(frame));
+            self.mesh.flush();
+        }
     }
 
     pub fn is_needed_as_relay(&self, now: Time) -> bool {
