@@ -144,9 +144,7 @@ impl Survey {
     /// Says whether the job has a tree, with `entry` in it.
     fn ask_through(&self, entry: MachineId, client: &mut Client) -> bool {
         let (tree, roster, me) = (Tree::new(&self.view), &self.view.roster, client.me);
-        // For the race in the journal: every machine is called, and none relays.
-        let calls_all = std::env::var_os("REGROW_CALL_ALL").is_some();
-        if calls_all || !tree.is_needed() || roster.is_lost(entry) {
+        if !tree.is_needed() || roster.is_lost(entry) {
             return false;
         }
         client.reroute(roster, |to| tree.route_by_entry(me, entry, to));
