@@ -67,13 +67,16 @@ def peak_resident(pid):
     return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM:"))
 
 
+def private_memory(pid):
+    lines = _text(f"/proc/{pid}/status").splitlines()
+    return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith("RssAnon:"))
+
+
 def memory(pids):
     """Bytes by kind: `private`, and the files in memory that are `staging` for checkpoints or `shared` with a daemon."""
     sizes, files = Counter(), {}
     for pid in pids:
-        for line in _text(f"/proc/{pid}/status").splitlines():
-            if line.startswith("RssAnon:"):
-                sizes["private"] += int(line.split()[1]) * 1024
+        sizes["private"] += private_memory(pid)
         for descriptor in _entries(pid, "fd"):
             with contextlib.suppress(OSError):
                 if (target := os.readlink(descriptor)).startswith("/memfd:"):
