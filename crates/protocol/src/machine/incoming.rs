@@ -1,6 +1,7 @@
 //! The streams that arrive for one rank: drops what is repeated, notices what is lost, and sets the pace.
 
 use super::storing::DurableCheckpoint;
+use super::window::{self, Window};
 use super::{Context, Peer, World};
 use crate::message::{Message, Offer, Pressure, Want};
 use crate::{Destination, Incarnation, Life, Mark, Rank, Time};
@@ -24,7 +25,7 @@ struct Stream {
     delivered: u64,
     covered: Mark,
     limit: u64,
-    window: u64,
+    window: Window,
     throttled: Option<Time>,
     /// Where a gap was last reported.
     gap: u64,
@@ -36,16 +37,23 @@ pub struct Incoming {
     streams: BTreeMap<Rank, Stream>,
     /// Pieces for which the inbox had no room. The windows bound it.
     waiting: VecDeque<(Rank, Vec<u8>, Mark)>,
-    /// How many streams have asked for more than their first window.
-    busy: u64,
+    /// The sources that have more than their first window, and when they were last looked over.
+    busy: Vec<Rank>,
+    reviewed: Time,
     /// The rank has exited, and whatever arrives is dropped.
     closed: bool,
 }
 
 impl Incoming {
     pub fn new(life: Life, taken: &[(Rank, Mark)], cx: &mut Context<impl World>) -> Incoming {
-        let mut incoming =
-            Incoming { life, streams: BTreeMap::new(), waiting: VecDeque::new(), busy: 0, closed: false };
+        let mut incoming = Incoming {
+            life,
+            streams: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            busy: Vec::new(),
+            reviewed: Time::ZERO,
+            closed: false,
+        };
         for &(source, mark) in taken {
             incoming.streams.insert(source, Stream::new(mark, cx));
         }
@@ -103,14 +111,14 @@ impl Incoming {
         if offer.released > stream.limit
             && stream.limit > stream.covered.position
             && stream.throttled.is_none()
+            && stream.window.grow(cx)
         {
-            self.busy += u64::from(stream.window == first_window(cx));
-            stream.window = (stream.window * 4).min(cx.config.limits.window.end);
+            self.busy.push(source);
         }
         let stalemate =
             offer.pressure == Pressure::Full && stream.throttled.is_some_and(|t| cx.now >= t + STALEMATE);
         if stream.throttled.is_none() || stalemate {
-            stream.limit = stream.limit.max(stream.delivered + stream.allowance(self.busy, cx));
+            stream.limit = stream.limit.max(stream.delivered + stream.window.size(self.busy.len(), cx));
         }
         stream.want(self.life, source, offer.sent > stream.received.position, cx);
 
@@ -118,6 +126,24 @@ impl Incoming {
         let (coverable, kept) = (stream.delivered - covered, offer.released.saturating_sub(covered));
         let has_heard = offer.base.position >= covered;
         offer.pressure > Pressure::None && has_heard && coverable > 0 && coverable >= kept / WORTHWHILE
+    }
+
+    /// Takes back the shares of sources that have fallen quiet.
+    pub fn tick(&mut self, cx: &Context<impl World>) {
+        if self.busy.is_empty() || cx.now < self.reviewed + window::REVIEW {
+            return;
+        }
+        self.reviewed = cx.now;
+        self.busy.retain(|source| {
+            let stream = self.streams.get_mut(source).expect("a busy source has a stream");
+            // What waits for the inbox still takes up its share.
+            let has_lapsed = stream.delivered == stream.received.position && stream.window.lapse(cx.now);
+            if has_lapsed {
+                stream.limit = stream.limit.min(stream.delivered + window::first(cx));
+            }
+            !has_lapsed
+        });
+        self.waiting.shrink_to(2 * self.waiting.len());
     }
 
     pub fn handle_inbox_room(&mut self, cx: &mut Context<impl World>) {
@@ -133,7 +159,7 @@ impl Incoming {
     pub fn throttle(&mut self, source: Rank, throttled: bool, cx: &mut Context<impl World>) {
         if let Some(stream) = self.streams.get_mut(&source) {
             stream.throttled = throttled.then_some(cx.now);
-            stream.widen(self.life, source, self.busy, cx);
+            stream.widen(self.life, source, self.busy.len(), cx);
         }
     }
 
@@ -188,7 +214,8 @@ impl Incoming {
         if !cx.config.protected {
             stream.covered = end;
         }
-        stream.widen(self.life, source, self.busy, cx);
+        stream.window.note_use(cx.now);
+        stream.widen(self.life, source, self.busy.len(), cx);
     }
 }
 
@@ -201,7 +228,7 @@ impl Stream {
             delivered: received.position,
             covered: Mark::START,
             limit: received.position,
-            window: first_window(cx),
+            window: Window::new(cx),
             throttled: None,
             gap: 0,
         }
@@ -215,13 +242,9 @@ impl Stream {
         incarnation == self.incarnation
     }
 
-    fn allowance(&self, busy: u64, cx: &Context<impl World>) -> u64 {
-        self.window.min(cx.config.limits.windows / busy.max(1)).max(first_window(cx))
-    }
-
     /// Raises the limit, once that is worth a message.
-    fn widen(&mut self, life: Life, source: Rank, busy: u64, cx: &mut Context<impl World>) {
-        let allowance = self.allowance(busy, cx);
+    fn widen(&mut self, life: Life, source: Rank, busy: usize, cx: &mut Context<impl World>) {
+        let allowance = self.window.size(busy, cx);
         if self.throttled.is_none() && self.delivered + allowance / 2 >= self.limit {
             self.limit = self.delivered + allowance;
             self.want(life, source, false, cx);
@@ -241,10 +264,4 @@ impl Stream {
         };
         cx.world.send(sender, &Message::Want(want), &[]);
     }
-}
-
-/// Small enough that every rank may send to one at once.
-fn first_window(cx: &Context<impl World>) -> u64 {
-    let limits = &cx.config.limits;
-    (limits.windows / cx.roster.ranks.len().max(32) as u64).clamp(limits.window.start, limits.window.end)
 }

@@ -16,6 +16,7 @@ mod saving;
 mod sender_log;
 mod storing;
 mod tape;
+mod window;
 mod world;
 
 pub use manifest::{Exit, Manifest, Tail};

@@ -8,6 +8,7 @@
 //! A restarted sender writes again what its receiver already has. Then `sent` is ahead of `written`,
 //! and nothing is transmitted until replay has caught up and the two digests have agreed.
 
+use super::window;
 use super::{Context, Peer, Tail, World};
 use crate::message::{Message, Offer, Pressure, Want};
 use crate::{Destination, Incarnation, Life, Mark, Time};
@@ -30,6 +31,8 @@ pub struct Outgoing {
     released: u64,
     written: u64,
     limit: u64,
+    /// When the limit was last raised or drawn on.
+    limit_used: Time,
     covered: Mark,
     /// Who last answered an offer, unless that one has been replaced since.
     receiver: Option<Peer>,
@@ -47,6 +50,8 @@ pub struct Outgoing {
     starved_at: u64,
     offered: Option<Time>,
     reminder: Duration,
+    /// Whether its log has it listed for reminders.
+    pub is_watched: bool,
 }
 
 impl Outgoing {
@@ -61,6 +66,7 @@ impl Outgoing {
             released: tail.end,
             written: tail.end,
             limit: base,
+            limit_used: Time::ZERO,
             covered: tail.base,
             receiver: None,
             receiver_incarnation: 0,
@@ -72,6 +78,7 @@ impl Outgoing {
             starved_at: 0,
             offered: None,
             reminder: FIRST_REMINDER,
+            is_watched: false,
         }
     }
 
@@ -181,7 +188,9 @@ impl Outgoing {
         }
         self.confirmed = self.confirmed.max(received);
         self.sent = if want.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
-        self.limit = self.limit.max(want.limit);
+        if want.limit > self.limit {
+            (self.limit, self.limit_used) = (want.limit, cx.now);
+        }
         self.expect(want.received);
         if want.covered.position > self.covered.position {
             self.covered = want.covered;
@@ -215,6 +224,12 @@ impl Outgoing {
             return;
         }
         self.sent = self.sent.max(self.base.position);
+        if self.sent < self.released.min(self.limit) {
+            let has_lapsed = cx.now >= std::mem::replace(&mut self.limit_used, cx.now) + window::LAPSE;
+            if has_lapsed && matches!(self.to, Destination::Rank(_)) {
+                self.limit = self.limit.min(self.sent + window::first(cx));
+            }
+        }
         while self.sent < self.released.min(self.limit) {
             let end = self.released.min(self.limit).min(self.sent + cx.config.limits.piece);
             cx.world.ship(receiver, self.from, self.to, self.sent..end);
@@ -227,12 +242,17 @@ impl Outgoing {
         }
     }
 
+    /// Whether it waits for something from its receiver, in a log that is under this pressure.
+    pub fn is_unsettled(&self, pressure: Pressure) -> bool {
+        self.receiver.is_none()
+            || self.confirmed < self.released
+            || self.backlog() > 0 && (pressure > Pressure::None || !matches!(self.to, Destination::Rank(_)))
+    }
+
     /// Repeats the offer while anything is unsettled. This repairs every kind of lost message.
     pub fn remind(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
-        let unsettled = self.receiver.is_none()
-            || self.confirmed < self.released
-            || self.backlog() > 0 && (pressure > Pressure::None || !matches!(self.to, Destination::Rank(_)));
-        if unsettled && self.offered.is_none_or(|offered| cx.now >= offered + self.reminder) {
+        if self.is_unsettled(pressure) && self.offered.is_none_or(|offered| cx.now >= offered + self.reminder)
+        {
             self.reminder = LAST_REMINDER.min(self.reminder * 2);
             self.offer(pressure, cx);
         }

@@ -1,10 +1,16 @@
 //! One rank's sender log: a stream for each destination, and the rule that holds what is unsafe to release.
+//!
+//! A rank may have a stream to every other. So nothing that happens in each tick looks at them all.
 
 use super::outgoing::{Diverged, Outgoing};
 use super::{Context, Peer, Tail, World};
 use crate::message::{Pressure, Want};
 use crate::{Destination, Life, Mark, ORIGIN};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+
+/// How many streams get their turn for a reminder at once. When thousands are unanswered the network is
+/// overloaded, and reminding them all would make that worse.
+const REMINDED_AT_ONCE: usize = 128;
 
 /// The stream to this destination is not what an earlier incarnation sent.
 pub struct DivergedAt(pub Destination);
@@ -15,23 +21,63 @@ pub struct SenderLog {
     streams: BTreeMap<Destination, Outgoing>,
     /// Streams that may have something to ship.
     stirred: Vec<Destination>,
+    /// Streams that may need a reminder, in the order of their turns.
+    watched: VecDeque<Destination>,
+    totals: Totals,
     pressure: Pressure,
+}
+
+/// Sums over streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Totals {
+    backlog: u64,
+    /// Of streams to ranks.
+    received_backlog: u64,
+    /// How many streams replay has still to catch up with.
+    behind: u64,
+}
+
+impl Totals {
+    fn of(to: Destination, stream: &Outgoing) -> Totals {
+        Totals {
+            backlog: stream.backlog(),
+            received_backlog: if to < Destination::Stdout { stream.received_backlog() } else { 0 },
+            behind: u64::from(to != Destination::Stderr && stream.is_behind()),
+        }
+    }
+
+    fn replace(&mut self, old: Totals, new: Totals) {
+        self.backlog = self.backlog - old.backlog + new.backlog;
+        self.received_backlog = self.received_backlog - old.received_backlog + new.received_backlog;
+        self.behind = self.behind - old.behind + new.behind;
+    }
 }
 
 impl SenderLog {
     pub fn new(life: Life, tails: &[Tail], cx: &mut Context<impl World>) -> SenderLog {
-        let mut streams: BTreeMap<_, _> =
-            tails.iter().map(|&tail| (tail.stream, Outgoing::new(life, tail))).collect();
-        streams.values_mut().for_each(|stream| stream.start_afresh(cx));
-        SenderLog { life, streams, stirred: Vec::new(), pressure: Pressure::None }
+        let mut log = SenderLog {
+            life,
+            streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(life, tail))).collect(),
+            stirred: Vec::new(),
+            watched: VecDeque::new(),
+            totals: Totals::default(),
+            pressure: Pressure::None,
+        };
+        for (&to, stream) in &mut log.streams {
+            log.totals.replace(Totals::default(), Totals::of(to, stream));
+            stream.start_afresh(cx);
+            watch(&mut log.watched, to, stream);
+        }
+        log
     }
 
     /// Makes replay print again what an earlier incarnation printed up to `mark`.
     pub fn expect_printed(&mut self, mark: Mark) {
-        let stdout = self.stream(Destination::Stdout);
-        if mark.position > stdout.tail().end {
-            stdout.expect(mark);
-        }
+        self.change(Destination::Stdout, |stdout| {
+            if mark.position > stdout.tail().end {
+                stdout.expect(mark);
+            }
+        });
     }
 
     pub fn tails(&self) -> Vec<Tail> {
@@ -48,7 +94,7 @@ impl SenderLog {
     }
 
     pub fn received_backlog(&self) -> u64 {
-        self.streams.range(..Destination::Stdout).map(|(_, stream)| stream.received_backlog()).sum()
+        self.totals.received_backlog
     }
 
     /// Notes bytes that the rank has written, and returns the end of their stream.
@@ -58,7 +104,7 @@ impl SenderLog {
         len: u64,
         cx: &mut Context<impl World>,
     ) -> Result<u64, DivergedAt> {
-        self.stream(to).append(len, cx).map_err(|Diverged| DivergedAt(to))
+        self.change(to, |stream| stream.append(len, cx)).map_err(|Diverged| DivergedAt(to))
     }
 
     /// Releases a stream up to `end`, and says whether it could.
@@ -67,20 +113,22 @@ impl SenderLog {
     /// that went wrong here could reach other ranks before anyone had compared the two.
     pub fn release(&mut self, to: Destination, end: u64) -> bool {
         let must_hear = self.life.incarnation > 0 && matches!(to, Destination::Rank(_));
-        let stream = self.stream(to);
+        let stream = self.streams.get_mut(&to).expect("what is released was appended");
         if must_hear && !stream.has_been_answered() {
             return false;
         }
         stream.release(end);
+        watch(&mut self.watched, to, stream);
         self.stir(to);
         true
     }
 
     /// Ships no more to the predecessors of `receiver`, and says where its stream ends.
     pub fn fence(&mut self, receiver: Life, cx: &mut Context<impl World>) -> u64 {
-        let stream = self.stream(Destination::Rank(receiver.rank));
-        stream.receiver_is(receiver.incarnation, cx);
-        stream.tail().end
+        self.change(Destination::Rank(receiver.rank), |stream| {
+            stream.receiver_is(receiver.incarnation, cx);
+            stream.tail().end
+        })
     }
 
     pub fn ship(&mut self, cx: &mut Context<impl World>) {
@@ -96,7 +144,8 @@ impl SenderLog {
         cx: &mut Context<impl World>,
     ) -> Result<(), DivergedAt> {
         self.stir(want.by);
-        self.stream(want.by).handle_want(peer, want, cx).map_err(|Diverged| DivergedAt(want.by))
+        self.change(want.by, |stream| stream.handle_want(peer, want, cx))
+            .map_err(|Diverged| DivergedAt(want.by))
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
@@ -105,33 +154,48 @@ impl SenderLog {
                 && let Some(placement) = cx.roster.placement(rank)
             {
                 stream.receiver_is(placement.incarnation, cx);
+                if stream.is_unsettled(Pressure::None) {
+                    watch(&mut self.watched, to, stream);
+                }
             }
         }
     }
 
     pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {
-        self.streams.range_mut(Destination::Stdout..).for_each(|(_, stream)| stream.start_afresh(cx));
+        for (&to, stream) in self.streams.range_mut(Destination::Stdout..) {
+            stream.start_afresh(cx);
+            watch(&mut self.watched, to, stream);
+        }
     }
 
     pub fn set_pressure(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
         if std::mem::replace(&mut self.pressure, pressure) < pressure {
-            self.streams.values_mut().for_each(Outgoing::hurry);
+            for (&to, stream) in self.streams.iter_mut().filter(|(_, stream)| stream.is_unsettled(pressure)) {
+                stream.hurry();
+                watch(&mut self.watched, to, stream);
+            }
             self.remind(cx);
         }
     }
 
     pub fn remind(&mut self, cx: &mut Context<impl World>) {
         // A receiver that holds up little of the log is spared a checkpoint until the log is full.
-        let total: u64 = self.streams.values().map(Outgoing::backlog).sum();
-        let notable = total / (4 * self.streams.len().max(1) as u64);
-        for stream in self.streams.values_mut() {
+        let notable = self.totals.backlog / (4 * self.streams.len().max(1) as u64);
+        for _ in 0..self.watched.len().min(REMINDED_AT_ONCE) {
+            let to = self.watched.pop_front().expect("it was counted");
+            let stream = self.streams.get_mut(&to).expect("a watched stream exists");
             let spared = self.pressure == Pressure::Filling && stream.backlog() < notable;
             stream.remind(if spared { Pressure::None } else { self.pressure }, cx);
+            stream.is_watched = stream.is_unsettled(self.pressure);
+            self.watched.extend(stream.is_watched.then_some(to));
         }
     }
 
     /// A receiver that has more than this incarnation has written.
     pub fn shortfall(&self) -> Option<DivergedAt> {
+        if self.totals.behind == 0 {
+            return None;
+        }
         self.streams
             .iter()
             .find(|&(&to, stream)| to != Destination::Stderr && stream.is_behind())
@@ -162,9 +226,20 @@ impl SenderLog {
         }
     }
 
-    fn stream(&mut self, to: Destination) -> &mut Outgoing {
-        self.streams
-            .entry(to)
-            .or_insert_with(|| Outgoing::new(self.life, Tail { stream: to, base: Mark::START, end: ORIGIN }))
+    /// Whatever may alter the totals goes through here.
+    fn change<T>(&mut self, to: Destination, change: impl FnOnce(&mut Outgoing) -> T) -> T {
+        let unused = || Outgoing::new(self.life, Tail { stream: to, base: Mark::START, end: ORIGIN });
+        let stream = self.streams.entry(to).or_insert_with(unused);
+        let before = Totals::of(to, stream);
+        let outcome = change(stream);
+        self.totals.replace(before, Totals::of(to, stream));
+        watch(&mut self.watched, to, stream);
+        outcome
+    }
+}
+
+fn watch(watched: &mut VecDeque<Destination>, to: Destination, stream: &mut Outgoing) {
+    if !std::mem::replace(&mut stream.is_watched, true) {
+        watched.push_back(to);
     }
 }

@@ -355,6 +355,7 @@ impl Host {
             self.inquest.tick(|source| self.incoming.received_from(source).position, cx);
         }
         self.log.remind(cx);
+        self.incoming.tick(cx);
         self.tick_checkpoints(cx);
     }
 

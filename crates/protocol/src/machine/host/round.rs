@@ -19,6 +19,8 @@ const CAPTURE_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_CAPTURE: Duration = Duration::from_secs(5);
 /// How often a receiver whose notice has not come is asked for it.
 const REMINDER: Duration = Duration::from_millis(100);
+/// How many are asked each time. If thousands have not answered, most of their notices are on the way.
+const ASKED_AT_ONCE: usize = 256;
 /// How long a rank waits for a notice or a commit, while a sender is stopped for want of its checkpoint.
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 /// How long it waits for a commit otherwise. Whole tails would only add to what slow disks have to do.
@@ -35,6 +37,8 @@ enum Stage {
     Listening {
         since: Time,
         reminded: Time,
+        /// The next reminders go to this receiver and those after it.
+        turn: Rank,
         landmarks: Vec<Mark>,
     },
     /// Its senders may be counting on its checkpoint of this number.
@@ -122,7 +126,7 @@ impl Host {
             }
         }
         let landmarks = self.log.landmarks();
-        self.part.stage = Stage::Listening { since: cx.now, reminded: cx.now, landmarks };
+        self.part.stage = Stage::Listening { since: cx.now, reminded: cx.now, turn: 0, landmarks };
         self.listen(cx);
     }
 
@@ -178,7 +182,7 @@ impl Host {
 
     /// Lets the pinned checkpoint go once the notices that matter have come, or seem not to be coming.
     fn listen(&mut self, cx: &mut Context<impl World>) {
-        let Stage::Listening { since, reminded, .. } = self.part.stage else { return };
+        let Stage::Listening { since, reminded, turn, .. } = self.part.stage else { return };
         let patience = if self.schedule.need == Pressure::Full { SHORT_PATIENCE } else { LONGEST_CAPTURE };
         let unheard = || self.part.unheard(&self.pinned().tails);
         let is_worth_waiting = unheard().map(|(_, bytes)| bytes).sum::<u64>() > cx.config.limits.short_tails;
@@ -186,11 +190,13 @@ impl Host {
         let is_settled = cx.roster.placement(self.life.rank).is_some_and(|rank| rank.sets.len() == 1);
         if is_settled && is_worth_waiting && cx.now < since + patience {
             if cx.now >= reminded + REMINDER {
-                for (of, _) in unheard() {
+                let mut receivers = unheard().map(|(of, _)| of).filter(move |&of| of >= turn);
+                for of in receivers.by_ref().take(ASKED_AT_ONCE) {
                     send(of, &Message::AskTaken { by: self.life.rank, of, round: self.part.round }, cx);
                 }
-                if let Stage::Listening { reminded, .. } = &mut self.part.stage {
-                    *reminded = cx.now;
+                let next = { receivers }.next().unwrap_or(0);
+                if let Stage::Listening { reminded, turn, .. } = &mut self.part.stage {
+                    (*reminded, *turn) = (cx.now, next);
                 }
             }
             return;
