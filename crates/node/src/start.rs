@@ -13,12 +13,13 @@ use regrow_job::JobDir;
 use regrow_protocol::machine::{Config, Limits, Machine};
 use regrow_protocol::roster;
 use regrow_vault::Vault;
-use regrow_wire::{Connection, Credentials, Lane, Listener, Mesh, Serving};
+use regrow_wire::{Connection, Credentials, Idleness, Lane, Listener, Mesh, Serving};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -97,7 +98,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     };
     let clock = Clock::new(description.created);
     let courier = Courier {
-        peers: mesh(Lane::Data, PEERS)?,
+        peers: mesh(Lane::Data, PEERS)?.closing(idleness(description.checkpoint_every)),
         links: Links::new(me, description),
         clients: Clients::new(mesh(Lane::Client, CLIENTS)?),
         machine: Machine::new(Config {
@@ -140,6 +141,12 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
         last_cleared: clock.now(),
     };
     Ok((courier, serving))
+}
+
+/// Some connections are used only by rounds of checkpoints, whose calls should not have to wait for a handshake.
+fn idleness(checkpoint_every: Duration) -> Idleness {
+    let after = (2 * checkpoint_every).clamp(Duration::from_secs(10), Duration::from_secs(120));
+    Idleness { after, kept: 16 }
 }
 
 fn remove_old_spills(store: &Path) {

@@ -26,5 +26,5 @@ pub use datagram::{DATAGRAM_OVERHEAD, open, seal};
 pub use dial::dial;
 pub use error::Error;
 pub use listener::{Listener, Serving};
-pub use mesh::{Failure, MAX_QUEUED, Mesh};
+pub use mesh::{Failure, Idleness, MAX_QUEUED, Mesh};
 pub use route::Route;

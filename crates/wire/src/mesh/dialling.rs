@@ -81,7 +81,10 @@ impl Mesh {
         }
     }
 
-    fn review(&mut self, target: Target, now: Instant) {
+    pub(super) fn review(&mut self, target: Target, now: Instant) {
+        if target.id().is_some_and(|peer| self.parting.contains_key(&peer)) {
+            return;
+        }
         let Some(attempt) = self.attempts.get(&target) else { return };
         // With nothing to send, the back-off is remembered for a while, and then the peer is forgotten.
         let idle = attempt.call.is_none() && attempt.queued() == 0;

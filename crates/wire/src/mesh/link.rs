@@ -9,6 +9,7 @@ use mio::net::TcpStream;
 use regrow_protocol::MachineId;
 use std::mem::replace;
 use std::net::Shutdown;
+use std::time::Instant;
 
 /// This much is written without waiting for a flush: it is still in the cache, and the peer can start on it.
 const WRITE_AT: usize = 128 << 10;
@@ -20,6 +21,9 @@ pub(super) struct Link {
     pub dialled: bool,
     /// Whether any frame has come over it.
     pub has_worked: bool,
+    /// The latest review that found it read or written since the one before.
+    pub last_used: Instant,
+    is_used: bool,
     /// Nothing is written while earlier frames may still be on their way over another link.
     paused: bool,
     /// This end closes its half as soon as the outbox is empty.
@@ -47,6 +51,8 @@ impl Link {
             stream,
             dialled: false,
             has_worked: false,
+            last_used: Instant::now(),
+            is_used: true,
             paused: false,
             retiring: false,
             inbox: Some(inbox),
@@ -129,6 +135,7 @@ impl Link {
         if !replace(&mut self.listed_for_writing, false) || self.paused {
             return false;
         }
+        self.is_used = true;
         match self.outbox.write_to(&self.stream) {
             Ok(true) if self.retiring => drop(self.stream.shutdown(Shutdown::Write)),
             Ok(done) => self.full = !done,
@@ -147,6 +154,7 @@ impl Link {
             return None;
         }
         let mut inbox = self.inbox.take()?;
+        self.is_used = true;
         let more = match inbox.read_from(&self.stream) {
             Ok(Filled::Wholly) => Ok(true),
             Ok(Filled::Partly) => Ok(self.ending),
@@ -168,7 +176,11 @@ impl Link {
         more && !replace(&mut self.listed_for_reading, true)
     }
 
-    pub fn shrink(&mut self) {
+    /// Notes whether it is in use, and frees buffers that are not.
+    pub fn review(&mut self, now: Instant) {
+        if replace(&mut self.is_used, false) || self.queued() > 0 {
+            self.last_used = now;
+        }
         self.outbox.shrink();
         self.inbox.iter_mut().for_each(Inbox::shrink);
     }

@@ -20,6 +20,9 @@
 mod dialling;
 mod link;
 mod pairing;
+mod parting;
+
+pub use parting::Idleness;
 
 use crate::dial::Call;
 use crate::{Connection, Credentials, Error, Lane};
@@ -75,6 +78,9 @@ pub struct Mesh {
     tokens: Range<usize>,
     slots: Slab<Slot>,
     peers: FxHashMap<MachineId, Pair>,
+    /// The slots of links that are being closed for idleness. Their peers have no other.
+    parting: FxHashMap<MachineId, usize>,
+    idleness: Option<Idleness>,
     attempts: FxHashMap<Target, Attempt>,
     /// Who answered at addresses that were dialled without an id, while they stay connected.
     found: FxHashMap<SocketAddr, MachineId>,
@@ -99,6 +105,8 @@ impl Mesh {
             tokens,
             slots: Slab::new(),
             peers: FxHashMap::default(),
+            parting: FxHashMap::default(),
+            idleness: None,
             attempts: FxHashMap::default(),
             found: FxHashMap::default(),
             readable: VecDeque::new(),
@@ -235,12 +243,13 @@ impl Mesh {
     /// Closes the connection to `peer`, and drops what is queued for it. This is not a failure.
     pub fn forget(&mut self, peer: MachineId) {
         self.end_attempt(Target::Machine(peer));
+        self.parting.remove(&peer).into_iter().for_each(|slot| self.remove(slot));
         if let Some(pair) = self.unpair(peer) {
             pair.slots().for_each(|slot| self.remove(slot));
         }
     }
 
-    /// Dials again, times out, and frees idle buffers. It is cheap when nothing is due. Call it at
+    /// Dials again, times out, and frees what is idle. It is cheap when nothing is due. Call it at
     /// least every 100 ms or so.
     pub fn tick(&mut self, now: Instant) {
         if self.next_deadline.take_if(|deadline| *deadline <= now).is_some() {
@@ -250,9 +259,10 @@ impl Mesh {
             self.next_shrink = now + SHRINK_EVERY;
             for (_, slot) in &mut self.slots {
                 if let Slot::Link(link) = slot {
-                    link.shrink();
+                    link.review(now);
                 }
             }
+            self.part_from_idle(now);
         }
     }
 
@@ -299,6 +309,7 @@ impl Mesh {
         let Some((mut inbox, more)) = link.lend_inbox() else { return Ok(()) };
         let outcome = loop {
             match inbox.next_frame() {
+                Ok(Some([])) if self.idleness.is_some() => self.hear_goodbye(slot)?,
                 Ok(Some(frame)) => {
                     self.link_mut(slot).has_worked = true;
                     handle(self, peer, frame);

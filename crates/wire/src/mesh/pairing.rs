@@ -9,6 +9,7 @@
 use super::{Failure, Link, Mesh, Target};
 use crate::Error;
 use regrow_protocol::MachineId;
+use std::time::Instant;
 
 /// The slots of one peer's links.
 #[derive(Clone, Copy)]
@@ -23,11 +24,16 @@ impl Pair {
     pub fn slots(self) -> impl Iterator<Item = usize> {
         std::iter::once(self.main).chain(self.other)
     }
+
+    pub fn only(self) -> Option<usize> {
+        self.other.is_none().then_some(self.main)
+    }
 }
 
 impl Mesh {
     /// Decides what a new link is for. It was accepted, unless it is the peer's only one.
     pub(super) fn pair(&mut self, peer: MachineId, new: usize) {
+        self.finish_parting(peer, Error::Superseded);
         let Some(old) = self.peers.insert(peer, Pair { main: new, other: None }) else {
             return self.take_over_attempt(Target::Machine(peer), new);
         };
@@ -57,6 +63,10 @@ impl Mesh {
     /// Removes a link that has ended, and carries on with the peer's other link if there is one.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
         let Link { peer, has_worked: had_worked, .. } = *self.link(slot);
+        if self.parting.contains_key(&peer) {
+            self.finish_parting(peer, error);
+            return self.review(Target::Machine(peer), Instant::now());
+        }
         self.remove(slot);
         let pair = self.peers[&peer];
         if slot == pair.main || !matches!(error, Error::Closed) {

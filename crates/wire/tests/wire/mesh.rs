@@ -1,11 +1,13 @@
 use crate::*;
 use mio::{Events, Poll};
 use regrow_protocol::MachineId;
-use regrow_wire::{Failure, MAX_FRAME, MAX_QUEUED, Mesh};
+use regrow_wire::{Failure, Idleness, MAX_FRAME, MAX_QUEUED, Mesh};
 use socket2::{SockFilter, SockRef};
 use std::os::fd::AsFd;
 use std::thread;
 use std::time::Instant;
+
+const IDLE: Duration = Duration::from_secs(3);
 
 /// A daemon and its event loop, which the test turns by hand.
 struct Node {
@@ -16,6 +18,8 @@ struct Node {
     failures: Vec<Failure>,
     /// Leaves accepted connections waiting, as a busy loop would.
     adopting: bool,
+    /// How far [`Node::idle`] has put its clock forward.
+    ahead: Duration,
 }
 
 impl Node {
@@ -23,7 +27,15 @@ impl Node {
         let poll = Poll::new().unwrap();
         let registry = poll.registry().try_clone().unwrap();
         let mesh = Mesh::new(daemon.credentials.clone(), Lane::Data, registry, 100..200);
-        Node { daemon, poll, mesh, heard: Vec::new(), failures: Vec::new(), adopting: true }
+        Node {
+            daemon,
+            poll,
+            mesh,
+            heard: Vec::new(),
+            failures: Vec::new(),
+            adopting: true,
+            ahead: Duration::ZERO,
+        }
     }
 
     fn colleague(&self) -> Node {
@@ -58,6 +70,24 @@ impl Node {
         self.mesh.tick(Instant::now());
         self.mesh.flush();
         self.failures.extend(self.mesh.drain_failures());
+    }
+
+    fn closing(self, kept: usize) -> Node {
+        Node { mesh: self.mesh.closing(Idleness { after: IDLE, kept }), ..self }
+    }
+
+    /// Makes it seem that nothing has been sent or received for long.
+    fn idle(&mut self) {
+        for _ in 0..2 {
+            self.ahead += IDLE;
+            self.mesh.tick(Instant::now() + self.ahead);
+        }
+        self.mesh.flush();
+    }
+
+    fn sockets(&self) -> usize {
+        let epoll = std::os::fd::AsRawFd::as_raw_fd(&self.poll);
+        std::fs::read_to_string(format!("/proc/self/fdinfo/{epoll}")).unwrap().matches("tfd:").count()
     }
 
     /// A plain connection to this node, which it has adopted.
@@ -113,18 +143,72 @@ fn simultaneous_calls_lose_and_reorder_nothing() {
 
 #[test]
 fn simultaneous_calls_leave_one_connection() {
-    let sockets = |node: &Node| {
-        let epoll = std::os::fd::AsRawFd::as_raw_fd(&node.poll);
-        std::fs::read_to_string(format!("/proc/self/fdinfo/{epoll}")).unwrap().matches("tfd:").count()
-    };
     let mut a = node();
     let mut b = a.colleague();
     (a.adopting, b.adopting) = (false, false);
     assert!(a.send(b.contact(), b"to b") && b.send(a.contact(), b"to a"));
     run_until([&mut a, &mut b], |[a, b]| a.mesh.is_connected(b.id()) && b.mesh.is_connected(a.id()));
     (a.adopting, b.adopting) = (true, true);
-    run_until([&mut a, &mut b], |nodes| nodes.iter().all(|node| node.heard.len() == 1 && sockets(node) == 1));
+    run_until([&mut a, &mut b], |nodes| {
+        nodes.iter().all(|node| node.heard.len() == 1 && node.sockets() == 1)
+    });
     assert!(a.failures.is_empty() && b.failures.is_empty());
+}
+
+#[test]
+fn idle_connections_are_closed_down_to_those_that_are_kept_and_that_is_no_failure() {
+    let mut hub = node().closing(1);
+    let [mut a, mut b, mut c] = [(); 3].map(|()| hub.colleague().closing(9));
+    assert!([&mut a, &mut b, &mut c].into_iter().all(|spoke| spoke.send(hub.contact(), b"once")));
+    run_until([&mut hub, &mut a, &mut b, &mut c], |[hub, ..]| hub.heard.len() == 3);
+    run_until([&mut hub, &mut a, &mut b, &mut c], |nodes| {
+        nodes[0].idle();
+        assert!(nodes.iter().all(|node| node.failures.is_empty()));
+        nodes[0].sockets() == 1 && nodes[1..].iter().map(|spoke| spoke.sockets()).sum::<usize>() == 1
+    });
+}
+
+#[test]
+fn frames_that_cross_a_goodbye_are_neither_lost_nor_reordered() {
+    // One end or both begin to part, and each takes some turns before the other notices.
+    for (both, a_turns, b_turns) in (0..32).map(|case| (case & 1 == 1, case >> 1 & 3, case >> 3)) {
+        let mut a = Node::new(Daemon::start(a_turns == b_turns)).closing(0);
+        let mut b = a.colleague().closing(0);
+        let mut sent = 0;
+        let mut exchange = |a: &mut Node, b: &mut Node| {
+            assert!(a.send(b.contact(), &[sent]) && b.send(a.contact(), &[sent]));
+            sent += 1;
+            usize::from(sent)
+        };
+        exchange(&mut a, &mut b);
+        run_until([&mut a, &mut b], |nodes| nodes.iter().all(|it| it.heard.len() == 1 && it.sockets() == 1));
+        a.idle();
+        assert!(!a.mesh.is_connected(b.id()));
+        if both {
+            b.idle();
+        }
+        let mut count = 0;
+        for _ in 0..6 {
+            count = exchange(&mut a, &mut b);
+            (0..a_turns).for_each(|_| a.turn());
+            (0..b_turns).for_each(|_| b.turn());
+        }
+        run_until([&mut a, &mut b], |nodes| {
+            assert!(nodes.iter().all(|node| node.failures.is_empty()));
+            nodes.iter().all(|node| node.heard.len() == count && node.sockets() == 1)
+        });
+        assert!([a, b].iter().all(|node| node.heard.iter().map(|(_, frame)| frame[0]).eq(0..count as u8)));
+    }
+}
+
+#[test]
+fn a_peer_that_dies_instead_of_answering_a_goodbye_is_reported() {
+    let mut a = node().closing(0);
+    let (id, client) = a.client();
+    a.turn();
+    a.idle();
+    drop(client);
+    run_until([&mut a], |[a]| a.failures.iter().any(|it| it.peer == Some(id) && it.error.is_refusal()));
 }
 
 #[test]
