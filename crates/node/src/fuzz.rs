@@ -44,6 +44,7 @@ pub fn sender_log(mut bytes: &[u8]) {
         log.stream(to).expect("it was appended to").visit(start..*end, |_| {}).expect("it is in memory");
         if frees {
             log.free(to, *end);
+            log.close_pages();
         }
     }
 }

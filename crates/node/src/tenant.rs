@@ -323,6 +323,7 @@ impl Tenant {
                     // The rank keeps the file open.
                     let _ = inherited.set_len(0);
                 }
+                self.log.close_pages();
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => {

@@ -57,7 +57,7 @@ impl Checkpointer {
         crate::heap::release_unused();
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
-                daemon.tell(&Record::Captured { capture, image_len: len });
+                daemon.finish_capture(capture, len);
                 daemon.tell(&Record::Resumed { after: clock() - began });
                 if !unrestorable.is_empty() && unrestorable != self.reported {
                     daemon.tell(&Record::Warn(format!(

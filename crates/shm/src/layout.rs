@@ -5,7 +5,7 @@
 //! | 4 KiB  | ring, to rank   | ring, to rank   | ring, to daemon | pages, written by rank  |
 //! ```
 //!
-//! The daemon hands out empty pages. The rank fills one for each destination, and describes each
+//! The daemon hands out empty pages. The rank fills them as `runs` says, and describes each
 //! append in the outbox, in order with its receipts. The daemon sends straight from the pages.
 
 use crate::bell::Bell;
@@ -34,7 +34,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow03");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow04");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]

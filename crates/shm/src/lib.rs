@@ -14,6 +14,7 @@ mod layout;
 mod rank_end;
 mod record;
 mod ring;
+mod runs;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 mod sync;
 
@@ -23,6 +24,7 @@ pub use layout::{HUGE_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
+pub use runs::{Cutter, Run};
 
 use std::os::fd::RawFd;
 

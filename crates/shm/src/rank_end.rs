@@ -3,10 +3,11 @@
 use crate::bell::ASLEEP;
 use crate::fd;
 use crate::layout::{Header, Mapping, Setup, VERSION};
-use crate::record::{Record, Span, split_piece};
+use crate::record::{Record, split_piece};
 use crate::ring::{Reader, Writer};
+use crate::runs::{Cutter, Run};
 use crate::sync;
-use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -27,8 +28,9 @@ pub struct RankEnd {
     empty_pages: Reader,
     inbox: Reader,
     outbox: Writer,
-    /// For each destination, the part of its page that is still empty.
-    open: Vec<Span>,
+    cutter: Cutter,
+    /// One for each destination.
+    runs: Vec<Run>,
     /// Whether the last append stopped for want of a page.
     needs_page: bool,
     /// Whether the daemon has something to hear.
@@ -67,7 +69,8 @@ impl RankEnd {
             empty_pages: empty_pages.reader(),
             inbox: inbox.reader(),
             outbox: outbox.writer(),
-            open: vec![Span { page: 0, offset: 0, len: 0 }; setup.ranks as usize],
+            cutter: Cutter::new(setup.page_size),
+            runs: vec![Run::default(); setup.ranks as usize],
             needs_page: false,
             has_news: false,
             has_taken: false,
@@ -162,6 +165,13 @@ impl RankEnd {
         self.wait_until(|end| end.header().from_daemon.pauses_heard.load(Acquire) == end.captures);
     }
 
+    /// Follows [`pause`](Self::pause), in the process that was captured.
+    pub fn finish_capture(&mut self, capture: Capture, image_len: u64) {
+        self.tell(&Record::Captured { capture, image_len });
+        self.cutter = Cutter::new(self.setup.page_size);
+        self.runs.fill(Run::default());
+    }
+
     /// Waits until every receipt so far is saved, and this incarnation is sure to be the only one
     /// that changes files for at least `slack`.
     pub fn await_lease(&mut self, slack: Duration) {
@@ -222,26 +232,25 @@ impl Port for RankEnd {
         let mut appended = 0;
         self.needs_page = false;
         while parts.iter().any(|part| !part.is_empty()) {
-            let open = &mut self.open[to as usize];
-            if open.len == 0 {
-                let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
-                let Some(page) = page.expect(CORRUPT) else {
-                    self.needs_page = true;
-                    break;
-                };
-                *open = Span { page, offset: 0, len: self.setup.page_size };
-            }
-            let start = open.offset;
+            let empty_page = || {
+                self.empty_pages
+                    .pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)))
+                    .expect(CORRUPT)
+            };
+            let len = parts[0].len() + parts[1].len();
+            let Some(span) = self.cutter.place(&mut self.runs[to as usize], len, empty_page) else {
+                self.needs_page = true;
+                break;
+            };
+            let mut at = span.page as usize * self.setup.page_size as usize + span.offset as usize;
+            let end = at + span.len as usize;
             for part in &mut parts {
-                let (now, later) = part.split_at(part.len().min(open.len as usize));
-                let at = open.page as usize * self.setup.page_size as usize + open.offset as usize;
+                let (now, later) = part.split_at(part.len().min(end - at));
                 // SAFETY: `log` checks the bounds, and the daemon reads only what it has been told of.
                 unsafe { self.mapping.log(at, now.len()).copy_from_nonoverlapping(now.as_ptr(), now.len()) };
-                open.offset += now.len() as u32;
-                open.len -= now.len() as u32;
+                at += now.len();
                 *part = later;
             }
-            let span = Span { page: open.page, offset: start, len: open.offset - start };
             appended += span.len as usize;
             self.tell(&Record::Appended { to, span });
         }

@@ -45,7 +45,7 @@ pub enum Record {
 }
 
 /// Some bytes of one page of the sender log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub page: u32,
     pub offset: u32,

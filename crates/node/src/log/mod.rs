@@ -15,7 +15,7 @@ use page::{Borrowed, Pool};
 use prepare::Frontier;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::{Destination, ORIGIN, Rank, Time};
-use regrow_shm::{Corrupt, DaemonEnd, Setup, Span};
+use regrow_shm::{Corrupt, Cutter, DaemonEnd, Run, Setup, Span};
 use spill::SpillFile;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -32,7 +32,9 @@ const SPILL_RETRY: Duration = Duration::from_secs(1);
 
 struct Stream {
     extents: Extents,
-    /// The page that is being filled, and how far.
+    /// Of a stream to a rank.
+    run: Run,
+    /// Of output: the page that is being filled, and how far.
     open: Option<(Arc<Page>, u32)>,
 }
 
@@ -44,13 +46,16 @@ pub struct Log {
     ready: VecDeque<u32>,
     /// The pool had plenty when the rank was last supplied, and only supplying it takes any away.
     has_plenty: bool,
+    cutter: Cutter,
+    /// The pages that the rank may still add to, and how much it has put in each.
+    filling: BTreeMap<u32, (Arc<Page>, u32)>,
     frontier: Frontier,
     streams: BTreeMap<Destination, Stream>,
     /// The bytes kept for ranks, and for the console.
     backlog: u64,
     output: u64,
     watermark: Watermark,
-    /// Full pages in memory, oldest first. Some have been freed since.
+    /// Pages in memory that nothing will be added to, oldest first. Some have been freed since.
     spillable: VecDeque<Weak<Page>>,
     output_spillable: VecDeque<Weak<Page>>,
     spill: Arc<SpillFile>,
@@ -65,6 +70,8 @@ impl Log {
             pool: Arc::new(Pool { pages: link.pages(), free: Mutex::new((0..setup.pages).rev().collect()) }),
             ready: VecDeque::new(),
             has_plenty: false,
+            cutter: Cutter::new(setup.page_size),
+            filling: BTreeMap::new(),
             frontier: Frontier::default(),
             streams: BTreeMap::new(),
             backlog: 0,
@@ -90,27 +97,39 @@ impl Log {
     /// Starts a stream with the tail from a checkpoint.
     pub fn inherit(&mut self, to: Destination, extents: Extents) {
         *self.total(to) += extents.size();
-        self.streams.insert(to, Stream { extents, open: None });
+        self.streams.insert(to, Stream { extents, ..Stream::new() });
     }
 
     /// Takes note of what the rank has written to its pages.
     pub fn appended(&mut self, to: Rank, span: Span) -> Result<(), Corrupt> {
         let stream = self.streams.entry(Destination::Rank(to)).or_insert_with(Stream::new);
-        if stream.open.is_none() {
-            let index = self.ready.pop_front().filter(|&index| index == span.page).ok_or(Corrupt)?;
+        let empty_page = || {
+            let index = self.ready.pop_front()?;
             self.frontier.reach((u64::from(index) + 1) * u64::from(self.page_size));
-            stream.open = Some((Page::new(Place::Shared(Borrowed { pool: self.pool.clone(), index })), 0));
-        }
-        if stream
-            .open
-            .as_ref()
-            .is_none_or(|&(_, filled)| filled != span.offset || span.len > self.page_size - filled)
-        {
+            let page = Page::new(Place::Shared(Borrowed { pool: self.pool.clone(), index }));
+            self.filling.insert(index, (page, 0));
+            Some(index)
+        };
+        if span.len == 0 || self.cutter.place(&mut stream.run, span.len as usize, empty_page) != Some(span) {
             return Err(Corrupt);
         }
+        let (page, filled) = self.filling.get_mut(&span.page).expect("a page with room is being filled");
+        stream.extents.push(page, span.offset.into(), span.len.into());
         self.backlog += u64::from(span.len);
-        self.spillable.extend(stream.advance(span.len, self.page_size));
+        *filled += span.len;
+        if *filled == self.page_size {
+            self.spillable.push_back(Arc::downgrade(page));
+            self.filling.remove(&span.page);
+        }
         Ok(())
+    }
+
+    /// The rank has been captured, and will add nothing to the pages that it had begun.
+    pub fn close_pages(&mut self) {
+        self.cutter = Cutter::new(self.page_size);
+        self.streams.values_mut().for_each(|stream| stream.run = Run::default());
+        let closed = std::mem::take(&mut self.filling).into_values();
+        self.spillable.extend(closed.map(|(page, _)| Arc::downgrade(&page)));
     }
 
     /// Has memory made ready for the pages that the rank will need next, if they have never been used.
@@ -224,7 +243,7 @@ impl Log {
 
 impl Stream {
     fn new() -> Stream {
-        Stream { extents: Extents::starting_at(ORIGIN), open: None }
+        Stream { extents: Extents::starting_at(ORIGIN), run: Run::default(), open: None }
     }
 
     /// Adds the next `len` bytes of the open page. Returns the page if that fills it.

@@ -152,6 +152,10 @@ impl Extents {
     pub fn free_before(&mut self, position: u64) {
         assert!(position <= self.range.end, "freed what was never written");
         while self.extents.pop_front_if(|first| first.position + first.len <= position).is_some() {}
+        if self.extents.is_empty() {
+            // A rank may have thousands of streams that it never uses again.
+            self.extents = VecDeque::new();
+        }
         self.range.start = self.range.start.max(position);
     }
 

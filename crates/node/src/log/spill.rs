@@ -149,7 +149,7 @@ impl Spiller {
         Ok(Spiller(sender))
     }
 
-    /// `page` must be full.
+    /// Nothing may be added to `page` any more.
     pub fn spill(&self, page: Weak<Page>, slot: Slot) {
         slot.spill.under_way.fetch_add(1, Relaxed);
         self.0.send((page, slot)).expect("the spiller outlives its senders");
