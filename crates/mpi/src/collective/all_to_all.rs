@@ -1,12 +1,14 @@
 //! Every member has something different for every other.
 
 use super::blocks::Blocks;
-use super::{Link, WINDOW, powers_of_two_below};
+use super::relay::{LONGEST_RELAYED, Relay};
+use super::{Link, RADIX, WINDOW};
 use crate::datatype::Data;
 use crate::scratch::Scratch;
 
-/// Up to this, forwarding a block log2(members) / 2 times costs less than a message and a receipt of its own.
-const LONGEST_FORWARDED: usize = 256;
+/// Where blocks differ in length, nobody knows whether others have short ones, and finding that none has costs
+/// a barrier. Among more members than this, a stream between every two would cost far more.
+const MANY_MEMBERS: usize = 64;
 
 /// Where blocks are sent from.
 pub enum Source<'a> {
@@ -18,88 +20,87 @@ pub enum Source<'a> {
 }
 
 pub async fn all_to_all(link: Link<'_>, source: Source<'_>, to: &Blocks) {
-    if let Blocks::Even(first) = to
-        && (1..=LONGEST_FORWARDED).contains(&first.len())
-        && link.size() > 4
-        && !link.is_inter()
-    {
-        let from = if let Source::Each(from) = source { from } else { to };
-        let mut bytes = vec![0; first.len() * link.size()];
-        for (peer, room) in bytes.chunks_mut(first.len()).enumerate() {
-            link.fit(from.of(peer).len(), room.len());
-            from.of(peer).pack_into(room);
-        }
-        forward(link, &mut bytes).await;
-        return first.items(0, first.count() * link.size()).unpack(&bytes);
-    }
-    pairwise(link, source, to).await;
-}
-
-/// Bruck's algorithm: in round k, the blocks whose distance to go has bit k set move 2^k members on.
-async fn forward(link: Link<'_>, bytes: &mut [u8]) {
-    let (rank, size) = (link.rank(), link.size());
-    let len = bytes.len() / size;
-    let mut by_distance = bytes.to_vec();
-    by_distance.rotate_left(rank * len);
-    for bit in powers_of_two_below(size) {
-        let moving = || {
-            (0..size)
-                .filter(|distance| distance & bit != 0)
-                .map(|distance| distance * len..(distance + 1) * len)
-        };
-        let mut bundle = Vec::with_capacity(bytes.len() / 2);
-        moving().for_each(|block| bundle.extend_from_slice(&by_distance[block]));
-        link.send(rank + bit, &bundle);
-        link.receive(rank + size - bit, &mut bundle).await;
-        moving()
-            .zip(bundle.chunks(len))
-            .for_each(|(block, arrived)| by_distance[block].copy_from_slice(arrived));
-    }
-    for (distance, block) in by_distance.chunks(len).enumerate() {
-        bytes[(rank + size - distance) % size * len..][..len].copy_from_slice(block);
-    }
-}
-
-/// In step s each member sends s ahead and hears from s behind, a window of steps at a time.
-/// Empty blocks are not sent, so a sparse exchange costs only what it moves.
-async fn pairwise(link: Link<'_>, source: Source<'_>, to: &Blocks) {
-    let (rank, peers) = (link.rank(), link.across());
-    let ring = link.size().max(peers.size());
+    let peers = link.across().size();
     let saved: Vec<Scratch> = match source {
-        Source::InPlace => (0..peers.size()).map(|peer| to.of(peer).to_scratch()).collect(),
+        Source::InPlace => (0..peers).map(|peer| to.of(peer).to_scratch()).collect(),
         _ => Vec::new(),
     };
-    let is_self = |peer| peer == rank && !link.is_inter();
-    let send = |peer, payload: &[u8]| match payload {
-        [] => {}
-        _ if is_self(peer) => link.deliver(payload, &to.of(peer)),
-        _ => peers.send(peer, payload),
+    let len = |peer| match source {
+        Source::Each(blocks) => blocks.of(peer).len(),
+        Source::Same(block) => block.len(),
+        Source::InPlace => to.of(peer).len(),
     };
-    for first in (0..ring).step_by(WINDOW) {
-        let steps = first..ring.min(first + WINDOW);
-        let behind = steps.clone().map(|step| (rank + ring - step) % ring);
-        let expected = behind.filter(|&peer| peer < peers.size() && !is_self(peer) && to.of(peer).len() > 0);
-        let posted: Vec<_> = expected.map(|peer| peers.post(peer, &to.of(peer))).collect();
-        for peer in steps.map(|step| (rank + step) % ring).filter(|&peer| peer < peers.size()) {
-            match source {
-                Source::Each(blocks) => send(peer, &blocks.of(peer).packed()),
-                Source::Same(block) => send(peer, &block.packed()),
-                Source::InPlace => send(peer, &saved[peer]),
-            }
+    let with_block = |peer, action: &mut dyn FnMut(&[u8])| match source {
+        Source::Each(blocks) => action(&blocks.of(peer).packed()),
+        Source::Same(block) => action(&block.packed()),
+        Source::InPlace => action(&saved[peer]),
+    };
+
+    // Empty blocks are not sent, so a sparse exchange costs little more than what it moves.
+    let mut unsent: Vec<_> = (0..peers).map(|peer| len(peer) > 0).collect();
+    let mut expected: Vec<_> = (0..peers).map(|peer| to.of(peer).len() > 0).collect();
+    if is_worth_relaying(link, to) {
+        let mut relay = Relay::new(link);
+        for peer in (0..peers).filter(|&peer| (1..=LONGEST_RELAYED).contains(&len(peer))) {
+            with_block(peer, &mut |block| relay.add(peer, block));
+            unsent[peer] = false;
         }
-        peers.finish(posted).await;
+        let arrive = |peer, block: &[u8]| {
+            link.deliver(block, &to.of(peer));
+            expected[peer] = false;
+        };
+        relay.run(arrive).await;
     }
+    if !link.is_inter() {
+        expected[link.rank()] = false;
+        if std::mem::take(&mut unsent[link.rank()]) {
+            with_block(link.rank(), &mut |block| link.deliver(block, &to.of(link.rank())));
+        }
+    }
+    let send = |peer| with_block(peer, &mut |block| link.across().send(peer, block));
+    pairwise(link, &unsent, send, &expected, to).await;
+}
+
+/// Every member must come to the same answer.
+fn is_worth_relaying(link: Link<'_>, to: &Blocks) -> bool {
+    !link.is_inter()
+        && match to {
+            Blocks::Even(first) => link.size() > RADIX && (1..=LONGEST_RELAYED).contains(&first.len()),
+            Blocks::Listed(_) => link.size() > MANY_MEMBERS,
+        }
+}
+
+/// In step s each member sends s ahead and hears from s behind. It waits once it has a window of receives.
+async fn pairwise(link: Link<'_>, unsent: &[bool], send: impl Fn(usize), expected: &[bool], to: &Blocks) {
+    let (rank, peers) = (link.rank(), link.across());
+    let ring = link.size().max(peers.size());
+    let mut posted = Vec::new();
+    for step in 0..ring {
+        let (behind, ahead) = ((rank + ring - step) % ring, (rank + step) % ring);
+        if expected.get(behind) == Some(&true) {
+            posted.push(peers.post(behind, &to.of(behind)));
+        }
+        if unsent.get(ahead) == Some(&true) {
+            send(ahead);
+        }
+        if posted.len() == WINDOW {
+            peers.finish(posted.drain(..)).await;
+        }
+    }
+    peers.finish(posted).await;
 }
 
 /// Sends each member its bytes, and returns what each sent here. For setting up, where few have any.
 pub async fn exchange_bytes(link: Link<'_>, outgoing: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let mut lengths: Vec<_> = outgoing.iter().map(|bytes| (bytes.len() as u64).to_le_bytes()).collect();
-    forward(link, lengths.as_flattened_mut()).await;
-    for (peer, bytes) in outgoing.iter().enumerate().filter(|(_, bytes)| !bytes.is_empty()) {
-        link.send(peer, bytes);
-    }
-    let mut incoming: Vec<_> =
-        lengths.into_iter().map(|len| vec![0; u64::from_le_bytes(len) as usize]).collect();
+    let wanted = || outgoing.iter().enumerate().filter(|(_, bytes)| !bytes.is_empty());
+    let mut lengths = Relay::new(link);
+    wanted().for_each(|(peer, bytes)| lengths.add(peer, &bytes.len().to_le_bytes()));
+    let mut incoming = vec![Vec::new(); link.size()];
+    let make_room = |peer: usize, len: &[u8]| {
+        incoming[peer] = vec![0; usize::from_le_bytes(len.try_into().expect("only lengths are relayed"))];
+    };
+    lengths.run(make_room).await;
+    wanted().for_each(|(peer, bytes)| link.send(peer, bytes));
     for (peer, bytes) in incoming.iter_mut().enumerate().filter(|(_, bytes)| !bytes.is_empty()) {
         link.receive(peer, bytes).await;
     }

@@ -12,6 +12,7 @@ pub mod neighbor;
 mod plan;
 mod reduce;
 pub mod reductions;
+mod relay;
 mod rooted;
 mod spread;
 
