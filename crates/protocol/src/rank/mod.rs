@@ -155,6 +155,11 @@ pub trait Port {
 }
 
 impl Pattern {
+    /// Whether it accepts such a message, if that is from its source.
+    fn accepts(self, context: u64, tag: i32) -> bool {
+        self.context == context && self.tag.is_none_or(|wanted| wanted == tag)
+    }
+
     /// Whether it accepts every message that `narrower` does.
     fn includes(self, narrower: Pattern) -> bool {
         self.context == narrower.context

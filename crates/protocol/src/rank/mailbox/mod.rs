@@ -11,7 +11,7 @@ use super::envelope::{self, Envelope, Header};
 use super::requests::{Expected, Requests, State};
 use super::{Buffer, Pattern, Request, Stall, Status};
 use crate::{Mark, ORIGIN, Rank};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What an unmatched message costs beyond its payload, so that empty ones count too.
 const OVERHEAD: usize = size_of::<Unmatched>();
@@ -64,7 +64,8 @@ pub struct Mailbox<B> {
     wildcards: VecDeque<Request>,
     /// Those of either kind that an unmatched message may be for, likewise.
     deferred: VecDeque<Request>,
-    with_unmatched: BTreeSet<Rank>,
+    /// The source of each unmatched message and what it is matched by, in the order of arrival.
+    by_arrival: BTreeMap<i64, (Rank, u64, i32)>,
     pub next_receive: u64,
     arrivals: i64,
     pub requests: Requests<B>,
@@ -97,7 +98,7 @@ impl<B: Buffer> Mailbox<B> {
             peers: vec![None; ranks as usize],
             wildcards: VecDeque::new(),
             deferred: VecDeque::new(),
-            with_unmatched: BTreeSet::new(),
+            by_arrival: BTreeMap::new(),
             next_receive: ORIGIN,
             arrivals: 0,
             requests: Requests::new(),
@@ -187,7 +188,9 @@ impl<B: Buffer> Mailbox<B> {
             // Programs expect a wildcard receive to get what a wildcard probe has just seen, even
             // if replay ends in between and messages have arrived in another order this time.
             self.arrivals += 1;
-            unmatched[index].arrival = -self.arrivals;
+            let earlier = std::mem::replace(&mut unmatched[index].arrival, -self.arrivals);
+            let listed = self.by_arrival.remove(&earlier).expect("an unmatched message is listed");
+            self.by_arrival.insert(-self.arrivals, listed);
         }
         Some(status(source, unmatched[index].envelope))
     }
@@ -283,7 +286,7 @@ impl<B: Buffer> Mailbox<B> {
                 payload: Vec::new(),
             });
             self.unmatched_bytes += OVERHEAD;
-            self.with_unmatched.insert(source);
+            self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
         }
         self.finish_payload(source);
         Ok(())
@@ -327,9 +330,7 @@ impl<B: Buffer> Mailbox<B> {
         if !whole && let Cursor::Payload { receive, .. } = &mut peer.cursor {
             *receive = Some(request);
         }
-        if peer.unmatched.is_empty() {
-            self.with_unmatched.remove(&source);
-        }
+        self.by_arrival.remove(&message.arrival);
         self.unmatched_bytes -= OVERHEAD + message.payload.len();
         self.drawn_from = Some(source);
         self.bind(request, source, message.sequence, message.envelope, &message.payload);
@@ -373,7 +374,12 @@ impl<B: Buffer> Mailbox<B> {
         };
         let (_, source, index) = match pattern.source {
             Some(source) => first(source),
-            None => self.with_unmatched.iter().copied().filter_map(first).min(),
+            // A probe in replay may have put a message ahead of one that its source sent earlier.
+            None => self
+                .by_arrival
+                .iter()
+                .filter(|&(_, &(_, context, tag))| pattern.accepts(context, tag))
+                .find_map(|(&arrival, &(source, ..))| first(source).filter(|first| first.0 == arrival)),
         }?;
         Some((source, index))
     }
@@ -408,7 +414,7 @@ fn peer(peers: &mut [Option<Box<Peer>>], rank: Rank) -> &mut Peer {
 }
 
 fn accepts(pattern: Pattern, envelope: Envelope) -> bool {
-    pattern.context == envelope.context && pattern.tag.is_none_or(|tag| tag == envelope.tag)
+    pattern.accepts(envelope.context, envelope.tag)
 }
 
 fn status(source: Rank, envelope: Envelope) -> Status {
