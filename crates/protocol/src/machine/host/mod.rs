@@ -195,7 +195,7 @@ impl Host {
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
-        self.follow_rounds(cx);
+        let is_new_round = self.follow_rounds(cx);
         let sets = &cx.roster.placement(self.life.rank).expect("a hosted rank is placed").sets;
         if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
             self.set = set.version;
@@ -203,8 +203,11 @@ impl Host {
             self.saving.move_to(set);
             self.storing.move_to(set);
         }
-        self.log.handle_roster(cx);
-        self.incoming.handle_roster(cx);
+        // Every restart ends the round. The many changes that follow one are not worth a look at each stream.
+        if is_new_round {
+            self.log.handle_roster(cx);
+            self.incoming.handle_roster(cx);
+        }
     }
 
     pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {

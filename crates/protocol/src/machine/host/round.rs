@@ -101,11 +101,11 @@ impl Host {
     }
 
     /// Ends its part in a round that the roster has committed or given up. This comes before any
-    /// move to a new set, since a provisional checkpoint is on the old one.
-    pub(super) fn follow_rounds(&mut self, cx: &mut Context<impl World>) {
+    /// move to a new set, since a provisional checkpoint is on the old one. Says whether one has ended.
+    pub(super) fn follow_rounds(&mut self, cx: &mut Context<impl World>) -> bool {
         let ended = std::mem::replace(&mut self.part.round, cx.roster.round);
         if ended == cx.roster.round {
-            return;
+            return false;
         }
         self.part.notices.retain(|_, (round, _)| *round > ended);
         if let Stage::Listening { .. } = std::mem::take(&mut self.part.stage) {
@@ -113,6 +113,7 @@ impl Host {
         } else if let Some(durable) = self.storing.end_round(cx) {
             self.forget_covered(&durable, cx);
         }
+        true
     }
 
     /// Sends a capture that has just been pinned on its way, as part of the round if it is in time.
