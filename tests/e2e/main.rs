@@ -13,6 +13,7 @@ mod limits;
 mod models;
 mod mpi;
 mod output;
+mod patterns;
 mod promises;
 mod recovery;
 mod scripts;

@@ -1,0 +1,66 @@
+//! A rank that hears from many: what they may send ahead of it, and that it is none the worse afterwards.
+
+use regrow_protocol::machine::Limits;
+use regrow_protocol::message::{Message, Want};
+use regrow_protocol::rank::Pattern;
+use regrow_protocol::{Destination, ORIGIN, Rank};
+use regrow_sim::workload::{Op, Workload};
+use regrow_sim::{Scenario, Story};
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+const SOURCES: Rank = 12;
+const WINDOWS: u64 = 4096;
+const LONG: usize = 8 * WINDOWS as usize;
+const QUIET: Duration = Duration::from_secs(6);
+
+fn receive(source: Rank) -> [Op; 2] {
+    [Op::Post(Pattern { source: Some(source), context: 0, tag: None }), Op::Wait]
+}
+
+/// Runs the job to its end, and gives all that rank 0 said to its sources.
+fn wants_of_root(root: Vec<Op>, source: impl Fn(Rank) -> Vec<Op>) -> Vec<Want> {
+    let workload = Workload::of(std::iter::once(root).chain((1..=SOURCES).map(source)));
+    let limits = Limits { window: 64..WINDOWS, windows: WINDOWS, piece: 64, ..Limits::default() };
+    let mut job = Story::new(Scenario { limits, inbox_size: 256, ..Scenario::calm(workload, 3) });
+    let wants = Rc::new(RefCell::new(Vec::new()));
+    let overheard = wants.clone();
+    job.lose_messages(move |_, _, message| {
+        if let Message::Want(want @ Want { by: Destination::Rank(0), .. }) = message {
+            overheard.borrow_mut().push(want.clone());
+        }
+        false
+    });
+    job.finish().assert_same_as_failure_free();
+    wants.take()
+}
+
+#[test]
+fn a_source_gets_a_wide_window_once_the_others_have_fallen_quiet() {
+    let root = (1..=SOURCES).chain([1]).flat_map(receive).collect();
+    let wants = wants_of_root(root, |rank| {
+        let again = [Op::Compute(QUIET), Op::send(0, 0, LONG)].into_iter().filter(|_| rank == 1);
+        std::iter::once(Op::send(0, 0, LONG)).chain(again).collect()
+    });
+    let late = wants.iter().filter(|want| want.received.position > ORIGIN + 3 * LONG as u64 / 2);
+    assert!(late.map(|want| want.limit - want.received.position).max() > Some(WINDOWS / 2));
+}
+
+#[test]
+fn wide_windows_that_were_had_in_turn_cannot_all_be_used_at_once() {
+    let hear_all = || (1..=SOURCES).flat_map(receive);
+    let root = hear_all().chain([Op::Compute(2 * QUIET)]).chain(hear_all()).collect();
+    let wants = wants_of_root(root, |rank| {
+        let send_after = |turns| [Op::Compute(QUIET * turns), Op::send(0, 0, LONG)];
+        [send_after(rank), send_after(SOURCES + 1 - rank)].concat()
+    });
+    // While the root computes, each source comes to rest at a limit, and is told so again and again.
+    let resting_at = |rank| {
+        let own: Vec<_> = wants.iter().filter(|want| want.of.rank == rank).collect();
+        let rest = own.chunk_by(|a, b| a.received == b.received).max_by_key(|same| same.len()).unwrap();
+        rest[0].received.position - ORIGIN - LONG as u64
+    };
+    let sent_ahead: u64 = (1..=SOURCES).map(resting_at).sum();
+    assert!(sent_ahead < 4 * WINDOWS, "{sent_ahead}");
+}
