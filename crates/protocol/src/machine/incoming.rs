@@ -111,7 +111,7 @@ impl Incoming {
         if offer.released > stream.limit
             && stream.limit > stream.covered.position
             && stream.throttled.is_none()
-            && stream.window.grow(cx)
+            && stream.window.grow(offer.released.saturating_sub(stream.delivered), cx)
         {
             self.busy.push(source);
         }

@@ -32,9 +32,9 @@ impl Window {
         Window { wanted: first(cx), busy_at: None }
     }
 
-    /// The source has run out of window. Says whether that has made it busy.
-    pub fn grow(&mut self, cx: &Context<impl World>) -> bool {
-        self.wanted = (self.wanted * 4).min(cx.config.limits.window.end);
+    /// The source has run out of window, with `offered` bytes to go. Says whether that has made it busy.
+    pub fn grow(&mut self, offered: u64, cx: &Context<impl World>) -> bool {
+        self.wanted = (self.wanted * 4).max(offered).min(cx.config.limits.window.end);
         self.busy_at.replace(cx.now).is_none()
     }
 

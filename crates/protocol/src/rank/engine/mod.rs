@@ -235,13 +235,12 @@ impl<B: Buffer> Engine<B> {
             mailbox.ingest(source, bytes, end).map(|()| (source, bytes.is_empty()))
         };
         let Some(taken) = port.take(ingest) else {
-            for source in std::mem::take(&mut self.throttled) {
-                if self.mailbox.unmatched_bytes < self.unmatched_limit / 2 || self.awaits(source, probe) {
-                    port.report(Report::Unthrottle(source));
-                } else {
-                    self.throttled.insert(source);
-                }
+            let mut throttled = std::mem::take(&mut self.throttled);
+            let has_room = self.mailbox.unmatched_bytes < self.unmatched_limit / 2;
+            for source in throttled.extract_if(.., |&source| has_room || self.awaits(source, probe)) {
+                port.report(Report::Unthrottle(source));
             }
+            self.throttled = throttled;
             return Err(Stall::Pending);
         };
         let (source, is_verdict) = taken?;
