@@ -148,9 +148,9 @@ impl Consensus {
     /// If `voter` is the leader, stops waiting for it. Should it be alive, its next heartbeat undoes this.
     pub fn give_up_on(&mut self, voter: VoterId) {
         if self.node.raft.leader_id == voter && !self.is_leader() {
-            let (term, turn) = (self.term(), self.turn());
-            self.node.raft.become_follower(term, INVALID_ID);
-            self.node.raft.election_elapsed = pace::ELECTION as usize - 1 + turn;
+            self.node.raft.become_follower(self.term(), INVALID_ID);
+            // The voters still stand a beat apart. Their ticks are not in step, so one tick could be no time.
+            self.node.raft.election_elapsed = pace::ELECTION as usize - 1;
         }
     }
 

@@ -97,6 +97,13 @@ impl Founding {
         self.votes.iter().filter(|vote| vote.silence >= pace::SUSPECT).map(|vote| vote.founder.name.as_str())
     }
 
+    /// Whether this is a founder that has no reason yet to look for the job anywhere but at its first voters.
+    pub fn expects_start(&self, config: &Config) -> bool {
+        config.first_life
+            && self.arrivals.contains_key(&config.machine.name)
+            && self.votes.iter().any(|vote| vote.silence < pace::FAILURE)
+    }
+
     /// The start, once all founders have come, or the rest are no longer worth waiting for.
     pub fn berths(&self, config: &Config) -> Option<Vec<Berth>> {
         if self.under_way || self.quiet < self.patience(config) {

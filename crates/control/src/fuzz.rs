@@ -16,8 +16,7 @@ pub fn raft(bytes: &[u8]) {
 }
 
 pub fn gossip(bytes: &[u8]) {
-    let mut swim = Swim::new(MachineId(1), 0);
-    swim.set_members((1..4).map(MachineId).collect());
+    let mut swim = Swim::new(MachineId(1), (2..4).map(MachineId).collect(), 0);
     for packet in bytes.split(|&byte| byte == 0xfe) {
         swim.handle(packet);
         swim.tick();

@@ -4,6 +4,9 @@
 //! machine itself and through others, and one answer by any path clears it. Only a round trip counts:
 //! a machine that can send but not hear is as good as dead. All voters do this, and only the leader
 //! acts, so that a new leader does not have to start from the beginning.
+//!
+//! Nor does a voter's own failure prove anything, for its paths are cold and it may be swamped. So a
+//! verdict also takes a witness: a neighbour of the machine that has missed it for the failure timeout.
 
 use crate::{Silence, pace};
 use regrow_protocol::MachineId;
@@ -16,18 +19,30 @@ pub(crate) struct Inquests {
     adjourned: u64,
 }
 
+#[derive(Default)]
 struct Inquest {
-    /// The tick of its first ping. Answers to earlier pings are no sign of life.
+    /// The tick at which it began.
     opened: u64,
+    /// The number of its first ping. Answers to earlier pings are no sign of life.
+    first_ping: u64,
     /// Ticks without an answer, while this machine was in touch with a quorum.
     age: u64,
     /// Its age when the machine's port first refused a connection.
     refused: Option<u64>,
+    witnesses: BTreeSet<MachineId>,
+    /// Ticks since it became overdue.
+    overdue_for: u64,
 }
 
 impl Inquest {
     fn is_overdue(&self) -> bool {
-        self.age >= self.refused.map_or(pace::FAILURE, |refused| pace::FAILURE.min(refused + pace::REFUSED))
+        let due = match self.witnesses.len() {
+            0 => pace::STUCK,
+            // The link between those two may have been bad for long.
+            1 => pace::FAILURE,
+            _ => pace::SUSPECT,
+        };
+        self.age >= self.refused.map_or(due, |refused| due.min(refused + pace::REFUSED))
     }
 }
 
@@ -39,10 +54,14 @@ pub(crate) struct Probe {
 
 impl Inquests {
     /// Returns whether it is new.
-    pub fn open(&mut self, machine: MachineId, tick: u64) -> bool {
+    pub fn open(&mut self, machine: MachineId, tick: u64, first_ping: u64) -> bool {
         let is_new = !self.open.contains_key(&machine);
-        self.open.entry(machine).or_insert(Inquest { opened: tick, age: 0, refused: None });
+        self.open.entry(machine).or_insert(Inquest { opened: tick, first_ping, ..Inquest::default() });
         is_new
+    }
+
+    pub fn hear_witness(&mut self, machine: MachineId, witness: MachineId) {
+        self.open.entry(machine).and_modify(|inquest| _ = inquest.witnesses.insert(witness));
     }
 
     pub fn is_open(&self, machine: MachineId) -> bool {
@@ -50,8 +69,10 @@ impl Inquests {
     }
 
     pub fn answer(&mut self, machine: MachineId, asked: u64) {
-        let Some(inquest) = self.open.get(&machine).filter(|inquest| inquest.opened <= asked) else { return };
-        if inquest.age >= pace::FAILURE {
+        let Some(inquest) = self.open.get(&machine).filter(|inquest| inquest.first_ping <= asked) else {
+            return;
+        };
+        if inquest.age >= pace::FAILURE || inquest.is_overdue() {
             // A cut has healed. The others behind it are about to answer too, and need not be lost.
             self.adjourn(pace::SUSPECT);
         }
@@ -76,8 +97,13 @@ impl Inquests {
         self.adjourned = self.adjourned.saturating_sub(1);
         let mut probes = Vec::new();
         for (&machine, inquest) in &mut self.open {
-            (inquest.age, inquest.refused) =
-                if in_touch { (inquest.age + 1, inquest.refused) } else { (0, None) };
+            if in_touch {
+                inquest.overdue_for += u64::from(inquest.is_overdue());
+                inquest.age += 1;
+            } else {
+                let Inquest { opened, first_ping, .. } = *inquest;
+                *inquest = Inquest { opened, first_ping, ..Inquest::default() };
+            }
             let since = tick - inquest.opened;
             if since % pace::BEAT == 1 || (inquest.refused.is_some() && !inquest.is_overdue()) {
                 // The first tick can come at once, so the first knock waits for the next probe.
@@ -88,9 +114,17 @@ impl Inquests {
         probes
     }
 
+    /// Whether some machines are just overdue, and others about to be. A rack is best lost in one decision.
+    fn is_gathering(&self) -> bool {
+        let (overdue, pending): (Vec<_>, Vec<_>) = self.open.values().partition(|it| it.is_overdue());
+        !overdue.is_empty()
+            && overdue.iter().all(|inquest| inquest.overdue_for < pace::GATHER && inquest.refused.is_none())
+            && pending.iter().any(|inquest| inquest.age >= pace::BEAT)
+    }
+
     /// What the leader has to say, given the `suspects` so far and the ticks of `wait_for_machines`.
     pub fn verdict(&self, suspects: &BTreeSet<MachineId>, patience: u64) -> Option<Silence> {
-        if self.adjourned > 0 {
+        if self.adjourned > 0 || self.is_gathering() {
             return None;
         }
         let any_overdue = self.open.values().any(Inquest::is_overdue);

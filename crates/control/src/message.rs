@@ -62,13 +62,13 @@ pub(crate) enum Body {
     },
     /// Answers a `Hello` before the start, from a founding voter.
     Present(VoterId),
-    /// Answers a `Hello` from a machine that is being admitted, so that it does not found a second job.
+    /// Answers a `Hello` from a machine that is in the job or being admitted, so that it does not found a second job.
     UnderWay,
     /// The receiver is lost.
     Dismissed,
 
     Swim(Vec<u8>),
-    /// Asks for a `Pong` with the same `asked`, which is a tick of the machine that wants to know.
+    /// Asks for a `Pong` with the same `asked`, which numbers the pings of the machine that wants to know.
     Ping {
         asked: u64,
         for_another: Option<Peer>,
@@ -86,17 +86,14 @@ pub(crate) enum Body {
         target: MachineId,
         asked: u64,
     },
-    /// Tells a voter that these do not answer. It proves nothing: the voter looks for itself.
-    Report {
-        machines: Vec<MachineId>,
-        connection_broke: bool,
-    },
+    /// Tells a voter that these do not answer. The voter also looks for itself.
+    Report(Vec<(MachineId, Evidence)>),
 
     Raft(Vec<u8>),
-    /// For the leader. Another machine passes it on, once.
+    /// For the leader. Other machines pass it up the tree, this many more times.
     Submit {
         commands: Vec<Command>,
-        passed_on: bool,
+        hops: u8,
     },
 
     /// Nothing but the header.
@@ -106,6 +103,14 @@ pub(crate) enum Body {
     Decisions(Vec<Decision>),
     /// The whole state as of the header's `index`, for a machine that is too far behind.
     Ledger(Box<Ledger>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Evidence {
+    BrokenConnection,
+    Silence,
+    /// It has been silent for the whole failure timeout, while the sender heard from others.
+    Testimony,
 }
 
 pub(crate) fn encode(header: &Header, body: &Body) -> Vec<u8> {

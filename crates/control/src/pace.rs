@@ -12,10 +12,16 @@ pub const FAILURE: u64 = 30;
 pub const BEAT: u64 = 2;
 /// Between the probes of SWIM.
 pub const PROBE: u64 = 4;
-/// A watcher reports a machine that has not answered for this long, although it was asked on each tick.
-/// The failure timeout starts only then, so this adds to every stall.
-pub const REPORT: u64 = 3;
-/// Between a voter's looks at what gossip suspects.
+/// A watcher reports a machine that has not answered for this long. Busy machines often miss a few
+/// pings all at the same moment, and the voters could not look into them all.
+pub const REPORT: u64 = 10;
+/// A watcher testifies against a machine that has not answered for this long.
+pub const TESTIMONY: u64 = FAILURE + BEAT;
+/// The longest that a verdict waits for other machines that have fallen silent too.
+pub const GATHER: u64 = 5;
+/// Between the pings on paths that are seldom needed.
+pub const KEEP_WARM: u64 = 2 * FAILURE;
+/// Between a watcher's reports, and between a voter's looks at what gossip suspects.
 pub const RUMOUR: u64 = 5;
 /// The most between the hellos of a machine that has not joined.
 pub const HELLO: u64 = 5;
@@ -28,9 +34,16 @@ pub const ELECTION: u64 = 10;
 /// Without a pulse for this long, a machine may itself be the one that is cut off.
 pub const OUT_OF_TOUCH: u64 = 20;
 /// A machine that hears of decisions, and cannot get them for this long, has no working connections.
+/// So has one that a voter cannot reach for this long, whatever its watchers think.
 pub const STUCK: u64 = 10 * FAILURE;
 /// Before a request is repeated.
 pub const RETRY: u64 = 3;
+
+/// How much longer a watcher waits for a machine that has never answered it. Paths are slow to be
+/// set up when many are at once, which takes a large job.
+pub fn unproven(machines: usize) -> u64 {
+    (machines as u64 / 2).min(2 * FAILURE)
+}
 
 pub fn tick(config: &Config) -> Duration {
     (config.failure_timeout / FAILURE as u32).max(Duration::from_millis(1))

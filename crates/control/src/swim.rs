@@ -1,6 +1,7 @@
 //! SWIM, from the `foca` crate, cut down to raising suspicions.
 //!
-//! Its members come from the ledger, and it is never allowed to declare one down: gossip cannot tell
+//! Its members are one row of the tree, so that its probes keep to a few paths, and keep those warm.
+//! It is never allowed to declare one down: gossip cannot tell
 //! whether the job can do without a machine, and does not reach everybody for certain.
 
 use crate::pace;
@@ -64,7 +65,7 @@ impl foca::Runtime<Identity> for Effects {
 }
 
 impl Swim {
-    pub fn new(me: MachineId, seed: u64) -> Swim {
+    pub fn new(me: MachineId, members: BTreeSet<MachineId>, seed: u64) -> Swim {
         let config = foca::Config {
             probe_period: Duration::from_secs(pace::PROBE),
             probe_rtt: Duration::from_secs(pace::PROBE / 2),
@@ -73,15 +74,11 @@ impl Swim {
             max_packet_size: const { NonZero::new(1000).unwrap() },
             ..foca::Config::simple()
         };
-        let foca = Foca::new(Identity(me), config, Xoshiro256PlusPlus::seed_from_u64(seed), PostcardCodec);
-        Swim { foca, members: BTreeSet::new(), effects: Effects::default() }
-    }
-
-    pub fn set_members(&mut self, live: BTreeSet<MachineId>) {
-        let gone = self.members.difference(&live).map(|&id| Member::down(Identity(id)));
-        let new = live.difference(&self.members).map(|&id| Member::alive(Identity(id)));
-        let _ = self.foca.apply_many(gone.chain(new), false, &mut self.effects);
-        self.members = live;
+        let mut foca =
+            Foca::new(Identity(me), config, Xoshiro256PlusPlus::seed_from_u64(seed), PostcardCodec);
+        let mut effects = Effects::default();
+        let _ = foca.apply_many(members.iter().map(|&id| Member::alive(Identity(id))), false, &mut effects);
+        Swim { foca, members, effects }
     }
 
     pub fn handle(&mut self, packet: &[u8]) {
@@ -99,7 +96,7 @@ impl Swim {
         }
         let (members, strangers): (Vec<_>, Vec<_>) =
             self.effects.unanswered.drain(..).partition(|id| self.members.contains(id));
-        // An old rumour can bring back a machine that was lost before this one joined.
+        // A rumour from a machine with another ledger can bring in one that is not of this row.
         let strangers = strangers.into_iter().map(|id| Member::down(Identity(id)));
         let _ = self.foca.apply_many(strangers, false, &mut self.effects);
         members

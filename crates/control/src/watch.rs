@@ -1,55 +1,112 @@
-//! Heartbeats to a few fixed machines.
+//! Heartbeats to a few fixed machines, and what their silence is worth.
 //!
-//! SWIM finds a silent machine soon on average. Watching makes it certain: each machine pings the next
-//! few in the order of ids, which is random, and so unrelated to racks.
+//! Each machine is watched by two that come just before it in the order of ids, which is random.
+//!
+//! A path that has been idle may take seconds to carry its first packet. So silence means little on
+//! any path but one that is in constant use and has worked. Watchers have such paths, and voters do not.
 
+use crate::electing::spread;
+use crate::message::Evidence;
 use crate::{Ledger, pace};
 use regrow_protocol::MachineId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-const WATCHED: usize = 2;
+const WATCHERS: usize = 2;
+/// Among how many machines the watchers are chosen, and so the most that any has to watch, suspects aside.
+const NEAR: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Watch {
-    /// The tick of the oldest ping that each machine has not answered.
-    unanswered: BTreeMap<MachineId, u64>,
+    unanswered: BTreeMap<MachineId, Wait>,
+    /// The machines that this one talks to all the time, and whether each has ever answered it.
+    neighbours: BTreeMap<MachineId, bool>,
 }
 
-/// Suspects are passed over: the voters watch those, and their own successors need a new watcher.
-pub(crate) fn successors(ledger: &Ledger, me: MachineId) -> Vec<MachineId> {
+/// Ticks since the oldest ping that is unanswered.
+#[derive(Default)]
+struct Wait {
+    age: u64,
+    /// Only those since this machine was last out of touch, and so may have been the one at fault.
+    in_touch: u64,
+}
+
+/// They are in other racks than the machine and each other, if any that are near are.
+/// Suspects are passed over, for they may be dead.
+pub(crate) fn watchers(ledger: &Ledger, machine: MachineId) -> Vec<MachineId> {
     let machines = &ledger.roster().machines;
-    let ring = machines.range(me..).chain(machines.range(..me));
-    let watchable =
-        ring.filter(|&(id, machine)| *id != me && !machine.lost && !ledger.suspects().contains(id));
-    watchable.take(WATCHED).map(|(&id, _)| id).collect()
+    let before = machines.range(machine..).chain(machines.range(..machine)).rev();
+    let near = before.filter(|&(id, it)| *id != machine && !it.lost && !ledger.suspects().contains(id));
+    let candidates = machines.get_key_value(&machine).into_iter().chain(near.take(NEAR));
+    let chosen = spread(candidates.map(|(&id, it)| (id, it.rack.as_str())).collect(), 1 + WATCHERS);
+    chosen.into_iter().skip(1).collect()
+}
+
+pub(crate) fn watched_by(ledger: &Ledger, me: MachineId) -> Vec<MachineId> {
+    let machines = &ledger.roster().machines;
+    let after = machines.range(me..).chain(machines.range(..me)).filter(|&(id, it)| *id != me && !it.lost);
+    let mut passed = 0;
+    let near = after.map(|(&id, _)| id).take_while(|id| {
+        let is_near = passed < NEAR;
+        passed += usize::from(!ledger.suspects().contains(id));
+        is_near
+    });
+    near.filter(|&id| watchers(ledger, id).contains(&me)).collect()
 }
 
 impl Watch {
-    pub fn ask(&mut self, machine: MachineId, tick: u64) {
-        self.unanswered.entry(machine).or_insert(tick);
+    pub fn set_neighbours(&mut self, neighbours: BTreeSet<MachineId>) {
+        self.neighbours = neighbours.into_iter().map(|id| (id, self.has_reached(id))).collect();
     }
 
-    pub fn answer(&mut self, machine: MachineId) {
+    /// The neighbours that have never answered.
+    pub fn strangers(&self) -> impl Iterator<Item = MachineId> {
+        self.neighbours.iter().filter(|(_, has_answered)| !**has_answered).map(|(&id, _)| id)
+    }
+
+    fn has_reached(&self, machine: MachineId) -> bool {
+        self.neighbours.get(&machine) == Some(&true)
+    }
+
+    pub fn ask(&mut self, machine: MachineId) {
+        self.unanswered.entry(machine).or_default();
+    }
+
+    /// `is_direct` unless another machine has vouched for it.
+    pub fn answer(&mut self, machine: MachineId, is_direct: bool) {
         self.unanswered.remove(&machine);
+        self.neighbours.entry(machine).and_modify(|has_answered| *has_answered |= is_direct);
     }
 
-    pub fn retain(&mut self, is_watched: impl Fn(MachineId) -> bool) {
-        self.unanswered.retain(|&machine, _| is_watched(machine));
+    /// Stops waiting for all but neighbours, and those that `is_wanted`.
+    pub fn retain(&mut self, is_wanted: impl Fn(MachineId) -> bool) {
+        self.unanswered.retain(|&machine, _| self.neighbours.contains_key(&machine) || is_wanted(machine));
     }
 
-    /// The machines that have just missed a ping. They are asked again without waiting for the next beat.
-    pub fn late(&self, tick: u64) -> impl Iterator<Item = MachineId> {
-        self.unanswered_for(tick, |age| age == 1)
+    pub fn tick(&mut self, in_touch: bool) {
+        for wait in self.unanswered.values_mut() {
+            *wait = Wait { age: wait.age + 1, in_touch: if in_touch { wait.in_touch + 1 } else { 0 } };
+        }
     }
 
-    /// The machines to report: as soon as they are due, and then once a beat.
-    pub fn silent(&self, tick: u64) -> impl Iterator<Item = MachineId> {
-        self.unanswered_for(tick, |age| {
-            age >= pace::REPORT && (age - pace::REPORT).is_multiple_of(pace::BEAT)
+    /// The neighbours that have not answered.
+    pub fn awaited(&self) -> impl Iterator<Item = MachineId> {
+        self.unanswered.keys().copied().filter(|id| self.neighbours.contains_key(id))
+    }
+
+    /// All that have not answered for a while.
+    pub fn silent(&self) -> impl Iterator<Item = MachineId> {
+        self.unanswered.iter().filter(|(_, wait)| wait.age >= pace::REPORT).map(|(&id, _)| id)
+    }
+
+    /// What to tell the voters in this tick: each thing as soon as it is so, and then now and again.
+    pub fn reports(&self, machines: usize) -> impl Iterator<Item = (MachineId, Evidence)> {
+        self.unanswered.iter().filter_map(move |(&id, wait)| {
+            let patience = if self.has_reached(id) { 0 } else { pace::unproven(machines) };
+            let (evidence, since) = match wait.in_touch.checked_sub(pace::TESTIMONY + patience) {
+                Some(since) => (Evidence::Testimony, since),
+                None => (Evidence::Silence, wait.age.checked_sub(pace::REPORT + patience / 2)?),
+            };
+            since.is_multiple_of(pace::RUMOUR).then_some((id, evidence))
         })
-    }
-
-    fn unanswered_for(&self, tick: u64, fits: fn(u64) -> bool) -> impl Iterator<Item = MachineId> {
-        self.unanswered.iter().filter(move |&(_, asked)| fits(tick - asked)).map(|(&id, _)| id)
     }
 }

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// Every machine pays for each decision, so a large job makes fewer and larger ones.
 const PAUSE_PER_MACHINE: Duration = Duration::from_micros(20);
+/// Enough to climb the tree. It ends a loop between machines that differ about the tree.
+pub(super) const MOST_HOPS: u8 = 8;
 /// What the leader drops is submitted again.
 const MAX_QUEUED: usize = 1 << 15;
 
@@ -38,6 +40,8 @@ pub(super) struct Agenda {
     /// The inquests have aged since the leader last looked.
     review_silence: bool,
     pub review_voters: bool,
+    /// The latest review left something to do. Otherwise only a decision calls for another.
+    is_electing: bool,
 }
 
 impl Agenda {
@@ -64,7 +68,8 @@ impl Control {
         let agenda = &mut self.agenda;
         agenda.age = if agenda.own.is_empty() { 0 } else { agenda.age + 1 };
         agenda.is_due |= agenda.age % pace::RETRY == pace::RETRY - 1;
-        (agenda.review_silence, agenda.review_voters) = (true, true);
+        agenda.review_silence = true;
+        agenda.review_voters |= agenda.is_electing;
     }
 
     fn beat(&mut self) {
@@ -91,13 +96,18 @@ impl Control {
         }
     }
 
-    pub(super) fn take_submission(&mut self, commands: Vec<Command>, passed_on: bool) {
+    pub(super) fn take_submission(&mut self, commands: Vec<Command>, hops: u8) {
         if self.is_leader() {
             let room = MAX_QUEUED.saturating_sub(self.agenda.queue.len());
             self.agenda.queue.extend(commands.into_iter().take(room));
-        } else if let Some(leader) = self.contact.pulse.leader.filter(|_| !passed_on) {
-            self.send_to_member(leader, &Body::Submit { commands, passed_on: true });
+        } else if let Some((above, hops)) = self.above().zip(hops.checked_sub(1)) {
+            self.send_to_member(above, &Body::Submit { commands, hops });
         }
+    }
+
+    /// The next machine on the way to the leader, which so hears from a few only.
+    pub(super) fn above(&self) -> Option<MachineId> {
+        self.ledger().parent(self.config.id).or(self.contact.pulse.leader)
     }
 
     pub(super) fn decide(&mut self) {
@@ -121,13 +131,18 @@ impl Control {
             return;
         }
         let commands = self.agenda.own.clone();
-        if self.agenda.age >= pace::RETRY
-            && let Some(&voter) = self.ledger().voting_machines().choose(&mut self.rng)
-        {
-            // The link to the leader may be the one that is bad.
-            self.send_to_member(voter, &Body::Submit { commands: commands.clone(), passed_on: false });
+        // The way up may be what is broken. Those that this machine watches sit anywhere in the tree.
+        let mut detours = Vec::new();
+        if self.agenda.age >= pace::RETRY {
+            detours.extend(&self.neighbours.watched);
         }
-        self.take_submission(commands, false);
+        if self.agenda.age >= pace::FAILURE {
+            detours.extend(self.ledger().voting_machines());
+        }
+        if let Some(&detour) = detours.choose(&mut self.rng) {
+            self.send_to_member(detour, &Body::Submit { commands: commands.clone(), hops: MOST_HOPS });
+        }
+        self.take_submission(commands, MOST_HOPS);
     }
 
     fn advance_raft(&mut self) {
@@ -171,6 +186,9 @@ impl Control {
         }
         let review = self.founding.is_none() && is_recorded && std::mem::take(&mut self.agenda.review_voters);
         let change = review.then(|| electing::next_change(&self.history.ledger, group)).flatten();
+        if review {
+            self.agenda.is_electing = change.is_some() || !group.learners().is_empty();
+        }
         if let Some(change) = change {
             group.reconfigure(change);
         }

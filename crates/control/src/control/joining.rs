@@ -1,10 +1,10 @@
 //! Getting into the job, and deciding whom to listen to.
 
 use super::Control;
+use super::deciding::MOST_HOPS;
 use crate::consensus::Consensus;
 use crate::message::{self, Body, Header, Output, Peer};
 use crate::{Command, pace};
-use rand::RngExt;
 use rand::seq::IndexedRandom;
 use regrow_protocol::roster::Machine;
 use std::net::SocketAddr;
@@ -35,11 +35,12 @@ impl Control {
         let Some(founding) = &self.founding else { return };
         let mut addresses: Vec<SocketAddr> = founding.voters().map(|voter| voter.address).collect();
         // The job may be under way, with the founding voters long gone.
-        for _ in 0..2 {
+        if self.consensus.is_some() || !founding.expects_start(&self.config) {
+            let founders = (0..2).filter_map(|_| self.config.founders.choose(&mut self.rng));
+            addresses.extend(founders.map(|founder| founder.address));
             addresses
-                .push(self.config.founders[self.rng.random_range(0..self.config.founders.len())].address);
+                .extend((0..CONTACTS_PER_HELLO).filter_map(|_| self.config.contacts.choose(&mut self.rng)));
         }
-        addresses.extend((0..CONTACTS_PER_HELLO).filter_map(|_| self.config.contacts.choose(&mut self.rng)));
         addresses.sort_unstable();
         addresses.dedup();
         addresses.retain(|&address| address != self.config.machine.address);
@@ -63,11 +64,15 @@ impl Control {
 
     pub(super) fn greet(&mut self, from: Peer, machine: Machine, first_life: bool, born: u64) {
         let Some(founding) = &mut self.founding else {
-            if self.member(from.id).is_some() || self.ledger().roster().end.is_some() {
+            if self.ledger().roster().end.is_some() {
                 return self.send(from, &Body::News);
             }
+            // A member gets the start from its parent or a neighbour. The voters could not serve them all.
             self.send(from, &Body::UnderWay);
-            return self.take_submission(vec![Command::Join { id: from.id, machine, born }], false);
+            if self.member(from.id).is_none() {
+                self.take_submission(vec![Command::Join { id: from.id, machine, born }], MOST_HOPS);
+            }
+            return;
         };
         let Some(vote) = self.consensus.as_ref().map(Consensus::id) else { return };
         if founding.arrive(&self.config, from.id, machine, first_life) {

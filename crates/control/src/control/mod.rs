@@ -20,6 +20,7 @@ use crate::swim::Swim;
 use crate::watch::Watch;
 use crate::{Config, JobState, Ledger, Standing, View, pace};
 use deciding::Agenda;
+use detecting::Neighbours;
 use leaving::Farewell;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -50,9 +51,12 @@ pub struct Control {
     spread: Spread,
     farewell: Farewell,
 
+    neighbours: Neighbours,
     swim: Swim,
     watch: Watch,
     inquests: Inquests,
+    /// How many pings it has sent.
+    pings: u64,
     /// The tick at which each broken connection was reported, for as long as repeats are ignored.
     hints: Vec<(MachineId, u64)>,
 
@@ -71,7 +75,7 @@ impl Control {
         assert!(!config.founders.is_empty(), "a job has founders");
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut control = Control {
-            swim: Swim::new(config.id, rng.random()),
+            swim: Swim::new(config.id, BTreeSet::new(), rng.random()),
             rng,
             unix_ms_at_zero: unix_ms.saturating_sub(now.as_millis() as u64),
             born: unix_ms,
@@ -86,8 +90,10 @@ impl Control {
             agenda: Agenda::default(),
             spread: Spread::default(),
             farewell: Farewell::default(),
+            neighbours: Neighbours::default(),
             watch: Watch::default(),
             inquests: Inquests::default(),
+            pings: 0,
             hints: Vec::new(),
             outputs: VecDeque::new(),
             unsettled: true,
@@ -118,20 +124,20 @@ impl Control {
             // Its header must not make this machine fetch a ledger that it is not in yet.
             Body::UnderWay => return,
             Body::Dismissed => return self.take_dismissal(),
-            Body::Swim(packet) if self.founding.is_none() => self.swim.handle(&packet),
+            Body::Swim(packet) if self.neighbours.row.contains(&from.id) => self.swim.handle(&packet),
             Body::Swim(_) | Body::News => {}
             Body::Ping { asked, for_another } => self.send(from, &Body::Pong { asked, for_another }),
-            Body::Pong { asked, for_another: None } => self.take_answer(from.id, asked),
+            Body::Pong { asked, for_another: None } => self.take_answer(from.id, asked, true),
             Body::Pong { asked, for_another: Some(asker) } => {
                 self.send(asker, &Body::Vouch { target: from.id, asked });
             }
             Body::Relay { target, asked } => {
                 self.send(target, &Body::Ping { asked, for_another: Some(from) })
             }
-            Body::Vouch { target, asked } => self.take_answer(target, asked),
-            Body::Report { machines, connection_broke } => self.take_report(&machines, connection_broke),
+            Body::Vouch { target, asked } => self.take_answer(target, asked, false),
+            Body::Report(findings) => self.take_report(from.id, &findings),
             Body::Raft(bytes) => self.take_raft(from.id, &bytes),
-            Body::Submit { commands, passed_on } => self.take_submission(commands, passed_on),
+            Body::Submit { commands, hops } => self.take_submission(commands, hops),
             Body::Fetch => self.serve(from, header.index),
             Body::Decisions(decisions) => self.take_decisions(&header, decisions),
             Body::Ledger(ledger) => self.history.install(header.index, *ledger),
@@ -241,7 +247,7 @@ impl Control {
 
     fn seem_silent(&self) -> BTreeSet<MachineId> {
         let decided = self.ledger().suspects().iter().copied();
-        decided.chain(self.swim.suspects()).chain(self.watch.silent(self.tick)).collect()
+        decided.chain(self.swim.suspects()).chain(self.watch.silent()).collect()
     }
 
     /// Whether this machine has no further part in the job. One that may leave still answers.

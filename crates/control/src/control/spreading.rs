@@ -36,14 +36,15 @@ impl Control {
         self.agenda.review_voters = true;
         if self.member(self.config.id).is_none() && self.ledger().roster().end.is_none() {
             self.standing = Standing::Lost;
-        } else if self.spread.seats != self.ledger().seats() {
+            return;
+        }
+        if self.spread.seats != self.ledger().seats() {
             let before = std::mem::replace(&mut self.spread.seats, self.history.ledger.seats().to_vec());
             let live: BTreeSet<MachineId> = self.spread.seats.iter().copied().collect();
             self.dismiss(before.into_iter().filter(|id| !live.contains(id)));
             self.inquests.retain(|id| live.contains(&id));
-            self.watch.retain(|id| live.contains(&id));
-            self.swim.set_members(live);
         }
+        self.meet_neighbours();
     }
 
     /// The children are those of the new ledger, so news of a loss already goes round the lost machine.

@@ -21,10 +21,14 @@ impl Ledger {
         let platforms = self.platforms(suspects);
         let mut margin = (self.k - 1).min(platforms.values().sum::<usize>().saturating_sub(self.k));
         margin = margin.min(self.voters.margin(is_gone).unwrap_or(margin));
+        // No rank's machine or latest set is lost while the job runs, so they seldom need a look.
+        let is_sound = suspects.is_empty() && self.roster.end.is_none();
         for placement in self.roster.ranks.distinct() {
-            let hosts = platforms.get(&self.roster.machines[&placement.machine].platform);
-            margin = margin.min(hosts.map_or(0, |hosts| hosts - 1));
-            for set in &placement.sets {
+            if !is_sound || platforms.len() > 1 {
+                let hosts = platforms.get(&self.roster.machines[&placement.machine].platform);
+                margin = margin.min(hosts.map_or(0, |hosts| hosts - 1));
+            }
+            for set in placement.sets.iter().rev().skip(usize::from(is_sound)) {
                 let gone = set.members.iter().filter(|&&member| is_gone(member)).count();
                 margin = margin.min((self.k - 1).saturating_sub(gone));
             }

@@ -130,6 +130,16 @@ impl Ledger {
         Arc::make_mut(&mut self.roster).hosts = Arc::new(hosts);
     }
 
+    /// The machines that have the same parent, this one among them.
+    pub(crate) fn row(&self, machine: MachineId) -> &[MachineId] {
+        self.seats.chunks(FAN_OUT).find(|row| row.contains(&machine)).unwrap_or_default()
+    }
+
+    /// Counts the rows from the top.
+    pub(crate) fn row_number(&self, machine: MachineId) -> usize {
+        self.seat_of(machine).map_or(0, |seat| seat / FAN_OUT)
+    }
+
     /// Those that hear of decisions from the leader.
     pub(crate) fn top_of_tree(&self) -> Vec<MachineId> {
         self.occupants(0)

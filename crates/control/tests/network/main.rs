@@ -2,6 +2,7 @@
 //!
 //! `SEEDS=1000` runs more of them, and `SEED=7` runs one.
 
+mod busy;
 mod cluster;
 mod ending;
 mod failures;

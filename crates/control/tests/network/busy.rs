@@ -1,0 +1,65 @@
+//! A large job on machines whose cores are all busy, and whose first packet to an idle peer takes seconds.
+
+use crate::cluster::{Cluster, MS, SECOND};
+use crate::{for_seeds, large_cluster};
+use rand::RngExt;
+
+/// A job that has run for long enough that the paths of its start have gone cold.
+fn aged_cluster(seed: u64, cold_seconds: u32) -> Cluster {
+    let mut cluster = large_cluster(seed);
+    cluster.cold_path = cold_seconds * SECOND;
+    cluster.boot_all(0..cluster.machines.len());
+    let start = cluster.until_whole();
+    cluster.run(35 * SECOND);
+    println!("started in {start:?}, and lost {} since", cluster.lost().len());
+    assert_eq!(cluster.lost().len(), 0, "{}", cluster.describe());
+    cluster
+}
+
+#[test]
+fn no_healthy_machine_is_lost() {
+    for_seeds(1, |seed| {
+        let mut cluster = aged_cluster(seed, 5);
+        let voters = cluster.voters();
+        for _ in 0..6 {
+            // As in a round of checkpoints, many are kept from running at the same moment.
+            for machine in cluster.running() {
+                if cluster.rng.random_bool(0.2) {
+                    let starved = cluster.random_time(2 * SECOND);
+                    cluster.pause(machine, starved);
+                }
+            }
+            cluster.run(SECOND);
+            for &voter in &voters {
+                cluster.machines[voter].flooded_until = cluster.now + cluster.random_time(1500 * MS);
+            }
+            cluster.run(4 * SECOND);
+        }
+        cluster.run(5 * SECOND);
+        assert_eq!(cluster.lost().len(), 0, "{}", cluster.describe());
+        cluster.until_whole();
+    });
+}
+
+#[test]
+fn silent_machines_are_lost_within_five_seconds_and_no_others() {
+    for_seeds(1, |seed| {
+        for what in ["one", "the leader's rack"] {
+            let mut cluster = aged_cluster(seed, 2);
+            let rack = cluster.rack(cluster.leader());
+            let victims: Vec<usize> = match what {
+                "one" => vec![cluster.any()],
+                _ => cluster.running().into_iter().filter(|&machine| cluster.rack(machine) == rack).collect(),
+            };
+            victims.iter().for_each(|&victim| cluster.power_off(victim));
+            let decided = cluster.until(20 * SECOND, |cluster| cluster.lost().len() >= victims.len());
+            let version = cluster.view().roster.version;
+            let spread =
+                cluster.until(20 * SECOND, |cluster| cluster.all(|view| view.roster.version >= version));
+            println!("{what}: decided after {decided:?}, and known to all {spread:?} later");
+            cluster.until_whole();
+            assert_eq!(Vec::from_iter(cluster.lost()), victims);
+            assert!(decided <= 5 * SECOND);
+        }
+    });
+}

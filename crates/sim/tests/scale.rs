@@ -1,0 +1,46 @@
+//! Small versions of `regrow-sim scale`. Its figures at full size are in `journal/rack-loss.md`.
+
+use regrow_sim::Layout;
+use regrow_sim::scale::{Figures, Loss, Trial};
+
+fn trial(spares: usize, lose: &[Loss]) -> Trial {
+    Trial {
+        machines: 32,
+        racks: 8,
+        spares,
+        layout: Layout::Blocks,
+        lose: lose.to_vec(),
+        calm_seconds: 12,
+        state_mib: 16,
+        link_mib_s: 100,
+        cold_ms: 0,
+        seed: 0,
+    }
+}
+
+#[track_caller]
+fn survive(trial: Trial) -> Figures {
+    trial.run().unwrap_or_else(|why| panic!("{trial:?}: {why}"))
+}
+
+#[test]
+fn a_rack_is_lost_in_one_verdict_and_its_ranks_are_spread_evenly() {
+    for (spares, loss, most_ranks) in [(8, Loss::LeadersRack, 8), (0, Loss::RootsRack, 10)] {
+        let repair = &survive(trial(spares, &[loss])).repairs[0];
+        assert_eq!((repair.verdicts, repair.restarted, repair.load.ranks_hosted), (1, 32, most_ranks));
+        assert!(repair.load.ranks_replicated <= 7 * most_ranks, "{repair}");
+    }
+}
+
+#[test]
+fn a_loss_during_a_racks_repair_and_then_another_rack_are_survived_over_cold_paths() {
+    survive(Trial { cold_ms: 2000, ..trial(2, &[Loss::RackThenOne, Loss::Rack]) });
+}
+
+#[test]
+fn the_busiest_machine_does_no_more_in_a_larger_job() {
+    let [small, large] = [8, 64].map(|machines| survive(Trial { machines, racks: 4, ..trial(0, &[]) }).calm);
+    assert!(large.protocol_bytes <= 1.2 * small.protocol_bytes, "{small}{large}");
+    assert!(large.control_bytes <= 1.5 * small.control_bytes, "{small}{large}");
+    assert!(large.peers <= 40 && large.ranks_replicated == small.ranks_replicated, "{large}");
+}
