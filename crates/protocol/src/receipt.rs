@@ -87,7 +87,11 @@ impl Receipt {
     }
 
     pub fn encode(&self, log: &mut Vec<u8>) {
-        postcard::to_io(self, log).expect("a Vec accepts every write");
+        // Most are short, and writing each field to `log` by itself costs more than the copy.
+        match postcard::to_slice(self, &mut [0; 32]) {
+            Ok(encoded) => log.extend_from_slice(encoded),
+            Err(_) => _ = postcard::to_io(self, log).expect("a Vec accepts every write"),
+        }
     }
 
     /// The first receipt in `log`, and the bytes after it.

@@ -17,6 +17,9 @@ use std::time::Duration;
 const LATE: Duration = Duration::from_millis(10);
 /// How often the loggers that are not waited for are brought up to date.
 const STANDBY: Duration = Duration::from_millis(50);
+/// They are sooner if they lack this many bytes. All of a machine's ranks send theirs at about the same
+/// moment, and a large burst would be on the link ahead of receipts that somebody is waiting for.
+const STANDBY_BYTES: u64 = 2 << 10;
 /// After this long, a batch or its acknowledgement may have been lost.
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -175,12 +178,13 @@ impl Saving {
             let is_awaited = prompt < cx.config.replicas;
             prompt += usize::from(!is_late(logger));
             let window = logger.acknowledged.max(self.tape.base()) + cx.config.limits.receipts_in_flight;
-            let has_news = logger.sent.max(self.tape.base()) < end.min(window);
+            let news = end.min(window).saturating_sub(logger.sent.max(self.tape.base()));
+            let is_due = news >= STANDBY_BYTES || news > 0 && (is_awaited || idle_for(STANDBY));
             let is_behind =
                 logger.acknowledged < end || self.trimmed.is_some() && logger.heard <= self.trimmed;
             let is_urgent = is_awaited && self.needed > self.saved.max(logger.acknowledged);
             let must_hurry = is_urgent && logger.hurried < self.needed.min(logger.sent);
-            if has_news && (is_awaited || idle_for(STANDBY)) || must_hurry || is_behind && idle_for(RETRY) {
+            if is_due || must_hurry || is_behind && idle_for(RETRY) {
                 self.send(index, end.min(window), is_urgent, cx);
             }
         }
