@@ -385,8 +385,10 @@ impl Host {
     fn count_deliveries(&mut self, count: u64, cx: &Context<impl World>) {
         self.deliveries = self.deliveries.saturating_add(count);
         if cx.config.protected {
-            // Receipts in a row share one place in the queue.
-            self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
+            // Receipts in a row share one place in the queue. If that were the first, a steady flow would never leave it.
+            if self.held.len() > 1 {
+                self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
+            }
             self.hold(Held::Deliveries(self.deliveries));
         }
     }
