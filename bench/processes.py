@@ -6,16 +6,18 @@ from collections import Counter
 from pathlib import Path
 
 
-def descendants():
+def descendants(ancestors=()):
+    """Of this process, unless others are given."""
     children = {}
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError, IndexError):
             parent = int(stat.read_text().rpartition(") ")[2].split()[1])
             children.setdefault(parent, []).append(int(stat.parent.name))
-    found = [os.getpid()]
+    found = list(ancestors) or [os.getpid()]
+    given = len(found)
     for pid in found:
         found += children.get(pid, [])
-    return found[1:]
+    return found[given:]
 
 
 def send(pids, number):
