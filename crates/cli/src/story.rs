@@ -15,9 +15,6 @@ const EPISODE_GAP_MS: u64 = 10_000;
 
 /// The lines for `events`, each with the event that dates it, in order.
 pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
-    let is_same_episode = |a: &Event, b: &Event| {
-        is_common(&a.what) && is_common(&b.what) && b.unix_ms.saturating_sub(a.unix_ms) <= EPISODE_GAP_MS
-    };
     let mut lines = Vec::new();
     for episode in events.chunk_by(is_same_episode) {
         let mut rest: Vec<&Event> = episode.iter().collect();
@@ -45,8 +42,12 @@ pub fn line(what: &What) -> String {
     }
 }
 
+pub fn is_same_episode(a: &Event, b: &Event) -> bool {
+    is_common(&a.what) && is_common(&b.what) && b.unix_ms.saturating_sub(a.unix_ms) <= EPISODE_GAP_MS
+}
+
 /// The kinds that come by the hundred.
-fn is_common(what: &What) -> bool {
+pub fn is_common(what: &What) -> bool {
     rank_of(what).is_some() || machine_of(what).is_some() || matches!(what, What::Waiting { .. })
 }
 

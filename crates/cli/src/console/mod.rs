@@ -169,6 +169,7 @@ impl Console {
             _ => ending,
         };
         let code = end.code;
+        self.narrator.tell(&self.verdict.view().events).iter().for_each(|line| self.printer.say(line));
         self.take_over();
         if let Some(mut collector) = self.collector.take() {
             let gathered = collector.gather_left_output(committed).and_then(|()| collector.sync());
@@ -295,7 +296,7 @@ impl Console {
 
     fn chores(&mut self, daemons_live: bool) -> Option<Ending> {
         let (client, view) = (&mut self.client, self.verdict.view());
-        self.narrator.tell(&view.events).iter().for_each(|line| self.printer.say(line));
+        self.narrator.follow(view, self.now).iter().for_each(|line| self.printer.say(line));
         self.sources.choose_routes(client, view, self.now);
         self.contacts.follow(client, &view.roster, &self.news);
         if self.collector.is_some() {

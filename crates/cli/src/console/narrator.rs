@@ -1,10 +1,12 @@
 //! Tells the job's events in a few lines for each failure, however many ranks it hit. Pure.
 
 use crate::story::{self, ranks};
-use regrow_control::{Event, What};
-use regrow_protocol::Rank;
+use regrow_control::{Event, View, What};
+use regrow_protocol::{Rank, Time};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Machines that fall silent together are found one by one, and each is an event.
 const RETELL_MS: u64 = 5000;
 
@@ -12,6 +14,7 @@ const RETELL_MS: u64 = 5000;
 pub struct Narrator {
     /// The number of the last event told.
     told: u64,
+    held_since: Option<Time>,
     /// The ranks restarted since the job was last whole, and when the first of them was.
     restarted: BTreeSet<Rank>,
     since_ms: u64,
@@ -22,23 +25,40 @@ pub struct Narrator {
 }
 
 impl Narrator {
+    /// Like [`tell`](Self::tell), but a rack is lost in several decisions, so it waits a little for the rest.
+    pub fn follow(&mut self, view: &View, now: Time) -> Vec<String> {
+        let new = self.untold(&view.events);
+        let may_grow = !view.suspects.is_empty() && !new.is_empty() && new.iter().all(is_part_of_loss);
+        if may_grow && now < *self.held_since.get_or_insert(now) + LONGEST_HOLD {
+            return Vec::new();
+        }
+        self.held_since = None;
+        self.tell(&view.events)
+    }
+
     /// The lines for those of `events` that have not been told.
     pub fn tell(&mut self, events: &[Event]) -> Vec<String> {
-        let new = &events[events.partition_point(|event| event.number <= self.told)..];
+        let new = self.untold(events);
         self.told = new.last().map_or(self.told, |event| event.number);
-        let is_restart = |event: &Event| matches!(event.what, What::RankRestarted { .. });
-        let is_change = |event: &Event| {
-            is_restart(event) || matches!(event.what, What::MachineLost { .. } | What::MachineJoined { .. })
-        };
         let mut lines = Vec::new();
-        for run in new.chunk_by(|a, b| is_change(a) && is_change(b)) {
+        for run in
+            new.chunk_by(|a, b| is_part_of_loss(a) && is_part_of_loss(b) && story::is_same_episode(a, b))
+        {
+            let of_kind = |is_kind: fn(&What) -> bool| run.iter().filter(move |event| is_kind(&event.what));
+            let machines =
+                of_kind(|what| matches!(what, What::MachineLost { .. } | What::MachineJoined { .. }));
+            lines.extend(
+                story::condense(&Vec::from_iter(machines.cloned())).into_iter().map(|(_, line)| line),
+            );
+            let restarts = of_kind(|what| matches!(what, What::RankRestarted { .. }));
+            lines.extend(restarts.clone().next().map(|_| story::restarts(restarts)));
             lines.extend(run.iter().filter_map(|event| self.line(event)));
-            let (restarts, machines): (Vec<_>, Vec<_>) =
-                run.iter().filter(|event| is_change(event)).cloned().partition(is_restart);
-            lines.extend(story::condense(&machines).into_iter().map(|(_, line)| line));
-            lines.extend((!restarts.is_empty()).then(|| story::restarts(restarts.iter())));
         }
         lines
+    }
+
+    fn untold<'a>(&self, events: &'a [Event]) -> &'a [Event] {
+        &events[events.partition_point(|event| event.number <= self.told)..]
     }
 
     /// Machines that come and go, and restarts, are only noted. `tell` gives them a line together.
@@ -82,13 +102,24 @@ impl Narrator {
     }
 }
 
+fn is_part_of_loss(event: &Event) -> bool {
+    story::is_common(&event.what) && !matches!(event.what, What::Waiting { .. })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use regrow_protocol::MachineId;
 
     #[test]
     fn a_lost_rack_is_told_in_four_lines() {
-        let lines = Narrator::default().tell(&story::tests::loss_of(32));
+        let (mut narrator, events) = (Narrator::default(), story::tests::loss_of(32));
+        let mut follow = |told: usize, suspects: &[MachineId]| {
+            let (events, suspects) =
+                (events[..told].to_vec().into(), BTreeSet::from_iter(suspects.to_vec()).into());
+            narrator.follow(&View { events, suspects, ..View::default() }, Time::ZERO)
+        };
+        let lines = [follow(1, &[]), follow(181, &[MachineId(1)]), follow(events.len(), &[])].concat();
         assert_eq!(lines.len(), 4, "{lines:?}");
     }
 
