@@ -9,7 +9,7 @@ use crate::{address, machines};
 use regrow_control::Founder;
 use regrow_job::JobDir;
 use regrow_protocol::roster::Roster;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process_group, setrlimit};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 /// How long a daemon gets to act on a signal.
 const GRACE: Duration = Duration::from_secs(2);
+/// Enough for the console, even while it searches for the job.
+const OWN_DESCRIPTORS: u64 = 512;
 
 /// Dropping it ends every daemon that is still running.
 #[derive(Default)]
@@ -41,6 +43,9 @@ impl Daemons {
     pub fn start(&mut self, job: &JobDir, founder: &Founder) -> Result<()> {
         let log = job.path().join("logs").join(format!("{}.log", founder.name));
         let mut command = command(&Installation::find()?.executable, job.path(), founder);
+        if !address::is_local(founder.address.ip()) {
+            allow_descriptors(self.running.len() as u64 + OWN_DESCRIPTORS);
+        }
         let process = spawn(&mut command, &log).map_err(|cause| {
             refusal!(
                 "machine {}{CANNOT_START}cannot run {}: {cause}.",
@@ -136,6 +141,19 @@ impl Daemon {
                 let _ = kill_process_group(group, Signal::CONT);
             }
         }
+    }
+}
+
+/// Each ssh takes one, so the usual limit of 1,024 is too few for 1,000 machines. It is raised no
+/// further than need be, because daemons and their ranks inherit it.
+fn allow_descriptors(needed: u64) {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    if current.is_some_and(|current| current < needed) {
+        // If this fails, whatever does not fit fails with an error of its own.
+        let _ = setrlimit(
+            Resource::Nofile,
+            Rlimit { current: Some(needed.min(maximum.unwrap_or(needed))), maximum },
+        );
     }
 }
 
