@@ -4,7 +4,6 @@ use crate::args::Question;
 use crate::report::{Result, answer, count, say, spans};
 use crate::survey::Survey;
 use bytesize::ByteSize;
-use comfy_table::{Table, presets};
 use regrow_control::JobState;
 use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
 use regrow_protocol::roster::End;
@@ -170,9 +169,11 @@ impl Status<'_> {
             None => format!("{state}; k = {k}; can lose {} now", count(self.can_lose as usize, "machine")),
         };
         let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
+        let mut ranks_on = BTreeMap::<_, Vec<_>>::new();
+        self.ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank.rank));
         let machines = self.machines.iter().map(|machine| {
             let MachineStatus { name, rack, state, address, .. } = *machine;
-            let ranks = spans(self.ranks.iter().filter(|rank| rank.machine == name).map(|rank| rank.rank));
+            let ranks = spans(ranks_on.remove(name).unwrap_or_default());
             [name.to_owned(), rack.to_owned(), state.to_owned(), address.to_string(), pid(machine.pid), ranks]
         });
         let ranks = self.ranks.iter().map(|rank| {
@@ -206,11 +207,15 @@ impl Status<'_> {
     }
 }
 
+/// A crate for tables took twice as long over 4,096 rows as all the rest of `status`.
 fn table<const COLUMNS: usize>(headings: &str, rows: impl Iterator<Item = [String; COLUMNS]>) -> String {
-    let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(headings.split(' ')).add_rows(rows);
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
-    }
-    table.trim_fmt()
+    let headings = Vec::from_iter(headings.split(' ').map(String::from));
+    let rows: Vec<_> = [headings].into_iter().chain(rows.map(Vec::from)).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len() + 2).max().unwrap_or(0));
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        String::from_iter(cells).trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(line)).join("\n")
 }
