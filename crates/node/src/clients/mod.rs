@@ -42,7 +42,7 @@ impl Clients {
             let (route, frame) = match Route::follow(frame, peer, site.me) {
                 Some(Arrival::Delivered(route, frame)) => (route, frame),
                 Some(Arrival::Passing { sender, next }) => {
-                    if !view.roster.machines.contains_key(&sender) {
+                    if site.console.as_ref().is_some_and(|console| console.id == sender) {
                         self.relay.note_request(peer, now);
                     }
                     return relay::pass(clients, &view.roster, next, |out| out.extend_from_slice(frame));

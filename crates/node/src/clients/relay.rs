@@ -14,7 +14,7 @@ use std::time::Duration;
 const GREET_EVERY: Duration = Duration::from_secs(4);
 const IDLE: Duration = Duration::from_secs(10);
 /// A console calls on every machine each second.
-const CLIENT_SILENCE: Duration = Duration::from_secs(3);
+const CONSOLE_SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Relay {
@@ -22,7 +22,7 @@ pub struct Relay {
     next_greeting: Time,
     /// When each other daemon last sent a frame.
     heard: BTreeMap<MachineId, Time>,
-    /// When each peer last handed over a client's frame to pass on.
+    /// When each peer last handed over a frame of the console's to pass on.
     upstream: BTreeMap<MachineId, Time>,
 }
 
@@ -44,9 +44,9 @@ impl Relay {
         self.upstream.insert(peer, now);
     }
 
-    /// Whether a client that is still there reaches other machines through this one.
+    /// Whether the console is still there, and reaches other machines through this one.
     pub fn is_needed(&self, mesh: &Mesh, now: Time) -> bool {
-        self.upstream.iter().any(|(&peer, &last)| mesh.is_connected(peer) && now < last + CLIENT_SILENCE)
+        self.upstream.iter().any(|(&peer, &last)| mesh.is_connected(peer) && now < last + CONSOLE_SILENCE)
     }
 
     pub fn tick(&mut self, mesh: &mut Mesh, roster: &Roster, now: Time) {
@@ -61,7 +61,7 @@ impl Relay {
         for (peer, _) in self.heard.extract_if(.., |_, last| now > *last + IDLE) {
             mesh.forget(peer);
         }
-        self.upstream.retain(|_, last| now < *last + CLIENT_SILENCE);
+        self.upstream.retain(|_, last| now < *last + CONSOLE_SILENCE);
     }
 }
 
