@@ -72,6 +72,10 @@ fn status_and_events_tell_the_story_during_the_job_and_after_it() {
     assert!(during.ranks.iter().all(|rank| rank.deliveries > 0 && rank.receipts_saved > 0), "{during:?}");
     assert!(during.ranks.iter().any(|rank| rank.log_bytes > 0), "{during:?}");
     assert!(during.ranks.iter().all(|rank| rank.payload_bytes > 0 && rank.pauses.total_us > 0), "{during:?}");
+    assert!(
+        during.machines.iter().all(|it| !it.time_to_saved.is_empty() && it.most_logger_bytes > 0),
+        "{during:?}"
+    );
     job.kill_machines(&["m4"]);
 
     let outcome = job.finish();

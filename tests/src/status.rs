@@ -19,6 +19,9 @@ pub struct Machine {
     pub state: String,
     pub address: std::net::SocketAddr,
     pub sent: Sent,
+    /// Microseconds, and how many receipts took up to that long.
+    pub time_to_saved: Vec<(u64, u64)>,
+    pub most_logger_bytes: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

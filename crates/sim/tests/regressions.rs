@@ -7,6 +7,7 @@ use regrow_protocol::rank::Pattern;
 use regrow_sim::workload::{Op, Workload};
 use regrow_sim::{Scenario, Sim, Story, Weather};
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -58,6 +59,25 @@ fn loggers_free_the_receipts_of_a_rank_that_writes_no_more() {
     scenario.limits.receipts_per_checkpoint = 64;
     let outcome = Sim::new(scenario).run();
     assert_eq!((outcome.violation, outcome.tally.get("jobs seen at rest")), (None, Some(&1)));
+}
+
+#[test]
+fn a_rank_whose_checkpoint_does_not_become_durable_cannot_fill_its_loggers() {
+    let step = [Op::Clock { coarse: false }, Op::Compute(Duration::from_millis(1))];
+    let mut scenario = Scenario::calm(Workload::of([step.into_iter().cycle().take(2000).collect()]), 3);
+    scenario.limits.receipts_per_checkpoint = 1000;
+    let mut job = Story::new(scenario);
+    let most = Rc::new(Cell::new(0));
+    let seen = most.clone();
+    job.lose_messages(move |_, _, message| {
+        if let Message::Receipts { span, at, .. } = *message {
+            seen.set(seen.get().max(at - span.base));
+        }
+        matches!(message, Message::Holding { .. })
+    });
+    job.run_for(Duration::from_secs(10));
+    assert!((1000..3000).contains(&most.get()), "the loggers were sent {most:?} bytes");
+    job.heal().finish();
 }
 
 #[test]
