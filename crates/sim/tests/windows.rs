@@ -13,6 +13,7 @@ use std::time::Duration;
 const SOURCES: Rank = 12;
 const WINDOWS: u64 = 4096;
 const LONG: usize = 8 * WINDOWS as usize;
+const SHORT: usize = 128;
 const QUIET: Duration = Duration::from_secs(6);
 
 fn receive(source: Rank) -> [Op; 2] {
@@ -21,7 +22,8 @@ fn receive(source: Rank) -> [Op; 2] {
 
 /// Runs the job to its end, and gives all that rank 0 said to its sources.
 fn wants_of_root(root: Vec<Op>, source: impl Fn(Rank) -> Vec<Op>) -> Vec<Want> {
-    let workload = Workload::of(std::iter::once(root).chain((1..=SOURCES).map(source)));
+    let ranks = std::iter::once(root).chain((1..=SOURCES).map(source));
+    let workload = Workload { unmatched_limit: WINDOWS as usize, ..Workload::of(ranks) };
     let limits = Limits { window: 64..WINDOWS, windows: WINDOWS, piece: 64, ..Limits::default() };
     let mut job = Story::new(Scenario { limits, inbox_size: 256, ..Scenario::calm(workload, 3) });
     let wants = Rc::new(RefCell::new(Vec::new()));
@@ -36,12 +38,19 @@ fn wants_of_root(root: Vec<Op>, source: impl Fn(Rank) -> Vec<Op>) -> Vec<Want> {
     wants.take()
 }
 
+/// How much had come from a source when it was held up for longest, and told so again and again.
+fn resting_point(wants: &[Want], source: Rank) -> u64 {
+    let own: Vec<_> = wants.iter().filter(|want| want.of.rank == source).collect();
+    let rest = own.chunk_by(|a, b| a.received == b.received).max_by_key(|same| same.len()).unwrap();
+    rest[0].received.position - ORIGIN
+}
+
 #[test]
 fn a_source_gets_a_wide_window_once_the_others_have_fallen_quiet() {
-    let root = (1..=SOURCES).chain([1]).flat_map(receive).collect();
+    let root = (1..=SOURCES).chain([1; LONG / SHORT]).flat_map(receive).collect();
     let wants = wants_of_root(root, |rank| {
-        let again = [Op::Compute(QUIET), Op::send(0, 0, LONG)].into_iter().filter(|_| rank == 1);
-        std::iter::once(Op::send(0, 0, LONG)).chain(again).collect()
+        let again = [Op::Compute(QUIET)].into_iter().chain([Op::send(0, 0, SHORT); LONG / SHORT]);
+        std::iter::once(Op::send(0, 0, LONG)).chain(again.filter(|_| rank == 1)).collect()
     });
     let late = wants.iter().filter(|want| want.received.position > ORIGIN + 3 * LONG as u64 / 2);
     assert!(late.map(|want| want.limit - want.received.position).max() > Some(WINDOWS / 2));
@@ -55,12 +64,24 @@ fn wide_windows_that_were_had_in_turn_cannot_all_be_used_at_once() {
         let send_after = |turns| [Op::Compute(QUIET * turns), Op::send(0, 0, LONG)];
         [send_after(rank), send_after(SOURCES + 1 - rank)].concat()
     });
-    // While the root computes, each source comes to rest at a limit, and is told so again and again.
-    let resting_at = |rank| {
-        let own: Vec<_> = wants.iter().filter(|want| want.of.rank == rank).collect();
-        let rest = own.chunk_by(|a, b| a.received == b.received).max_by_key(|same| same.len()).unwrap();
-        rest[0].received.position - ORIGIN - LONG as u64
-    };
-    let sent_ahead: u64 = (1..=SOURCES).map(resting_at).sum();
+    let sent_ahead: u64 = (1..=SOURCES).map(|rank| resting_point(&wants, rank) - LONG as u64).sum();
     assert!(sent_ahead < 4 * WINDOWS, "{sent_ahead}");
+}
+
+#[test]
+fn nor_do_sources_that_come_one_by_one_each_leave_a_wide_window_unmatched() {
+    let root = (1..=SOURCES).rev().flat_map(receive).collect();
+    let wants = wants_of_root(root, |rank| vec![Op::Compute(QUIET * rank), Op::send(0, 0, LONG)]);
+    let unmatched: u64 = (1..SOURCES).map(|rank| resting_point(&wants, rank)).sum();
+    assert!(unmatched < 5 * WINDOWS, "{unmatched}");
+}
+
+#[test]
+fn the_message_that_is_waited_for_has_a_wide_window_however_many_sources_are_busy() {
+    let root = (1..=SOURCES).flat_map(receive).collect();
+    let wants = wants_of_root(root, |_| vec![Op::send(0, 0, LONG)]);
+    for rank in 1..=SOURCES {
+        let own = wants.iter().filter(|want| want.of.rank == rank);
+        assert!(own.map(|want| want.limit - want.received.position).max() > Some(WINDOWS / 2), "{rank}");
+    }
 }

@@ -26,6 +26,8 @@ struct Stream {
     covered: Mark,
     limit: u64,
     window: Window,
+    /// The rank is sure to take this much, and not into its unmatched messages.
+    needed: u64,
     throttled: Option<Time>,
     /// Where a gap was last reported.
     gap: u64,
@@ -118,7 +120,7 @@ impl Incoming {
         let stalemate =
             offer.pressure == Pressure::Full && stream.throttled.is_some_and(|t| cx.now >= t + STALEMATE);
         if stream.throttled.is_none() || stalemate {
-            stream.limit = stream.limit.max(stream.delivered + stream.window.size(self.busy.len(), cx));
+            stream.limit = stream.limit.max(stream.delivered + stream.allowance(self.busy.len(), cx));
         }
         stream.want(self.life, source, offer.sent > stream.received.position, cx);
 
@@ -136,8 +138,9 @@ impl Incoming {
         self.reviewed = cx.now;
         self.busy.retain(|source| {
             let stream = self.streams.get_mut(source).expect("a busy source has a stream");
-            // What waits for the inbox still takes up its share.
-            let has_lapsed = stream.delivered == stream.received.position && stream.window.lapse(cx.now);
+            // What waits for the inbox, or lies unmatched in the rank, still takes up its share.
+            let is_clear = stream.delivered == stream.received.position && stream.throttled.is_none();
+            let has_lapsed = is_clear && stream.window.lapse(cx.now);
             if has_lapsed {
                 stream.limit = stream.limit.min(stream.delivered + window::first(cx));
             }
@@ -159,6 +162,13 @@ impl Incoming {
     pub fn throttle(&mut self, source: Rank, throttled: bool, cx: &mut Context<impl World>) {
         if let Some(stream) = self.streams.get_mut(&source) {
             stream.throttled = throttled.then_some(cx.now);
+            stream.widen(self.life, source, self.busy.len(), cx);
+        }
+    }
+
+    pub fn handle_need(&mut self, source: Rank, end: u64, cx: &mut Context<impl World>) {
+        if let Some(stream) = self.streams.get_mut(&source).filter(|stream| end > stream.limit) {
+            stream.needed = end;
             stream.widen(self.life, source, self.busy.len(), cx);
         }
     }
@@ -229,6 +239,7 @@ impl Stream {
             covered: Mark::START,
             limit: received.position,
             window: Window::new(cx),
+            needed: 0,
             throttled: None,
             gap: 0,
         }
@@ -242,9 +253,14 @@ impl Stream {
         incarnation == self.incarnation
     }
 
+    fn allowance(&self, busy: usize, cx: &Context<impl World>) -> u64 {
+        let needed = self.needed.saturating_sub(self.delivered).min(cx.config.limits.window.end);
+        self.window.size(busy, cx).max(needed)
+    }
+
     /// Raises the limit, once that is worth a message.
     fn widen(&mut self, life: Life, source: Rank, busy: usize, cx: &mut Context<impl World>) {
-        let allowance = self.window.size(busy, cx);
+        let allowance = self.allowance(busy, cx);
         if self.throttled.is_none() && self.delivered + allowance / 2 >= self.limit {
             self.limit = self.delivered + allowance;
             self.want(life, source, false, cx);

@@ -4,6 +4,8 @@
 //! *busy*, and share a fixed total. A source that falls quiet gives its share back, or one gather would leave its
 //! root with narrow windows for good. That takes no message: the sender stops relying on a wide window that it has
 //! left unused for [`LAPSE`], and the receiver waits longer before it counts on that.
+//!
+//! However narrow its window, a source may always send the rest of a message that the rank is waiting for.
 
 use super::{Context, World};
 use crate::Time;

@@ -127,6 +127,11 @@ pub enum Report {
     /// A restarted rank has come to a point that no predecessor can have passed with its receipts saved.
     /// So it has sent again all that ever left it.
     NewGround,
+    /// It waits for a message that has begun to arrive, and that ends here in its source's stream.
+    Needs {
+        source: Rank,
+        end: u64,
+    },
 }
 
 /// What the protocol needs to know of a rank's memory when it is captured.

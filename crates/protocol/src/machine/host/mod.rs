@@ -273,6 +273,7 @@ impl Host {
             Report::Awaiting { source, taken } => self.inquest.begin(self.life, source, taken, cx.now),
             Report::Throttle(source) => self.incoming.throttle(source, true, cx),
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
+            Report::Needs { source, end } => self.incoming.handle_need(source, end, cx),
             Report::CaughtUp => self.caught_up(cx),
             Report::NewGround => self.on_new_ground = true,
         }

@@ -60,6 +60,8 @@ pub struct Engine<B> {
     acknowledgements: VecDeque<Sending>,
     throttled: BTreeSet<Rank>,
     unmatched_limit: usize,
+    /// The latest [`Report::Needs`].
+    needed: Option<(Rank, u64)>,
 }
 
 impl<B: Buffer> Engine<B> {
@@ -84,6 +86,7 @@ impl<B: Buffer> Engine<B> {
             acknowledgements: VecDeque::new(),
             throttled: BTreeSet::new(),
             unmatched_limit,
+            needed: None,
         }
     }
 

@@ -52,6 +52,7 @@ impl<B: Buffer> Engine<B> {
         self.mailbox.start_retracing();
         self.retracing = Some(Retracing::default());
         self.throttled.clear();
+        self.needed = None;
         self.reliance.restart();
         self.clock.restart();
         self.choices.is_holding_out = false;
@@ -210,6 +211,12 @@ impl<B: Buffer> Engine<B> {
         request: Option<Request>,
     ) -> Result<(), Stall> {
         let taken = self.take_or_stall(port, None);
+        if taken == Err(Stall::Pending)
+            && let Some(arriving @ (source, end)) = request.and_then(|it| self.mailbox.arriving(it))
+            && self.needed.replace(arriving) != Some(arriving)
+        {
+            port.report(Report::Needs { source, end });
+        }
         let (Err(Stall::Pending), Some(retracing)) = (taken, &mut self.retracing) else { return taken };
         let Some(source) = retracing.needs.or_else(|| self.mailbox.requests.peer(request?)) else {
             return taken;

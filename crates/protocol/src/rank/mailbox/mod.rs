@@ -203,6 +203,14 @@ impl<B: Buffer> Mailbox<B> {
             || self.live && !(peer.posted.is_empty() && self.wildcards.is_empty())
     }
 
+    /// The source of a receive's message and where that ends in its stream, while it is arriving.
+    pub fn arriving(&self, request: Request) -> Option<(Rank, u64)> {
+        let source = self.requests.peer(request)?;
+        let peer = self.peers[source as usize].as_ref()?;
+        let Cursor::Payload { receive, filled, len } = peer.cursor else { return None };
+        (receive == Some(request)).then(|| (source, peer.taken.position.saturating_add(len - filled)))
+    }
+
     pub fn ranks(&self) -> Rank {
         self.peers.len() as Rank
     }
