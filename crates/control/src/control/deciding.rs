@@ -14,7 +14,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 /// Every machine pays for each decision, so a large job makes fewer and larger ones.
-const PAUSE_PER_MACHINE: Duration = Duration::from_micros(20);
+const PAUSE_PER_MACHINE: Duration = Duration::from_micros(50);
 /// Enough to climb the tree. It ends a loop between machines that differ about the tree.
 pub(super) const MOST_HOPS: u8 = 8;
 /// What the leader drops is submitted again.

@@ -3,6 +3,9 @@
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::{for_seeds, large_cluster};
 use rand::RngExt;
+use rand::seq::SliceRandom;
+use regrow_control::Standing;
+use regrow_protocol::roster::Proposal;
 
 /// A job that has run for long enough that the paths of its start have gone cold.
 fn aged_cluster(seed: u64, cold_seconds: u32) -> Cluster {
@@ -11,7 +14,8 @@ fn aged_cluster(seed: u64, cold_seconds: u32) -> Cluster {
     cluster.boot_all(0..cluster.machines.len());
     let start = cluster.until_whole();
     cluster.run(35 * SECOND);
-    println!("started in {start:?}, and lost {} since", cluster.lost().len());
+    let connections = cluster.machines.iter().map(|slot| slot.connections.len()).max().unwrap();
+    println!("started in {start:?} with up to {connections} connections, and lost {}", cluster.lost().len());
     assert_eq!(cluster.lost().len(), 0, "{}", cluster.describe());
     cluster
 }
@@ -44,11 +48,12 @@ fn no_healthy_machine_is_lost() {
 #[test]
 fn silent_machines_are_lost_within_five_seconds_and_no_others() {
     for_seeds(1, |seed| {
-        for what in ["one", "the leader's rack"] {
+        for what in ["one", "a rack", "the leader's rack"] {
             let mut cluster = aged_cluster(seed, 2);
-            let rack = cluster.rack(cluster.leader());
+            let anyone = if what == "the leader's rack" { cluster.leader() } else { cluster.any() };
+            let rack = cluster.rack(anyone);
             let victims: Vec<usize> = match what {
-                "one" => vec![cluster.any()],
+                "one" => vec![anyone],
                 _ => cluster.running().into_iter().filter(|&machine| cluster.rack(machine) == rack).collect(),
             };
             victims.iter().for_each(|&victim| cluster.power_off(victim));
@@ -60,6 +65,34 @@ fn silent_machines_are_lost_within_five_seconds_and_no_others() {
             cluster.until_whole();
             assert_eq!(Vec::from_iter(cluster.lost()), victims);
             assert!(decided <= 5 * SECOND);
+
+            // Paths that the loss has brought into use are still cold.
+            let survivors = cluster.running();
+            cluster.propose(survivors[0], Proposal::Interrupt { signal: 2 });
+            cluster.until(10 * SECOND, |cluster| cluster.running().is_empty());
+            assert!(survivors.iter().all(|&it| cluster.machines[it].view.standing == Standing::MayLeave));
         }
+    });
+}
+
+/// Each machine's side of the cut begins at its own moment, so for long the rack is half there.
+#[test]
+fn a_rack_that_is_cut_off_little_by_little_takes_no_other_machine_with_it() {
+    for_seeds(1, |seed| {
+        let mut cluster = aged_cluster(seed, 2);
+        let anyone = if seed % 2 == 0 { cluster.leader() } else { cluster.any() };
+        let mut machines = cluster.running();
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            machines.iter().partition(|&&machine| cluster.rack(machine) == cluster.rack(anyone));
+        machines.shuffle(&mut cluster.rng);
+        for &machine in &machines {
+            let across = if inside.contains(&machine) { &outside } else { &inside };
+            cluster.cuts.extend(across.iter().flat_map(|&other| [(machine, other), (other, machine)]));
+            cluster.run(20 * SECOND / machines.len() as u32);
+        }
+        cluster.until(10 * SECOND, |cluster| cluster.lost().len() >= inside.len());
+        inside.iter().for_each(|&machine| cluster.power_off(machine));
+        cluster.until_whole();
+        assert_eq!(Vec::from_iter(cluster.lost()), inside);
     });
 }

@@ -26,9 +26,10 @@ pub struct Repair {
     pub restarted: usize,
     /// The surviving ranks that were given another replica set.
     pub resettled: usize,
-    /// Until every survivor knew.
+    /// Until the last of the first victims was declared lost, and until every survivor knew.
+    pub decision: Duration,
     pub detection: Duration,
-    /// Until every restarted rank had replayed its receipts.
+    /// Until every restarted rank had got as far as it was.
     pub stall: Duration,
     pub redundancy: Duration,
     pub load: Load,
@@ -90,14 +91,14 @@ impl fmt::Display for Figures {
 impl fmt::Display for Repair {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Repair { loss, machines, verdicts, restarted, resettled, load, .. } = self;
-        let [detection, stall, redundancy] =
-            [self.detection, self.stall, self.redundancy].map(|time| time.as_secs_f64());
+        let [decision, detection, stall, redundancy] =
+            [self.decision, self.detection, self.stall, self.redundancy].map(|time| time.as_secs_f64());
         write!(
             f,
             "{loss:?}: {machines} machines lost in {verdicts} verdicts, {restarted} ranks restarted, \
              {resettled} others given new replicas\n  \
-             known to all after {detection:.2} s, replayed after {stall:.2} s, \
-             redundant after {redundancy:.2} s. Until then:\n{load}"
+             decided after {decision:.2} s, known to all after {detection:.2} s, \
+             replayed after {stall:.2} s, redundant after {redundancy:.2} s. Until then:\n{load}"
         )
     }
 }

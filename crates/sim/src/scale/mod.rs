@@ -4,16 +4,16 @@
 
 mod figures;
 mod loss;
+mod repair;
 
 pub use figures::{Figures, Load, Repair};
 pub use loss::Loss;
 
 use crate::meter::{Meter, Traffic};
-use crate::network::{Node, node};
 use crate::workload::Workload;
 use crate::{Layout, Scenario, Sim};
 use regrow_protocol::machine::Limits;
-use regrow_protocol::roster::{End, Placement, Roster};
+use regrow_protocol::roster::{End, Roster};
 use std::time::Duration;
 
 const REPLICAS: usize = 3;
@@ -122,52 +122,6 @@ impl Trial {
 }
 
 impl Sim {
-    fn suffer(&mut self, loss: Loss) -> Result<Repair, String> {
-        let (before, struck) = (self.roster().clone(), self.env.now);
-        let mut victims = self.victims_of(loss);
-        victims.iter().for_each(|&victim| self.kill(victim, false));
-        self.wait_for(|sim| sim.all_know_of(&victims))?;
-        let detection = self.env.now - struck;
-        if loss == Loss::RackThenOne {
-            let newcomer = self.newcomer();
-            self.kill(newcomer, false);
-            victims.push(newcomer);
-            self.wait_for(|sim| sim.all_know_of(&victims))?;
-        }
-        let all = |sim: &Sim, holds: fn(&Placement) -> bool| sim.roster().ranks.iter().all(holds);
-        self.wait_for(|sim| all(sim, |rank| !rank.recovering))?;
-        let stall = self.env.now - struck;
-        self.wait_for(|sim| all(sim, |rank| rank.sets.len() == 1) && sim.budget() == REPLICAS - 1)?;
-        let redundancy = self.env.now - struck;
-        let load = Load::new(&self.take_traffic(), self.roster(), redundancy);
-
-        let (after, mut verdicts) = (self.roster(), self.verdicts_since(struck));
-        verdicts.dedup();
-        if let Some(wronged) =
-            after.machines.iter().find(|(id, it)| it.lost && !self.nemesis.has_struck(node(**id)))
-        {
-            return Err(format!("{} was healthy, and was declared lost", wronged.1.name));
-        }
-        let pairs = || before.ranks.iter().zip(after.ranks.iter());
-        let restarted = pairs().filter(|(old, new)| old.incarnation != new.incarnation).count();
-        let resettled = pairs().filter(|(old, new)| old.sets != new.sets).count() - restarted;
-        let (machines, verdicts) = (victims.len(), verdicts.len());
-        Ok(Repair { loss, machines, verdicts, restarted, resettled, detection, stall, redundancy, load })
-    }
-
-    /// When each machine was declared lost.
-    fn verdicts_since(&self, since: Duration) -> Vec<u64> {
-        let events = self.ledger().expect("every member has a ledger").events().iter();
-        let losses = events.filter(|event| matches!(event.what, regrow_control::What::MachineLost { .. }));
-        losses.map(|event| event.unix_ms).filter(|&at| at >= since.as_millis() as u64).collect()
-    }
-
-    fn all_know_of(&self, victims: &[Node]) -> bool {
-        let mut survivors = self.daemons.iter().filter(|daemon| !self.env.network.is_dead(daemon.here.node));
-        survivors
-            .all(|it| victims.iter().all(|&lost| it.machine.roster().is_lost(self.daemons[lost].here.id)))
-    }
-
     fn roster(&self) -> &Roster {
         self.ledger().expect("every member has a ledger").roster()
     }
