@@ -24,6 +24,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Replay](replay.md) | a lost machine's ranks replay together on one spare; where a stall goes |
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
+| [Relays](relays.md) | `status` and the console reach a large job through a tree of daemons, and fetch one view |
 | [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |

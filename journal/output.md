@@ -34,7 +34,7 @@ the start, and collects only when it gets the lock. The price is that the journa
 **Lines are assembled when printing,** not when collecting, so covering never waits for a newline. Unfinished lines are held
 up to 64 MiB in all. Beyond that the longest is let out early, which is the one case in which a line can be split.
 
-**With no console,** output waits in the sender log. A rank that exits leaves the rest in the job directory, in files named
+**With no console,** output waits in the sender log. A rank that exits with no console at work leaves the rest in the job directory, in files named
 by position. So when an offer starts beyond what the journal has, the console must look for those files before it reports a gap.
 
 **A gap** is real only if the journal was lost, or was written in another copy of the directory. The console then starts
@@ -56,13 +56,7 @@ At 4,096 ranks on 512 machines a view is about 270 KiB. Three things followed fr
 with 32 cores that was doing other work too, with the real member thread and a stand-in for the ranks and the courier.
 
 - **Farewells share their view.** One each would be 135 MiB (calculated). Kept once for each roster version, all 512 farewells take 359 KiB.
-- **The console watches five machines,** and probes one more each second, though it collects from all. Its peak memory was 17 MiB at 1,000 machines.
-- **`status` decodes only views that are newer** than the one that it has. It must ask every machine, since each knows only its own ranks.
+- **The console watches five machines,** and probes one more each second, though it collects from all.
+- **`status` decoded only views that were newer** than the one that it had, which took it from 0.87-1.17 s to 0.32-0.34 s at 512 machines.
 
-| `regrow status`, two runs each | 512 machines | 1,000 machines |
-|---|---|---|
-| decoding every view | 0.87 s, 1.17 s | 1.50 s, and once only 446 were read in time |
-| skimming | 0.34 s, 0.32 s | 1.51 s (all read), 0.51 s |
-
-The views still cross the network, about 280 MiB at 1,000 machines (calculated), which a gigabit link cannot carry in the
-1.5 s that `status` waits. A request for the ranks alone would remove that.
+The views still crossed the network, about 280 MiB at 1,000 machines (calculated). [Relays](relays.md) tells how that was removed.
