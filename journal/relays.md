@@ -83,13 +83,13 @@ In other runs with every core busy, `status` ran out of time with up to 37 of 27
 | before (f408cbe) | 10.4 s | 144 MiB | 528 |
 | now | 8.1 s | 9 MiB | 54 |
 | now, with a rack lost a quarter of the way through | | 8 MiB | 40 |
-| now, with four times the lines | 62.7 s | 11 MiB | 44 |
+| now, with four times the lines and the default timeout | 62.7 s | 11 MiB | 44 |
 
 Every line came whole, once and in its rank's order.
 
 **A daemon's memory** on the busiest machine of a quiet job, from 8 machines to 512: 8.8 to 9.6 MiB resident, which is 9% more. Its
 private part alone goes from 1.5 to 2.5 MiB, which is 68% more. That was 3.2 MiB before the heap was trimmed after each change of
-machines. Of what is left, 0.4 to 0.7 MiB is in the member thread's heap and 0.4 to 0.6 MiB in the courier's, with its connections.
+machines. Of what is left, 0.4 to 0.7 MiB is in the member thread's heap and 0.3 to 0.6 MiB in the courier's, with its connections.
 
 **With checkpoints** every 5 s, 256 machines of 4 ranks and the default timeout were back to full redundancy 5.4 to 9.0 s after the
 rack's loss in three runs. In a fourth, which came first, the job ended before the repair had. The disk was busy with other work, but
@@ -101,7 +101,7 @@ the cause is not known. Deleting all the stores from one disk held up the comman
   output may have been left in a directory that the console cannot see. Each daemon now says goodbye.
 - A relay stayed on after the end for any client that had lately used it. `status` sends both up and down the tree, so parent
   and child waited for each other, and an interruption took 2.5 s where it now takes 0.7.
-- With the default `--failure-timeout`, 512 busy daemons on 32 cores do lose healthy machines: 14 in one run, at a load of 4,000.
+- With the default `--failure-timeout`, 512 busy daemons on 32 cores do lose healthy machines: 15 in one run, at a load of 4,000.
   A round of checkpoints there also came to 25,000 threads, and Linux has 32,768 pids by default. Large runs on one computer
   therefore use 10 s and take no checkpoints, and say nothing about detection.
 
