@@ -125,7 +125,7 @@ impl Generator {
         let captured = regrow_snapshot::capture(staging, &options, &mut || self.daemon.pause())?;
         if let Captured::Original { len, .. } = captured {
             let capture = Capture { taken: Vec::new(), unreplayed: 0, deliveries: self.written };
-            self.daemon.tell(&Record::Captured { capture, image_len: len });
+            self.daemon.finish_capture(capture, len);
             self.daemon.tell(&Record::Resumed { after: clock() - began });
         }
         Ok(captured)

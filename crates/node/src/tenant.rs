@@ -11,10 +11,10 @@ use mio::{Registry, Token};
 use regrow_job::{Description, Pauses};
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::message::Pressure;
-use regrow_protocol::rank::Report;
+use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Destination, Life, Time};
+use regrow_protocol::{Destination, Life, Mark, Rank, Time};
 use regrow_shm::{Board, Corrupt, DaemonEnd, Record, Setup, Turn};
 use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
@@ -91,6 +91,8 @@ pub struct Tenant {
     is_exiting: bool,
     /// Between `Paused` and `Captured`. Output from then on is not part of the capture.
     is_capturing: bool,
+    /// What the rank has said so far of that capture.
+    taken: Vec<(Rank, Mark)>,
     missed: u64,
     pressure: Pressure,
 }
@@ -171,6 +173,7 @@ impl Tenant {
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,
             is_capturing: false,
+            taken: Vec::new(),
             missed: 0,
             pressure: Pressure::None,
         })
@@ -317,7 +320,10 @@ impl Tenant {
             {
                 return Err(Corrupt);
             }
-            Record::Captured { capture, image_len } => {
+            Record::Taken(few) if self.taken.len() + few.len() > self.ranks as usize => return Err(Corrupt),
+            Record::Taken(few) => self.taken.extend(few),
+            Record::Captured { unreplayed, deliveries, image_len } => {
+                let capture = Capture { taken: std::mem::take(&mut self.taken), unreplayed, deliveries };
                 (self.is_capturing, self.warming) = (false, None);
                 if let Some(inherited) = self.inherited.take() {
                     // The rank keeps the file open.

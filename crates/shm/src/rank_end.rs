@@ -16,6 +16,8 @@ use std::time::Duration;
 
 const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
 
+const SOURCES_IN_A_RECORD: usize = 16;
+
 /// How far a process had got with the rank's receipts, when it made way for another.
 #[derive(Clone, Copy, Debug)]
 pub struct Legacy {
@@ -167,7 +169,9 @@ impl RankEnd {
 
     /// Follows [`pause`](Self::pause), in the process that was captured.
     pub fn finish_capture(&mut self, capture: Capture, image_len: u64) {
-        self.tell(&Record::Captured { capture, image_len });
+        let Capture { taken, unreplayed, deliveries } = capture;
+        taken.chunks(SOURCES_IN_A_RECORD).for_each(|few| self.tell(&Record::Taken(few.to_vec())));
+        self.tell(&Record::Captured { unreplayed, deliveries, image_len });
         self.cutter = Cutter::new(self.setup.page_size);
         self.runs.fill(Run::default());
     }

@@ -1,6 +1,6 @@
 //! What goes through the outbox and the inbox.
 
-use regrow_protocol::rank::{Capture, Report};
+use regrow_protocol::rank::Report;
 use regrow_protocol::{Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -22,9 +22,10 @@ pub enum Record {
     Exiting,
     /// A capture is complete, and no thread runs. All output so far belongs to it.
     Paused,
-    /// Follows `Paused`, with nothing in between.
+    /// Follows `Paused`, with nothing but `Taken` in between. Together they are a `Capture`.
     Captured {
-        capture: Capture,
+        unreplayed: u64,
+        deliveries: u64,
         image_len: u64,
     },
     /// The rank waits for its receipts to be saved, and for a lease.
@@ -42,6 +43,8 @@ pub enum Record {
     },
     /// The receipts that follow were written in one go, from this time by [`clock`](crate::clock).
     Stamp(Duration),
+    /// How much a capture contains of the next few sources' streams. All of them might not fit in the outbox.
+    Taken(Vec<(Rank, Mark)>),
 }
 
 /// Some bytes of one page of the sender log.
