@@ -38,6 +38,7 @@ struct Totals {
 }
 
 impl Totals {
+    #[inline]
     fn of(to: Destination, stream: &Outgoing) -> Totals {
         Totals {
             backlog: stream.backlog(),
@@ -46,6 +47,7 @@ impl Totals {
         }
     }
 
+    #[inline]
     fn replace(&mut self, old: Totals, new: Totals) {
         self.backlog = self.backlog - old.backlog + new.backlog;
         self.received_backlog = self.received_backlog - old.received_backlog + new.received_backlog;
