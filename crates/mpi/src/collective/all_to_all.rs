@@ -1,7 +1,7 @@
 //! Every member has something different for every other.
 
 use super::blocks::Blocks;
-use super::relay::{LONGEST_RELAYED, Relay};
+use super::relay::{Relay, longest_relayed};
 use super::{Link, RADIX, WINDOW};
 use crate::datatype::Data;
 use crate::scratch::Scratch;
@@ -41,7 +41,7 @@ pub async fn all_to_all(link: Link<'_>, source: Source<'_>, to: &Blocks) {
     let mut expected: Vec<_> = (0..peers).map(|peer| to.of(peer).len() > 0).collect();
     if is_worth_relaying(link, to) {
         let mut relay = Relay::new(link);
-        for peer in (0..peers).filter(|&peer| (1..=LONGEST_RELAYED).contains(&len(peer))) {
+        for peer in (0..peers).filter(|&peer| (1..=longest_relayed(link)).contains(&len(peer))) {
             with_block(peer, &mut |block| relay.add(peer, block));
             unsent[peer] = false;
         }
@@ -65,7 +65,7 @@ pub async fn all_to_all(link: Link<'_>, source: Source<'_>, to: &Blocks) {
 fn is_worth_relaying(link: Link<'_>, to: &Blocks) -> bool {
     !link.is_inter()
         && match to {
-            Blocks::Even(first) => link.size() > RADIX && (1..=LONGEST_RELAYED).contains(&first.len()),
+            Blocks::Even(first) => link.size() > RADIX && (1..=longest_relayed(link)).contains(&first.len()),
             Blocks::Listed(_) => link.size() > MANY_MEMBERS,
         }
 }

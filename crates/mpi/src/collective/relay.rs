@@ -11,9 +11,13 @@
 use super::{Link, RADIX, powers_of_two_below};
 use crate::scratch::Scratch;
 
-/// Up to this, passing a block on a few times costs less than a stream, a message and a receipt of its own.
-pub const LONGEST_RELAYED: usize = 256;
 const HEADER: usize = size_of::<u32>() + size_of::<u16>();
+
+/// Up to this, passing a block on a few times costs less than a message and a receipt of its own. Among
+/// hundreds of members it also spares a stream between every two, and a connection between their machines.
+pub fn longest_relayed(link: Link<'_>) -> usize {
+    link.size().clamp(256, 1024)
+}
 
 /// The blocks that are with one member.
 pub struct Relay<'a> {
@@ -27,7 +31,7 @@ impl<'a> Relay<'a> {
     }
 
     pub fn add(&mut self, to: usize, block: &[u8]) {
-        assert!(block.len() <= LONGEST_RELAYED, "a long block goes directly");
+        assert!(block.len() <= longest_relayed(self.link), "a long block goes directly");
         let distance = (to + self.link.size() - self.link.rank()) % self.link.size();
         self.frames.extend((distance as u32).to_le_bytes());
         self.frames.extend((block.len() as u16).to_le_bytes());
@@ -38,7 +42,7 @@ impl<'a> Relay<'a> {
     pub async fn run(mut self, mut arrive: impl FnMut(usize, &[u8])) {
         let (link, rank, size) = (self.link, self.link.rank(), self.link.size());
         // No digit but zero is shared by more than half of the distances.
-        let mut room = Scratch::zeroed(size / 2 * (HEADER + LONGEST_RELAYED));
+        let mut room = Scratch::zeroed(size / 2 * (HEADER + longest_relayed(link)));
         for reach in powers_of_two_below(size).step_by(RADIX.ilog2() as usize) {
             let mut bundles: [Vec<u8>; RADIX] = Default::default();
             for (distance, frame) in frames(&self.frames) {
