@@ -9,6 +9,7 @@
 //! ```
 
 use super::{Link, RADIX, powers_of_two_below};
+use crate::scratch::Scratch;
 
 const HEADER: usize = size_of::<u32>() + size_of::<u16>();
 
@@ -40,18 +41,16 @@ impl<'a> Relay<'a> {
     /// Every member takes part. `arrive` is given each block for this one, and its sender.
     pub async fn run(mut self, mut arrive: impl FnMut(usize, &[u8])) {
         let (link, rank, size) = (self.link, self.link.rank(), self.link.size());
-        // The library's heap is part of every checkpoint, so these serve all rounds.
-        let (mut sorted, mut room) = (Vec::new(), Vec::new());
+        // No digit but zero is shared by more than half of the distances.
+        let mut room = Scratch::zeroed(size / 2 * (HEADER + longest_relayed(link)));
         for reach in powers_of_two_below(size).step_by(RADIX.ilog2() as usize) {
-            let digit = |distance| distance / reach % RADIX;
-            let bundles = sort(&self.frames, digit, &mut sorted);
-            self.frames.clear();
-            self.frames.extend_from_slice(bundles[0]);
+            let mut bundles: [Vec<u8>; RADIX] = Default::default();
+            for (distance, frame) in frames(&self.frames) {
+                bundles[distance / reach % RADIX].extend_from_slice(frame);
+            }
+            self.frames = std::mem::take(&mut bundles[0]);
             let hops = (reach..size.min(reach * RADIX)).step_by(reach);
-            hops.clone().for_each(|hop| link.send(rank + hop, bundles[digit(hop)]));
-            // No later digit is shared by more distances than 1 is.
-            let most_frames = (reach..size).step_by(reach * RADIX).map(|first| reach.min(size - first));
-            room.resize(most_frames.sum::<usize>() * (HEADER + longest_relayed(link)), 0);
+            hops.clone().for_each(|hop| link.send(rank + hop, &bundles[hop / reach]));
             for hop in hops {
                 let len = link.receive(rank + size - hop, &mut room).await;
                 self.frames.extend_from_slice(&room[..len]);
@@ -61,23 +60,6 @@ impl<'a> Relay<'a> {
             arrive((rank + size - distance) % size, &frame[HEADER..]);
         }
     }
-}
-
-/// Copies the frames of `bundle` to `sorted`, where those with each digit make a bundle.
-fn sort<'a>(bundle: &[u8], digit: impl Fn(usize) -> usize, sorted: &'a mut Vec<u8>) -> [&'a [u8]; RADIX] {
-    let mut lens = [0; RADIX];
-    frames(bundle).for_each(|(distance, frame)| lens[digit(distance)] += frame.len());
-    sorted.resize(bundle.len(), 0);
-    let mut rest = &mut sorted[..];
-    let mut unfilled = lens.map(|len| rest.split_off_mut(..len).expect("the lengths add up"));
-    for (distance, frame) in frames(bundle) {
-        unfilled[digit(distance)]
-            .split_off_mut(..frame.len())
-            .expect("it was counted")
-            .copy_from_slice(frame);
-    }
-    let mut rest = &sorted[..];
-    lens.map(|len| rest.split_off(..len).expect("the lengths add up"))
 }
 
 /// Each frame, with its distance.
