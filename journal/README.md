@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
+| [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
 | [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |

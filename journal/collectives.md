@@ -34,10 +34,10 @@ For P ranks and n bytes. The rounds and bytes are calculated.
 | Scan, Exscan | doubling; n log P | the same | |
 | Allgather(v) | Bruck's, in place; log P rounds, n bytes | the same | |
 | Gather(v), Scatter(v) | bundles along a binomial tree | directly; a gather's root hears from 16 at a time | 1 KiB a block |
-| Alltoall | Bruck's; log P messages | pairwise, 16 receives at a time | 256 B a block |
-| Alltoallv, Alltoallw | pairwise, skipping empty blocks | the same | |
+| Alltoall | Bruck's, 8 ways; log8 P rounds | pairwise, 16 receives at a time | P bytes a block, from 256 to 1,024 |
+| Alltoallv, Alltoallw | [likewise](many-peers.md), among more than 64 ranks | pairwise, skipping empty blocks | likewise, block by block |
 
-**Only the allreduce's thresholds are measured; the others are guesses.** Moving one never changes a result. These are
+**Only the thresholds of the allreduce and the all-to-all are measured; the others are guesses.** Moving one never changes a result. These are
 microseconds for one allreduce, with protection off: two runs on five real machines of 8 ranks, and the median of three in the
 desk shape.
 
@@ -67,4 +67,4 @@ blocks only leave a marker in it.
 - Between the groups of an intercommunicator, gather, scatter and allgather are linear.
 - `Comm_split` gathers 8 bytes from every rank on every rank: 32 KiB at 4,096.
 - The trees of `Bcast`, `Reduce` and `Scan` are binary. Wider ones are untried.
-- The checks have run at up to 67 ranks. Only the shape of the binomial tree is tested at 4,096.
+- The tests run at up to 67 ranks. `bench/programs/patterns.c` has checked the commonest collectives at 4,096.

@@ -18,7 +18,7 @@ than the log's budget.
 | Waste | none | a begun page for each destination |
 
 Only the second was built. Its waste is bounded by choosing the page size, from 1 to 64 KiB, so that one page for every rank
-takes at most a quarter of the budget.
+takes at most a quarter of the budget. Streams that carry little have [since](many-peers.md) come to share pages.
 
 ## What follows from it
 
