@@ -70,6 +70,13 @@ impl Process {
         files.filter_map(bytes).sum()
     }
 
+    /// Resident bytes that are in no file.
+    pub fn private_memory(self) -> u64 {
+        let status = self.read("status");
+        let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+        kib.map_or(0, |kib| kib.trim().parse::<u64>().unwrap() * 1024)
+    }
+
     /// Resident bytes, with each shared page divided among those that share it.
     pub fn memory(self) -> u64 {
         let summary = self.read("smaps_rollup");

@@ -38,6 +38,10 @@ impl Program {
         Program::compiled("bench/programs/patterns.c", args)
     }
 
+    pub fn torrent(args: &str) -> Program {
+        Program::compiled("bench/programs/torrent.c", args)
+    }
+
     pub fn coast(args: &str) -> Program {
         let path = built_once("examples/coast", |scratch| build_coast(Path::new("mpifort.mpich"), scratch));
         Program { path, args: args.into() }

@@ -123,7 +123,8 @@ impl Courier {
         loop {
             self.machine.flush(now, world!(self));
             self.peers.flush();
-            if !self.loop_back(now) {
+            let has_new_room = self.site.has_new_room(&self.peers);
+            if !self.loop_back(now) && !has_new_room {
                 break;
             }
         }

@@ -27,6 +27,10 @@ use std::time::{Duration, SystemTime};
 /// More is likely to follow a piece this long, so its receiver starts on it before the round is over.
 const LONG_PIECE: usize = 16 << 10;
 
+/// Payloads stay in the sender log while this much waits for their link. Short ones may pass, up to twice as much.
+const MOST_QUEUED: usize = 256 << 10;
+const SHORT_PAYLOAD: u64 = 4 << 10;
+
 /// Counts from the job's creation.
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -56,6 +60,8 @@ pub struct Site {
     pub time_to_saved: TimeToSaved,
     pub most_logger_bytes: u64,
     pub loopback: Loopback,
+    /// Peers whose links have had no room for a payload, since the last flush.
+    pub full_links: Vec<MachineId>,
 }
 
 /// The site with its two meshes, which are lent out separately while their frames are handled.
@@ -80,6 +86,11 @@ impl Clock {
 }
 
 impl Site {
+    /// Whether a link that had no room has some now. No event says so, if its socket took all that was queued.
+    pub fn has_new_room(&mut self, peers: &Mesh) -> bool {
+        self.full_links.drain(..).any(|peer| peers.queued(peer) < MOST_QUEUED)
+    }
+
     fn place(&self, machine: MachineId) -> Option<Place> {
         if machine == self.me {
             Some(Place::Here)
@@ -156,6 +167,13 @@ impl World for Surroundings<'_> {
             return self.site.loopback.push(message.clone(), Part::Elsewhere(body));
         }
         self.frame(to, message, |_, frame| frame.extend_from_slice(body));
+    }
+
+    fn has_room(&mut self, to: Peer, len: u64) -> bool {
+        let Peer::Machine(peer) = to else { return true };
+        let has_room = self.peers.queued(peer) < MOST_QUEUED * if len <= SHORT_PAYLOAD { 2 } else { 1 };
+        self.site.full_links.extend((!has_room).then_some(peer));
+        has_room
     }
 
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {

@@ -108,3 +108,17 @@ fn so_is_one_end_of_a_link_that_loses_only_large_packets() {
 fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
     assert_eq!(bad_links(&["m0", "m1", "m2", "m3", "m4", "m6"], "meta l4proto tcp"), [5]);
 }
+
+#[test]
+fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
+    let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5", &Program::torrent("-r 200 -s 2 -m 1"));
+    cluster.shell("tc qdisc add dev lo root tbf rate 200mbit burst 256k latency 20ms");
+    cluster.boot_all().wait_to_see("some messages to cross", |status| {
+        status.ranks.iter().map(|rank| rank.deliveries).sum::<u64>() > 30_000
+    });
+    // The receivers' windows add up to 64 MiB.
+    let memory = cluster.daemon("m0").unwrap().private_memory();
+    assert!(memory < 24 << 20, "the senders' daemon has {memory} bytes");
+    cluster.shell("tc qdisc del dev lo root");
+    cluster.finish();
+}

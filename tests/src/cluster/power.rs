@@ -80,7 +80,7 @@ impl Cluster {
         panic!("rank {rank} was never seen in its capture");
     }
 
-    pub(crate) fn daemon(&self, name: &str) -> Option<Process> {
+    pub fn daemon(&self, name: &str) -> Option<Process> {
         Process::find(self.machines[name].daemon.as_ref()?.id())
     }
 }

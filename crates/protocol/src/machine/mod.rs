@@ -130,6 +130,8 @@ pub struct Machine {
     tenants: BTreeMap<Rank, (Life, Tenant)>,
     replicas: BTreeMap<Rank, Replica>,
     rounds: Rounds,
+    /// Whether the last flush left any rank waiting for room on a link.
+    is_stalled: bool,
 }
 
 /// Borrows a machine's settings as a [`Context`], leaving its other fields free.
@@ -142,7 +144,14 @@ macro_rules! context {
 impl Machine {
     pub fn new(config: Config) -> Machine {
         let (tenants, replicas) = (BTreeMap::new(), BTreeMap::new());
-        Machine { config, roster: Arc::default(), tenants, replicas, rounds: Rounds::default() }
+        Machine {
+            config,
+            roster: Arc::default(),
+            tenants,
+            replicas,
+            rounds: Rounds::default(),
+            is_stalled: false,
+        }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -353,6 +362,11 @@ impl Machine {
 
     pub fn flush(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
+        // Whichever rank goes first takes the room on a full link, so that must not always be the same.
+        if std::mem::take(&mut self.is_stalled) {
+            let first = now.subsec_micros() as usize % self.tenants.len().max(1);
+            hosts_mut(&mut self.tenants).nth(first).into_iter().for_each(|host| host.flush(cx));
+        }
         for &mut (life, ref mut tenant) in self.tenants.values_mut() {
             if let Tenant::Recovering(recovery) = tenant
                 && cx.roster.end.is_none()
@@ -368,6 +382,7 @@ impl Machine {
             }
             if let Tenant::Hosted(host) = tenant {
                 host.flush(cx);
+                self.is_stalled |= host.is_stalled();
             }
         }
         self.advance_round(now, world);

@@ -52,6 +52,8 @@ pub struct Outgoing {
     reminder: Duration,
     /// Whether its log has it listed for reminders.
     pub is_watched: bool,
+    /// Whether its log has it waiting for room on a link.
+    pub is_stalled: bool,
 }
 
 impl Outgoing {
@@ -79,6 +81,7 @@ impl Outgoing {
             offered: None,
             reminder: FIRST_REMINDER,
             is_watched: false,
+            is_stalled: false,
         }
     }
 
@@ -216,12 +219,12 @@ impl Outgoing {
         self.offer(Pressure::None, cx);
     }
 
-    /// Transmits what has been released, as far as the receiver allows.
-    pub fn ship(&mut self, cx: &mut Context<impl World>) {
-        let Some(receiver) = self.receiver else { return };
+    /// Transmits what has been released, as far as the receiver allows. Gives the peer whose link stopped it.
+    pub fn ship(&mut self, cx: &mut Context<impl World>) -> Option<Peer> {
+        let receiver = self.receiver?;
         // A line cannot be taken back, and unlike a rank, a console can wait for the check.
         if self.to == Destination::Stdout && self.is_behind() {
-            return;
+            return None;
         }
         self.sent = self.sent.max(self.base.position);
         if self.sent < self.released.min(self.limit) {
@@ -232,6 +235,9 @@ impl Outgoing {
         }
         while self.sent < self.released.min(self.limit) {
             let end = self.released.min(self.limit).min(self.sent + cx.config.limits.piece);
+            if !cx.world.has_room(receiver, end - self.sent) {
+                return Some(receiver);
+            }
             cx.world.ship(receiver, self.from, self.to, self.sent..end);
             self.sent = end;
             self.accounted = self.accounted.max(end);
@@ -240,6 +246,7 @@ impl Outgoing {
             self.starved_at = self.limit;
             self.offer(Pressure::None, cx);
         }
+        None
     }
 
     /// Whether it waits for something from its receiver, in a log that is under this pressure.

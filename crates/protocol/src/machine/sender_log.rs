@@ -21,6 +21,8 @@ pub struct SenderLog {
     streams: BTreeMap<Destination, Outgoing>,
     /// Streams that may have something to ship.
     stirred: Vec<Destination>,
+    /// Streams that wait for room on a link, in the order of their turns.
+    stalled: BTreeMap<Peer, VecDeque<Destination>>,
     /// Streams that may need a reminder, in the order of their turns.
     watched: VecDeque<Destination>,
     totals: Totals,
@@ -61,6 +63,7 @@ impl SenderLog {
             life,
             streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(life, tail))).collect(),
             stirred: Vec::new(),
+            stalled: BTreeMap::new(),
             watched: VecDeque::new(),
             totals: Totals::default(),
             pressure: Pressure::None,
@@ -133,10 +136,36 @@ impl SenderLog {
         })
     }
 
+    pub fn is_stalled(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
     pub fn ship(&mut self, cx: &mut Context<impl World>) {
-        for to in self.stirred.drain(..) {
-            self.streams.get_mut(&to).expect("a stirred stream exists").ship(cx);
+        if self.is_stalled() {
+            self.ship_stalled(cx);
         }
+        for to in self.stirred.drain(..) {
+            let stream = self.streams.get_mut(&to).expect("a stirred stream exists");
+            if let Some(peer) = stream.ship(cx)
+                && !std::mem::replace(&mut stream.is_stalled, true)
+            {
+                self.stalled.entry(peer).or_default().push_back(to);
+            }
+        }
+    }
+
+    /// One that stalls again is stirred, and so goes to the back of whichever link it needs by then.
+    fn ship_stalled(&mut self, cx: &mut Context<impl World>) {
+        self.stalled.retain(|&peer, turns| {
+            while cx.world.has_room(peer, cx.config.limits.piece)
+                && let Some(to) = turns.pop_front()
+            {
+                let stream = self.streams.get_mut(&to).expect("a stalled stream exists");
+                stream.is_stalled = false;
+                self.stirred.extend(stream.ship(cx).map(|_| to));
+            }
+            !turns.is_empty()
+        });
     }
 
     pub fn handle_want(

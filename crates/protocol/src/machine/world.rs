@@ -18,6 +18,12 @@ pub enum Peer {
 pub trait World {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]);
 
+    /// Whether a payload of `len` bytes may be shipped now. What is shipped is a second copy until it has left,
+    /// and receipts queue behind it. After a refusal, call [`flush`](super::Machine::flush) when there is room.
+    fn has_room(&mut self, _to: Peer, _len: u64) -> bool {
+        true
+    }
+
     /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>);
 

@@ -52,6 +52,14 @@ impl World for Surroundings<'_> {
         self.env.transmit(self.here.peer(), to, message.clone(), body.to_vec());
     }
 
+    fn has_room(&mut self, _: Peer, _: u64) -> bool {
+        let is_full = self.env.network.weather.delayed > 0 && self.env.dice.one_in(8);
+        if is_full {
+            self.env.count("full links");
+        }
+        !is_full
+    }
+
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
         if self.env.checkers.is_replaced(from) && matches!(stream, Destination::Rank(_)) {
             self.env.count("payloads shipped by zombies");

@@ -180,6 +180,10 @@ impl Host {
         self.log.received_backlog()
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.log.is_stalled()
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.held.is_empty() || self.effect.is_some() || self.saving.unsaved() > 0
     }
