@@ -38,4 +38,6 @@ One file for each design decision: the problem, the options with their numbers, 
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
+| [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
+| [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |

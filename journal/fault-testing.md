@@ -50,7 +50,7 @@ That daemon still gains about 17 KiB a loss. The roster's events and lost machin
 
 An independent review pointed out that moving the stores to memory after a failed run had made the test easier. So the same 84 losses
 were run again with the stores on disk, beside `make test`, on the build of 8fdc2a6. Everything stayed level: the daemons had 54 MiB at
-loss 20 and 60 MiB at loss 84, and the stores 79 and 73 MiB. What a disk that stays saturated does to those figures has no proven bound.
+loss 20 and 60 MiB at loss 84, and the stores 79 and 73 MiB. [Log blow-up](log-blow-up.md) has what a saturated disk does to them.
 
 ### With forecasts and rounds
 
