@@ -5,7 +5,7 @@ use crate::consensus::{Consensus, RaftMessage};
 use crate::history::Batch;
 use crate::message::{Body, Peer};
 use crate::pulse::Pulse;
-use crate::rules::VoterId;
+use crate::rules::{REVIEW_EVERY, VoterId};
 use crate::{Command, electing, pace};
 use rand::seq::IndexedRandom;
 use regrow_protocol::roster::Proposal;
@@ -39,6 +39,7 @@ pub(super) struct Agenda {
     is_held: bool,
     /// The inquests have aged since the leader last looked.
     review_silence: bool,
+    review_links: bool,
     pub review_voters: bool,
     /// The latest review left something to do. Otherwise only a decision calls for another.
     is_electing: bool,
@@ -69,6 +70,7 @@ impl Control {
         agenda.age = if agenda.own.is_empty() { 0 } else { agenda.age + 1 };
         agenda.is_due |= agenda.age % pace::RETRY == pace::RETRY - 1;
         agenda.review_silence = true;
+        agenda.review_links |= self.tick.is_multiple_of(pace::ticks(&self.config, REVIEW_EVERY));
         agenda.review_voters |= agenda.is_electing;
     }
 
@@ -212,6 +214,9 @@ impl Control {
         if std::mem::take(&mut self.agenda.review_silence) {
             let verdict = self.inquests.verdict(self.ledger().suspects(), self.patience());
             commands.extend(verdict.map(Command::Silence));
+        }
+        if std::mem::take(&mut self.agenda.review_links) {
+            commands.extend(self.ledger().next_link_review().map(Command::ReviewLinks));
         }
         if self.now >= self.agenda.next_batch {
             // The set is only asked what it contains, so its random order never shows.

@@ -140,7 +140,7 @@ impl Ledger {
             Arc::make_mut(&mut self.suspects).remove(&id);
             self.leave_seat(id);
             self.births.remove(&id);
-            self.bad_links.retain(|ends| !ends.contains(&id));
+            self.links.forget(id);
             self.voters.strike(id);
             self.departed.push_back(id);
             self.degraded = self.protected;
@@ -181,7 +181,7 @@ impl Ledger {
     }
 
     fn repair_partners(&mut self) {
-        partners::repair(self.k, &self.roster, &self.suspects, &mut self.partners);
+        partners::repair(self.k, &self.roster, &self.doubted(), &mut self.partners);
     }
 
     /// Gives a new set to each rank whose last is not its incarnation's, or not its machine's.

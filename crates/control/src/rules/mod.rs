@@ -12,6 +12,7 @@ mod safety;
 mod seats;
 
 use crate::{Event, JobState, What};
+use links::Links;
 use ranks::RankNotes;
 use regrow_protocol::roster::{End, Machine, Proposal, Roster};
 use regrow_protocol::{MachineId, Rank};
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use links::REVIEW_EVERY;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list};
 pub(crate) use seats::{VoterId, Voters, voters_for};
 
@@ -44,6 +46,8 @@ pub enum Command {
         elected: Vec<VoterId>,
         learners: Vec<VoterId>,
     },
+    /// Time has passed, while links are bad. Reviews are numbered.
+    ReviewLinks(u64),
 }
 
 /// One founder's part in the start.
@@ -96,8 +100,7 @@ pub struct Ledger {
     departed: VecDeque<MachineId>,
     /// When each live machine was born. For a founder, the job's start stands in.
     births: BTreeMap<MachineId, u64>,
-    /// Links between live machines that have been reported bad. They may have mended since.
-    bad_links: BTreeSet<[MachineId; 2]>,
+    links: Links,
     notes: BTreeMap<Rank, RankNotes>,
     events: Arc<Vec<Event>>,
     /// The time of the command being applied.
@@ -120,7 +123,7 @@ impl Ledger {
             degraded: false,
             departed: VecDeque::new(),
             births: BTreeMap::new(),
-            bad_links: BTreeSet::new(),
+            links: Links::default(),
             notes: BTreeMap::new(),
             events: Arc::default(),
             unix_ms: 0,
@@ -140,6 +143,7 @@ impl Ledger {
                 Command::Join { id, machine, born } => self.join(*id, machine, *born),
                 Command::Silence(silence) => self.judge(silence),
                 Command::Propose(proposal) => self.grant(proposal),
+                Command::ReviewLinks(_) => self.links.review(),
                 Command::Voters { elected, learners } => {
                     self.voters.elected.clone_from(elected);
                     self.voters.learners.clone_from(learners);
@@ -165,6 +169,7 @@ impl Ledger {
             }
             Command::Silence(silence) => !self.is_news(silence),
             Command::Propose(proposal) => !self.is_open(proposal),
+            Command::ReviewLinks(number) => Some(*number) != self.next_link_review(),
             Command::Voters { elected, learners } => self.voters.are(elected, learners),
         }
     }

@@ -41,9 +41,9 @@ pub(super) fn found(k: usize, line: &[MachineId]) -> Sets {
 }
 
 /// Gives every live machine a set of live machines that is as large, and as spread, as the racks allow.
-pub(super) fn repair(k: usize, roster: &Roster, suspects: &BTreeSet<MachineId>, sets: &mut Sets) {
+pub(super) fn repair(k: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &mut Sets) {
     sets.retain(|&owner, _| !roster.is_lost(owner));
-    let mut pool = Pool::new(k, roster, suspects, sets);
+    let mut pool = Pool::new(k, roster, doubted, sets);
     for owner in 0..pool.machines.len() {
         let id = pool.machines[owner].id;
         let old = sets.get(&id).map_or(&[][..], |set| set);
@@ -68,13 +68,13 @@ struct Pool {
 struct Candidate {
     id: MachineId,
     rack: usize,
-    suspect: bool,
+    doubted: bool,
     /// How many sets name it.
     load: usize,
 }
 
 impl Pool {
-    fn new(k: usize, roster: &Roster, suspects: &BTreeSet<MachineId>, sets: &Sets) -> Pool {
+    fn new(k: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &Sets) -> Pool {
         let mut numbers = BTreeMap::new();
         let mut sizes = Vec::new();
         let mut machines = Vec::new();
@@ -82,7 +82,7 @@ impl Pool {
             let rack = *numbers.entry(&machine.rack).or_insert(sizes.len());
             sizes.resize(numbers.len(), 0);
             sizes[rack] += 1;
-            machines.push(Candidate { id, rack, suspect: suspects.contains(&id), load: 0 });
+            machines.push(Candidate { id, rack, doubted: doubted.contains(&id), load: 0 });
         }
         // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
         let rack_limit = if sizes.len() >= 3 && k > 1 { k - 1 } else { usize::MAX };
@@ -119,9 +119,9 @@ impl Pool {
             let wants_new_rack = set.len() < self.k;
             let rate = |machine: usize| {
                 let mates = self.rack_mates(&set, machine);
-                let Candidate { suspect, load, .. } = self.machines[machine];
+                let Candidate { doubted, load, .. } = self.machines[machine];
                 let old_place = kept.iter().position(|&member| member == machine).unwrap_or(usize::MAX);
-                let cost = (wants_new_rack && mates > 0, old_place, suspect, load, mates);
+                let cost = (wants_new_rack && mates > 0, old_place, doubted, load, mates);
                 (mates < self.rack_limit && !set.contains(&machine)).then_some((cost, machine))
             };
             let best =

@@ -13,7 +13,7 @@ pub(super) struct Loads<'a> {
 struct Host<'a> {
     id: MachineId,
     machine: &'a Machine,
-    suspect: bool,
+    doubted: bool,
     ranks: usize,
 }
 
@@ -22,10 +22,11 @@ impl<'a> Loads<'a> {
     pub fn new(ledger: &'a Ledger, homes: impl Iterator<Item = MachineId>) -> Loads<'a> {
         let mut counts = BTreeMap::new();
         homes.for_each(|home| *counts.entry(home).or_insert(0) += 1);
+        let doubted = ledger.doubted();
         let host = |&id| Host {
             id,
             machine: &ledger.roster.machines[&id],
-            suspect: ledger.suspects.contains(&id),
+            doubted: doubted.contains(&id),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };
         Loads { hosts: ledger.seats.iter().map(host).collect() }
@@ -43,7 +44,7 @@ impl<'a> Loads<'a> {
         let mut homes = Vec::with_capacity(count);
         while homes.len() < count {
             let fitting = self.hosts.iter_mut().filter(|host| fits(host.id, host.machine));
-            let host = fitting.min_by_key(|host| (host.suspect, host.ranks, !holders.contains(&host.id)))?;
+            let host = fitting.min_by_key(|host| (host.doubted, host.ranks, !holders.contains(&host.id)))?;
             let taken = if host.ranks == 0 { count - homes.len() } else { 1 };
             host.ranks += taken;
             homes.extend(std::iter::repeat_n(host.id, taken));

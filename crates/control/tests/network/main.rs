@@ -7,6 +7,7 @@ mod cluster;
 mod ending;
 mod failures;
 mod founding;
+mod links;
 mod random;
 mod scale;
 
