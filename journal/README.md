@@ -21,6 +21,9 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
 | [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
+| [Cold paths](cold-paths.md) | fixed neighbours, whose word a verdict needs; many bad links cost few machines |
+| [The roster's size](roster-size.md) | runs of ranks, shared between copies; trees that a loss barely moves |
+| [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
 | [Replay](replay.md) | a lost machine's ranks replay together on one spare; where a stall goes |
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |

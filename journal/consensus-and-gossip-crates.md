@@ -39,9 +39,8 @@ sender's latest index, so one that missed a push notices at the next heartbeat o
 Messages of up to 1,200 bytes, Raft's included, are datagrams. So consensus does not wait out TCP's back-off
 after a cut heals, and connections are few: at most 19 on any machine, at both 512 and 1,000 (simulated).
 
-The price is that each machine copies the roster and recomputes `can_lose` for each decision, which grows
-with the job. Those lead the profile of the simulated run. The leader therefore spaces its batches by 20 us a
-machine. At 10,000 machines the roster would need to be a persistent structure.
+The price is that each machine keeps the whole roster, and recomputes `can_lose` for each decision. The leader therefore spaces its
+batches. [The roster's size](roster-size.md) has the figures.
 
 ## A wrong guess
 

@@ -3,6 +3,9 @@
 **Problem.** A silent machine must be replaced within 5 s at 512 machines, and a busy one never. `lost` is
 final, so a wrong verdict costs a machine, and several could cost the job.
 
+This is the first design, with its figures. At size, [cold paths](cold-paths.md) changed who is pinged, when a watcher reports, and
+what a verdict takes.
+
 ## Design
 
 1. **Anybody suspects**: SWIM's random probes, heartbeats to the next two machines by id, and hints of broken

@@ -102,8 +102,7 @@ busiest machine sent 1,492 bytes while a commit spread to 128 machines, and 1,49
 
     MACHINES=1000 cargo test -p regrow-control --test network scale -- --nocapture
 
-Two things do grow with the job, once a round, and have not been measured. Each daemon copies its roster, and the five that the console
-watches send it their view.
+What a commit costs each daemon is in [the roster's size](roster-size.md).
 
 ## How it was checked
 

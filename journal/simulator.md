@@ -8,6 +8,7 @@ on simulated time, with the real `Engine`, `Machine` and `Ledger`. A seed decide
     cargo run --release -p regrow-sim -- --seed 2975 --trace
     cargo run --release -p regrow-sim -- --forecasts           # short runs that live by their forecasts
     cargo run --release -p regrow-sim -- --bug skip-seal       # watch a checker fire
+    cargo run --release -p regrow-sim -- scale                 # 512 machines lose a rack: see rack-loss.md
 
 100,000 seeds took 40.5 s on 10 threads of a busy machine: 1.25 billion events, and 136 simulated hours.
 
