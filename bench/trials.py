@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 SIZES = (8, 32, 128)
 PATTERNS = {
     "inward": "-d 500 named:8:10 any:8:10 named:65536 any:65536 gather:512 gatherv:16384 ring:8:100",
-    "print": "print:80:10 print:8192:2",
+    "print": "print:80:10 print:8192:2 ring:8:50",
     "collectives": "others:64 alltoall:8 ring:8:100",
     "alltoall": "alltoallv:64 alltoall:1024 ring:8:200",
     "byhand": "byhand:64 ring:8:200",
@@ -52,7 +52,8 @@ def catalogue(options):
         paced = halo("paced", 100, steps["paced"])
         trials[f"paced-{size}"] = Trial(paced, size=size, sequential=[*paced[1:], "-c", "8"])
         for protection in ("on", "off"):
-            named = halo("halo", 40000, steps["named"])
+            # Eight machines take twice the steps in the same time, and are to have as many checkpoints.
+            named = halo("halo", 40000, steps["named"] * (2 if size == 8 else 1))
             trials[f"named-{size}-{protection}"] = Trial(named, ["--protection", protection], size)
     for trial in trials.values():
         trial.flags += options.flags.split()
