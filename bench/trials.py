@@ -52,8 +52,8 @@ def catalogue(options):
         paced = halo("paced", 100, steps["paced"])
         trials[f"paced-{size}"] = Trial(paced, size=size, sequential=[*paced[1:], "-c", "8"])
         for protection in ("on", "off"):
-            # Eight machines take twice the steps in the same time, and are to have as many checkpoints.
-            named = halo("halo", 40000, steps["named"] * (2 if size == 8 else 1))
+            # Eight machines take four times the steps in the same time, and are to have as many checkpoints.
+            named = halo("halo", 40000, steps["named"] * (4 if size == 8 else 1))
             trials[f"named-{size}-{protection}"] = Trial(named, ["--protection", protection], size)
     for trial in trials.values():
         trial.flags += options.flags.split()
