@@ -12,7 +12,7 @@ use regrow_job::{Description, Pauses};
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::{Capture, Report};
-use regrow_protocol::receipt::Receipt;
+use regrow_protocol::receipt::{Deliveries, Receipt};
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, Life, Mark, Rank, Time};
 use regrow_shm::{Board, Corrupt, DaemonEnd, Record, Setup, Turn};
@@ -266,7 +266,7 @@ impl Tenant {
         let missed = if with_output { self.link.missed() } else { self.missed };
         let mut is_paused = false;
         self.link.look();
-        while let Some(record) = self.link.next_record()? {
+        while let Some(record) = self.next_record(news)? {
             is_paused |= record == Record::Paused;
             self.handle(record, news, registry)?;
         }
@@ -283,6 +283,17 @@ impl Tenant {
             news.events.push(RankEvent::Appended { to, len: bytes.len() as u64 });
         }
         Ok(())
+    }
+
+    /// Deliveries on the way to it become one event.
+    fn next_record(&mut self, news: &mut News) -> Result<Option<Record>, Corrupt> {
+        let mut deliveries = Deliveries::default();
+        let record = self.link.next_record(&mut deliveries);
+        if deliveries.count() > 0 {
+            self.unsaved.add(deliveries.count());
+            news.events.push(RankEvent::Deliveries(deliveries));
+        }
+        record
     }
 
     fn record_misses(&mut self, through: u64, news: &mut News) {
@@ -308,7 +319,7 @@ impl Tenant {
             }
             Record::Report(report) => {
                 if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
-                    self.unsaved.add();
+                    self.unsaved.add(1);
                 }
                 news.events.push(RankEvent::Report(report));
             }

@@ -38,13 +38,13 @@ impl Unsaved {
         self.stamp = written;
     }
 
-    pub fn add(&mut self) {
+    pub fn add(&mut self, count: u64) {
         let is_full = self.groups.len() >= MOST_GROUPS;
         match self.groups.back_mut() {
             Some(last) if is_full || last.end.is_none() && last.written == self.stamp => {
-                (last.count, last.end) = (last.count + 1, None);
+                (last.count, last.end) = (last.count + count, None);
             }
-            _ => self.groups.push_back(Group { written: self.stamp, count: 1, end: None }),
+            _ => self.groups.push_back(Group { written: self.stamp, count, end: None }),
         }
     }
 
@@ -81,11 +81,11 @@ mod tests {
         let (mut unsaved, mut times, us) =
             (Unsaved::default(), TimeToSaved::default(), Duration::from_micros);
         unsaved.stamp(us(100));
-        unsaved.add();
-        unsaved.add();
+        unsaved.add(1);
+        unsaved.add(1);
         unsaved.settle(20, 0, us(101), &mut times);
         unsaved.stamp(us(105));
-        unsaved.add();
+        unsaved.add(1);
         unsaved.settle(30, 19, us(106), &mut times);
         assert_eq!(times.delays(), Delays::default());
         unsaved.settle(30, 20, us(110), &mut times);

@@ -46,6 +46,38 @@ pub enum Receipt {
     Forecast(Forecast),
 }
 
+/// The receipts of some deliveries in a row, left as their rank encoded them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Deliveries {
+    encoded: Vec<u8>,
+    count: u64,
+}
+
+impl Deliveries {
+    /// Adds one, and says whether `encoded` was one. It is the copy that is checked, which the rank cannot change.
+    #[inline]
+    pub fn push(&mut self, encoded: &[u8]) -> bool {
+        let start = self.encoded.len();
+        self.encoded.extend_from_slice(encoded);
+        let is_delivery =
+            matches!(Receipt::decode(&self.encoded[start..]), Some((Receipt::Delivery { .. }, [])));
+        if is_delivery {
+            self.count += 1;
+        } else {
+            self.encoded.truncate(start);
+        }
+        is_delivery
+    }
+
+    pub fn encoded(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+}
+
 /// How many sends a rank has begun, and a digest of their destinations and envelopes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tally {

@@ -1,8 +1,9 @@
 //! The daemon's end of the link to one rank.
 
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
-use crate::record::{Record, Span, piece_label};
+use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
+use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
 use std::fs::File;
@@ -93,8 +94,20 @@ impl DaemonEnd {
         self.outbox.refresh()
     }
 
-    pub fn next_record(&mut self) -> Result<Option<Record>, Corrupt> {
-        self.outbox.pop_seen(|bytes| postcard::from_bytes(bytes).map_err(|_| Corrupt))?.transpose()
+    /// The next record that is not a delivery's receipt. Those on the way to it go into `deliveries`.
+    pub fn next_record(&mut self, deliveries: &mut Deliveries) -> Result<Option<Record>, Corrupt> {
+        loop {
+            let mut record = None;
+            let is_valid = self.outbox.pop_seen(|bytes| match delivery_in(bytes) {
+                Some(encoded) => deliveries.push(encoded),
+                None => postcard::from_bytes(bytes).map(|other| record = Some(other)).is_ok(),
+            })?;
+            match is_valid {
+                Some(false) => return Err(Corrupt),
+                Some(true) if record.is_none() => {}
+                _ => return Ok(record),
+            }
+        }
     }
 
     /// Puts a piece of a stream in the inbox, if there is room. If not, the rank rings when it makes some.

@@ -35,7 +35,7 @@ pub fn link(bytes: &[u8]) {
     overwrite(records, OUTBOX_START);
 
     daemon.look();
-    while let Ok(Some(_)) = daemon.next_record() {}
+    while let Ok(Some(_)) = daemon.next_record(&mut Default::default()) {}
     daemon.deliver(0, records, Mark::START);
     daemon.inbox_has_emptied();
     daemon.give_page(0);

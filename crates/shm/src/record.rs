@@ -47,6 +47,14 @@ pub enum Record {
     Taken(Vec<(Rank, Mark)>),
 }
 
+/// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.
+const DELIVERY: [u8; 3] = [1, 0, 0];
+
+/// The encoded receipt in a record, if that claims to be a delivery's.
+pub(crate) fn delivery_in(record: &[u8]) -> Option<&[u8]> {
+    record.starts_with(&DELIVERY).then(|| &record[DELIVERY.len() - 1..])
+}
+
 /// Some bytes of one page of the sender log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
@@ -64,4 +72,20 @@ pub(crate) fn split_piece(record: &[u8]) -> Option<(Rank, &[u8], Mark)> {
     let (label, bytes) = record.split_first_chunk()?;
     let label = u128::from_le_bytes(*label);
     Some((label as u32, bytes, Mark { digest: (label >> 32) as u32, position: (label >> 64) as u64 }))
+}
+
+#[cfg(all(test, not(loom)))]
+mod tests {
+    use super::*;
+    use regrow_protocol::receipt::Receipt;
+
+    #[test]
+    fn only_a_delivery_is_found_in_its_record_and_as_loggers_keep_it() {
+        let record = |receipt| postcard::to_stdvec(&Record::Report(Report::Receipt(receipt))).unwrap();
+        let (delivery, mut encoded) =
+            (Receipt::Delivery { source: 7, sequence: 1 << 40, receive: 9 }, vec![]);
+        delivery.encode(&mut encoded);
+        assert_eq!(delivery_in(&record(delivery)), Some(&encoded[..]));
+        assert_eq!(delivery_in(&record(Receipt::Missed { through: 0 })), None);
+    }
 }

@@ -24,6 +24,7 @@ pub use world::{Config, Limits, Peer, World};
 
 use crate::message::{Message, Pressure};
 use crate::rank::{Capture, Report};
+use crate::receipt::Deliveries;
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
 use host::Host;
@@ -46,6 +47,8 @@ pub const LEASE: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RankEvent {
     Report(Report),
+    /// The same as a report of each, and cheaper.
+    Deliveries(Deliveries),
     /// This many bytes were added to a stream of its sender log.
     Appended {
         to: Destination,
@@ -323,6 +326,7 @@ impl Machine {
         let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&rank) else { return };
         match event {
             RankEvent::Report(report) => host.handle_report(report, cx),
+            RankEvent::Deliveries(deliveries) => host.handle_deliveries(&deliveries, cx),
             RankEvent::Appended { to, len } => host.handle_append(to, len, cx),
             RankEvent::Effect => host.handle_effect(),
             RankEvent::Captured { capture, image_len } => host.handle_capture(capture, image_len, cx),

@@ -7,7 +7,7 @@ use super::storing::DurableCheckpoint;
 use super::tape::Tape;
 use super::{Context, Peer, World};
 use crate::message::{Message, ReceiptSpan, Writer};
-use crate::receipt::Receipt;
+use crate::receipt::{Deliveries, Receipt};
 use crate::roster::ReplicaSet;
 use crate::{Life, MachineId, Time};
 use std::collections::VecDeque;
@@ -119,6 +119,11 @@ impl Saving {
         } else if let Receipt::Forecast(_) = receipt {
             self.forecasts.push_back(self.end());
         }
+    }
+
+    pub fn append_deliveries(&mut self, deliveries: &Deliveries) {
+        self.tape.append(deliveries.encoded());
+        self.need_all();
     }
 
     pub fn needed(&self) -> u64 {

@@ -54,7 +54,7 @@ fn await_news(daemon: &mut DaemonEnd, has_news: fn(&mut DaemonEnd) -> bool) {
 
 fn await_record(daemon: &mut DaemonEnd) -> Record {
     await_news(daemon, DaemonEnd::look);
-    daemon.next_record().unwrap().unwrap()
+    daemon.next_record(&mut Default::default()).unwrap().unwrap()
 }
 
 fn deliver(daemon: &mut DaemonEnd, piece: &[u8]) {

@@ -13,7 +13,7 @@ use crate::{Bug, Moment};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
-use regrow_protocol::receipt::{Call, Receipt};
+use regrow_protocol::receipt::{Call, Deliveries, Receipt};
 use regrow_protocol::{Destination, Life};
 
 pub struct Relay {
@@ -121,7 +121,15 @@ impl Daemon {
     fn pass(&mut self, life: Life, mut event: RankEvent, env: &mut Env) {
         trace!(env, "{:?} <- {life:?} {event:?}", self.here.id);
         match event {
-            RankEvent::Report(Report::Receipt(ref receipt)) => env.observe(Fact::Receipt { life, receipt }),
+            RankEvent::Report(Report::Receipt(ref receipt)) => {
+                env.observe(Fact::Receipt { life, receipt });
+                // As in the real daemon.
+                let (mut encoded, mut deliveries) = (Vec::new(), Deliveries::default());
+                receipt.encode(&mut encoded);
+                if deliveries.push(&encoded) {
+                    event = RankEvent::Deliveries(deliveries);
+                }
+            }
             RankEvent::Report(Report::Throttle(_)) => env.count("throttles"),
             RankEvent::Report(Report::Foreseen { ref mut forecasts, .. }) if env.has(Bug::IgnoreForeseen) => {
                 *forecasts = 0;

@@ -15,7 +15,7 @@ use super::storing::Storing;
 use super::{Context, Exit, Limits, Peer, RankStatus, World};
 use crate::message::{Message, Pressure};
 use crate::rank::Report;
-use crate::receipt::Receipt;
+use crate::receipt::{Deliveries, Receipt};
 use crate::roster::Proposal;
 use crate::{Basis, CheckpointId, Destination, Life, Mark, ORIGIN, Time};
 use checkpoints::Schedule;
@@ -281,6 +281,13 @@ impl Host {
             Report::CaughtUp => self.caught_up(cx),
             Report::NewGround => self.on_new_ground = true,
         }
+    }
+
+    pub fn handle_deliveries(&mut self, deliveries: &Deliveries, cx: &mut Context<impl World>) {
+        if cx.config.protected {
+            self.saving.append_deliveries(deliveries);
+        }
+        self.count_deliveries(deliveries.count(), cx);
     }
 
     pub fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
