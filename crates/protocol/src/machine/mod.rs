@@ -396,6 +396,7 @@ impl Machine {
     pub fn tick(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
+        self.replicas.values_mut().for_each(Replica::tick);
         self.rounds.remind(cx);
         self.advance_round(now, world);
     }

@@ -113,6 +113,10 @@ impl Replica {
         }
     }
 
+    pub fn tick(&mut self) {
+        self.logs.values_mut().for_each(|log| log.tape.tick());
+    }
+
     pub fn logger_bytes(&self) -> u64 {
         self.logs.values().map(|log| log.tape.size()).sum()
     }

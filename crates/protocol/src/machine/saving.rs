@@ -153,6 +153,10 @@ impl Saving {
         }
     }
 
+    pub fn tick(&mut self) {
+        self.tape.tick();
+    }
+
     /// From now on only this set's acknowledgements count. What is saved stays saved.
     pub fn move_to(&mut self, set: &ReplicaSet) {
         self.writer.set = set.version;

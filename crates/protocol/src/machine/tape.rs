@@ -1,12 +1,15 @@
 //! A rank's encoded receipts between two positions, as its own machine and each logger keep them.
 //!
 //! They reach tens of MiB for each of dozens of ranks. One buffer for each would stop the daemon to be copied
-//! whenever it doubled, and would never give memory back. So they lie in segments, which trimming frees.
+//! whenever it doubled, and would never give memory back. So they lie in segments. Those that are trimmed are
+//! used again, since all tapes are trimmed at once, and to free that much would stop the daemon too.
 
 use std::collections::VecDeque;
 
 /// Segments end at multiples of this, so equal contents are laid out alike.
 const SEGMENT: u64 = 256 << 10;
+/// A tape that has needed no spent segment for this many ticks frees one in each.
+const PATIENCE: u32 = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tape {
@@ -14,11 +17,14 @@ pub struct Tape {
     end: u64,
     /// None is empty.
     segments: VecDeque<Vec<u8>>,
+    /// Empty ones of full size, and the ticks since one was last needed.
+    spent: Vec<Vec<u8>>,
+    idle: u32,
 }
 
 impl Tape {
     pub fn starting_at(base: u64) -> Tape {
-        Tape { base, end: base, segments: VecDeque::new() }
+        Tape { base, end: base, segments: VecDeque::new(), spent: Vec::new(), idle: 0 }
     }
 
     pub fn base(&self) -> u64 {
@@ -39,7 +45,9 @@ impl Tape {
             if room == SEGMENT || self.segments.is_empty() {
                 // Most ranks write few receipts, and never need a whole segment.
                 let capacity = if self.size() >= SEGMENT / 2 { SEGMENT } else { 0 };
-                self.segments.push_back(Vec::with_capacity(capacity as usize));
+                self.segments
+                    .push_back(self.spent.pop().unwrap_or_else(|| Vec::with_capacity(capacity as usize)));
+                self.idle = 0;
             }
             let (now, later) = bytes.split_at(bytes.len().min(room as usize));
             self.segments.back_mut().expect("there is one").extend_from_slice(now);
@@ -54,10 +62,19 @@ impl Tape {
         {
             let covered = (position - self.base).min(first.len() as u64);
             first.drain(..covered as usize);
-            self.segments.pop_front_if(|first| first.is_empty());
+            let spent = self.segments.pop_front_if(|first| first.is_empty());
+            self.spent.extend(spent.filter(|spent| spent.capacity() as u64 >= SEGMENT));
             self.base += covered;
         }
         (self.base, self.end) = (self.base.max(position), self.end.max(position));
+    }
+
+    pub fn tick(&mut self) {
+        if self.idle < PATIENCE {
+            self.idle += u32::from(!self.spent.is_empty());
+        } else {
+            self.spent.pop();
+        }
     }
 
     /// Up to `most` bytes from `at`. They are none only if the tape has none there.
@@ -75,6 +92,16 @@ impl Tape {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    #[test]
+    fn a_tape_that_falls_idle_gives_its_memory_back() {
+        let mut tape = Tape::starting_at(0);
+        tape.append(&vec![1; 4 * SEGMENT as usize]);
+        tape.trim(tape.end());
+        assert_eq!(tape.spent.len(), 4);
+        (0..PATIENCE + 4).for_each(|_| tape.tick());
+        assert!(tape.spent.is_empty());
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(32))]
@@ -95,7 +122,7 @@ mod tests {
                 }
                 let mut alike = Tape::starting_at(base);
                 alike.append(&bytes(base, end));
-                prop_assert!(read == bytes(base, end) && tape == alike);
+                prop_assert!(read == bytes(base, end) && tape.segments == alike.segments);
             }
         }
     }

@@ -370,6 +370,7 @@ impl Host {
             self.inquest.tick(|source| self.incoming.received_from(source).position, cx);
         }
         self.log.remind(cx);
+        self.saving.tick();
         self.incoming.tick(cx);
         self.tick_checkpoints(cx);
     }
