@@ -147,6 +147,15 @@ fn a_lost_machines_ranks_move_to_a_spare_and_nobody_else_restarts() {
 }
 
 #[test]
+fn a_machine_that_has_returned_is_the_last_spare_to_be_used() {
+    let mut job = Job::on(10);
+    job.join(10, machine(10, 0)).silence([1]).repair();
+    job.join(11, machine(1, 0)).join(12, machine(12, 0));
+    assert_eq!(job.silence([2]).repair().rank(4).machine, MachineId(12));
+    assert_eq!(job.silence([3]).repair().rank(6).machine, MachineId(11));
+}
+
+#[test]
 fn without_a_spare_ranks_are_packed_evenly_until_k_machines_are_left() {
     let mut job = Job::on(6);
     assert_eq!(job.silence([0]).repair().can_lose(), 2);

@@ -3,7 +3,7 @@
 use super::Ledger;
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Machine;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How many ranks each live machine has, including those placed so far.
 pub(super) struct Loads<'a> {
@@ -14,6 +14,8 @@ struct Host<'a> {
     id: MachineId,
     machine: &'a Machine,
     doubted: bool,
+    /// It has been lost under this name before, and what failed once often fails again.
+    has_returned: bool,
     ranks: usize,
 }
 
@@ -23,10 +25,13 @@ impl<'a> Loads<'a> {
         let mut counts = BTreeMap::new();
         homes.for_each(|home| *counts.entry(home).or_insert(0) += 1);
         let doubted = ledger.doubted();
+        let lost = ledger.roster.machines.values().filter(|machine| machine.lost);
+        let lost: BTreeSet<&str> = lost.map(|machine| machine.name.as_str()).collect();
         let host = |&id| Host {
             id,
             machine: &ledger.roster.machines[&id],
             doubted: doubted.contains(&id),
+            has_returned: lost.contains(ledger.roster.name(id)),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };
         Loads { hosts: ledger.seats.iter().map(host).collect() }
@@ -34,7 +39,8 @@ impl<'a> Loads<'a> {
 
     /// Homes for `count` neighbouring ranks: one spare for them all, or else the least loaded machines.
     ///
-    /// Among equals it takes `holders`, which have the ranks' checkpoints on their own disks.
+    /// Among equals it takes one that has never failed, and then `holders`, which have the ranks'
+    /// checkpoints on their own disks.
     pub fn place(
         &mut self,
         count: usize,
@@ -44,7 +50,9 @@ impl<'a> Loads<'a> {
         let mut homes = Vec::with_capacity(count);
         while homes.len() < count {
             let fitting = self.hosts.iter_mut().filter(|host| fits(host.id, host.machine));
-            let host = fitting.min_by_key(|host| (host.doubted, host.ranks, !holders.contains(&host.id)))?;
+            let host = fitting.min_by_key(|host| {
+                (host.doubted, host.ranks, host.has_returned, !holders.contains(&host.id))
+            })?;
             let taken = if host.ranks == 0 { count - homes.len() } else { 1 };
             host.ranks += taken;
             homes.extend(std::iter::repeat_n(host.id, taken));
