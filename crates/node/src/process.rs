@@ -54,8 +54,14 @@ impl Launcher {
         let executable = std::env::current_exe()?;
         let lib = executable.ancestors().nth(2).ok_or(io::ErrorKind::NotFound)?.join("lib");
         let descriptors = rustix::process::getrlimit(Resource::Nofile);
+        if let Some(most) = descriptors.maximum.filter(|&most| most < fd::LEAST_LIMIT) {
+            let least = fd::LEAST_LIMIT;
+            let advice = format!("it may open only {most} files. Raise `ulimit -Hn` to {least} or more");
+            return Err(io::Error::other(advice));
+        }
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: descriptors.maximum, ..descriptors })?;
-        Ok(Launcher { executable, lib, descriptors })
+        let current = descriptors.current.map(|current| current.max(fd::LEAST_LIMIT));
+        Ok(Launcher { executable, lib, descriptors: Rlimit { current, ..descriptors } })
     }
 
     /// Every event of the process is reported under `token`.

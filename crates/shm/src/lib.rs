@@ -49,6 +49,8 @@ pub mod fd {
     pub const CHECKPOINT: RawFd = 1007;
     /// Where a process of the script that started the rank leaves its own image.
     pub const IMAGE: RawFd = 1008;
+    /// A lower limit on open files would leave no room for these.
+    pub const LEAST_LIMIT: u64 = 1024;
 }
 
 /// The machine's own clock, which goes on while it is suspended. Both ends measure leases by it.

@@ -52,6 +52,12 @@ fn machines_that_cannot_hold_the_job() {
 }
 
 #[test]
+fn too_few_descriptors() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("ulimit -n 512; bin/regrow run -- true 2>said || test $? = 2; grep -q 'ulimit -Hn' said");
+}
+
+#[test]
 fn too_little_log_memory() {
     let sandbox = Sandbox::new();
     assert_refused(&sandbox, "regrow run --log-memory 512KiB -- true", "1024KiB");
