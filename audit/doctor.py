@@ -34,6 +34,23 @@ def alter_payload(record):
     events[places[0]] = events[places[0]]._replace(args=(*args[:3], "bad", *args[4:]))
 
 
+def match_wrongly(record):
+    events, places = receives(record)
+    events[places[0] - 1] = events[places[0] - 1]._replace(kind="asked", args=("5", "any"))
+
+
+def overtake(record):
+    swap_messages(record)
+    events, places = receives(record)
+    for place in places[:2]:
+        events[place - 1] = events[place - 1]._replace(kind="asked", args=("any", "any"))
+
+
+def alter_block(record):
+    for rank, (life,) in record.incarnations.items():
+        life.events[1] = life.events[1]._replace(kind="blocks", args=("1", "alltoall", "8", "a", "a" if rank else "b"))
+
+
 def restart(record, change=""):
     life = record.incarnations[1][0]
     first, *rest = life.events[len(life.events) // 2:]
@@ -65,17 +82,25 @@ def lose_line(record):
     record.stdout = record.stdout.split("\n", 1)[1]
 
 
+def cut_line_short(record):
+    record.stdout += "long 0 199 a a\n"
+
+
 FORGERIES = [
     (lose_message, 1, "was lost"),
     (repeat_message, 1, "duplicate"),
     (swap_messages, 1, "out of order"),
     (alter_payload, 1, "not what was sent"),
+    (match_wrongly, 1, "does not fit"),
+    (overtake, 1, "was overtaken"),
+    (alter_block, 1, "not those that went in"),
     (choose_differently, 2, "did not repeat"),
     (change_result, 3, "other bits"),
     (restart, 4, "was restarted"),
     (roll_back, 4, "went from event"),
     (repeat_line, 5, "repeated"),
     (lose_line, 5, "missing"),
+    (cut_line_short, 5, "no rank printed"),
 ]
 
 # What each shows for the nth tick.

@@ -94,9 +94,12 @@ class Job:
 
         return self.until("`regrow status` answers", ask)
 
-    def restorations(self):
+    def events(self, kind):
         answer = subprocess.run([self.regrow, "events", self.directory, "--json"], capture_output=True)
-        return [event for event in json.loads(answer.stdout) if event["kind"] == "rank_restored"]
+        return [event for event in json.loads(answer.stdout) if event["kind"] == kind]
+
+    def restorations(self):
+        return self.events("rank_restored")
 
     def machine(self, name):
         return [machine for machine in self.status()["machines"] if machine["name"] == name][-1]
@@ -126,6 +129,9 @@ class Job:
 
     def step(self):
         return max((int(arguments[0]) for arguments in self.recorded(0, "step")), default=0)
+
+    def ranks(self):
+        return len({path.name.split(".")[0] for path in self.folder.glob("*.record")})
 
     def advance(self, steps=20):
         """Steps are collective, so a few new ones prove that every rank has caught up."""
@@ -161,8 +167,9 @@ class Job:
 
     def resume(self, *names):
         self.note(f"resumed {names}")
+        mine = set(descendants(os.getpid()))
         for name in names:
-            send(self.paused.pop(name), signal.SIGCONT)
+            send([pid for pid in self.paused.pop(name) if pid in mine], signal.SIGCONT)
 
     def silence(self, *names, status=None):
         """A pause after which the machines' ranks may rightly be restarted."""

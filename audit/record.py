@@ -10,6 +10,7 @@ Each checker yields one sentence for each violation, and raises Unchecked if it 
 """
 
 from collections import Counter, defaultdict, namedtuple
+from itertools import chain
 from pathlib import Path
 
 Event = namedtuple("Event", "number before after kind args")
@@ -138,12 +139,46 @@ def messages(record):
                 yield f"message {sequence} with tag {tag} from rank {source} to rank {to} was lost"
 
 
+def matching(record):
+    """Receives are recorded in the order of their posting, and each takes the first message that fits it."""
+    for rank, history in record.history.items():
+        passed = {}
+        for asked in history.values():
+            event = history.get(asked.number + 1)
+            if asked.kind != "asked" or not event:
+                continue
+            (source, tag), sent_at = event.args[:2], int(event.args[4])
+            name = f"rank {rank}, event {event.number}: the message with tag {tag} from rank {source}"
+            if asked.args[0] not in ("any", source) or asked.args[1] not in ("any", tag):
+                yield f"{name} does not fit a receive of {asked.args}"
+            if sent_at < passed.get(source, 0):
+                yield f"{name} was overtaken in an earlier receive of any tag"
+            if asked.args[1] == "any":
+                passed[source] = sent_at
+
+
+def blocks(record):
+    """In each collective, the hashes of all blocks that were given add up to those of all that were taken."""
+    if len(record.whole) < len(record.history):
+        return
+    balance, ranks = Counter(), Counter()
+    for history in record.history.values():
+        for event in history.values():
+            if event.kind == "blocks":
+                *collective, given, taken = event.args
+                balance[" ".join(collective)] += int(given, 16) - int(taken, 16)
+                ranks[" ".join(collective)] += 1
+    for collective, difference in balance.items():
+        if ranks[collective] == len(record.history) and difference % 2**64:
+            yield f"the blocks that came out of `{collective}` are not those that went in"
+
+
 def choices(record):
     """Whatever anyone saw of a rank, even someone who died since, is part of the history that lasted."""
     seen = [(f"rank {life.rank} (pid {life.pid})", event.args[0], *event.args[-2:])
             for life, event in record.every("recv", "saw")]
     if record.stdout is not None:
-        seen += [("stdout", *line[1:]) for line in record.lines() if is_printed(line)]
+        seen += [("stdout", *line[1:4]) for line in record.lines() if is_printed(line)]
     for witness, rank, number, state in seen:
         event = record.history.get(int(rank), {}).get(int(number))
         if event.after != state if event else record.finished and int(rank) in record.whole:
@@ -177,7 +212,9 @@ def survivors(record):
 
 
 def is_printed(line):
-    return len(line) == 4 and line[0] == "line" and line[1].isdigit() and line[2].isdigit()
+    """A long line repeats its last word, as often as its number says."""
+    return (len(line) >= 4 and line[0] in ("line", "long") and line[1].isdigit() and line[2].isdigit()
+            and line[4:] == line[3:4] * (int(line[2]) % 200 if line[0] == "long" else 0))
 
 
 def output(record):
@@ -205,8 +242,8 @@ def output(record):
 def violations(record, reference):
     """For each promise, a list of violations, or an Unchecked."""
     found = {}
-    checkers = {1: messages(record), 2: choices(record), 3: result(record, reference),
-                4: survivors(record), 5: output(record)}
+    checkers = {1: chain(messages(record), matching(record), blocks(record)), 2: choices(record),
+                3: result(record, reference), 4: survivors(record), 5: output(record)}
     for promise, checker in checkers.items():
         found[promise] = []
         try:

@@ -7,7 +7,7 @@ import time
 
 from job import send
 from record import Unchecked
-from scenarios import RANKS, copies, load, redundant, require, scenario, up
+from scenarios import MIB, RANKS, copies, load, redundant, require, scenario, up
 
 # With bulk, rank 2 sends most of its bytes to rank 5.
 SENDER, RECEIVER, BULK = 2, 5, 32768
@@ -141,6 +141,35 @@ def round_phases(job, options, choose, phases, first, program="traffic"):
         for name in victims if number - first + 1 < len(phases) else []:
             job.replace(living[name], name)
             job.until(f"{name} has joined", lambda: name in up(job.status()))
+    job.finish()
+
+
+@scenario("receipts-pile-up", [39])
+def receipts_pile_up(job):
+    """A rank reads a quarter of a MiB a step, from a file that keeps changing. Then its checkpoints hang."""
+    gates, per_mib, slack = Gates(job), 4, 16
+    (job.folder / "input").write_bytes(bytes(MIB // per_mib))
+
+    def step():
+        with open(job.folder / "input", "r+b") as file:
+            file.write(os.urandom(4096))
+        return job.step()
+
+    load(job, f"--machines 6 --spares 2 --env READER={RECEIVER}", every="1h")
+    job.until("receipts bring a checkpoint on", lambda: step() and job.checkpoints()[RECEIVER])
+    gates.close("sync", f"*/rank-{RECEIVER}-*")
+    # The last durable checkpoint is at least 32 MiB older than the one that now hangs.
+    limit, seen, since = step() + 32 * per_mib + slack, 0, time.monotonic()
+    while time.monotonic() < since + 5:
+        if (now := step()) > seen:
+            seen, since = now, time.monotonic()
+        require(seen <= limit, f"rank {RECEIVER} went on to step {seen}, with over 64 MiB of receipts")
+        time.sleep(0.05)
+    job.note(f"waiting at step {seen}; the limit is {limit}")
+    job.destroy("m1", "m2")
+    gates.open()
+    job.until("the job goes on", lambda: step() > seen + 40 * per_mib)
+    job.kill_rank(RECEIVER)
     job.finish()
 
 

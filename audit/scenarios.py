@@ -33,8 +33,9 @@ def require(condition, otherwise, promise=None):
         raise Broken(otherwise, promise)
 
 
-def load(job, options, every="1s", timeout="5s", bulk=0, steps=0, pause=3000, program="traffic", script=None):
-    job.start(f"-n {RANKS} --checkpoint-every {every} --failure-timeout {timeout} {options}",
+def load(job, options, every="1s", timeout="5s", bulk=0, steps=0, pause=3000, program="traffic", script=None,
+         ranks=RANKS):
+    job.start(f"-n {ranks} --checkpoint-every {every} --failure-timeout {timeout} {options}",
               program, steps, pause, bulk, script=script)
 
 
@@ -51,8 +52,8 @@ def copies(job, rank):
     return list(job.store.glob(f"*/rank-{rank}-*.checkpoint"))
 
 
-def failure_free(job, program, steps):
-    load(job, "--machines 6", steps=steps, pause=0, timeout="60s", program=program)
+def failure_free(job, program, ranks, steps):
+    load(job, "--machines 6", steps=steps, pause=0, timeout="60s", program=program, ranks=ranks)
     while job.console.poll() is None and job.step() < steps - 20:
         job.advance()
     job.ended(0)

@@ -21,13 +21,17 @@ static uint64_t digest(const void *data, size_t words) {
 }
 
 /* A payload is: sequence number, the sender's event number and history, a value, then filler. */
-static void post(uint64_t *payload, int words, int to, int tag, double value) {
+static void compose(uint64_t *payload, int words, int to, int tag, double value) {
     payload[0] = sent[to][tag]++;
     payload[1] = events;
     payload[2] = history;
     memcpy(&payload[3], &value, 8);
     for (int i = HEAD; i < words; i++) payload[i] = mix(history, i);
     record("send %d %d %lu %lx", to, tag, payload[0], digest(payload, words));
+}
+
+static inline void post(uint64_t *payload, int words, int to, int tag, double value) {
+    compose(payload, words, to, tag, value);
     (tag == SYNCHRONOUS ? MPI_Ssend : MPI_Send)(payload, words, MPI_UINT64_T, to, tag, WORLD);
 }
 
@@ -57,11 +61,11 @@ static void say(void) {
     fflush(stdout);
 }
 
-/* The step at which FOLDER/finish was first seen is kept in a link, so that replay ends there too. */
-static int told_to_finish(long step) {
+/* The step at which FOLDER/name was first seen is kept in a link, so that replay sees it there too. */
+static int told(const char *name, long step) {
     char path[4096], text[32] = {0};
-    if (!signalled("finish")) return 0;
-    snprintf(path, sizeof path, "%s/last-step", folder);
+    if (!signalled(name)) return 0;
+    snprintf(path, sizeof path, "%s/%s-step", folder, name);
     snprintf(text, sizeof text, "%020ld", step);
     raw(SYS_symlinkat, (long)text, AT_FDCWD, (long)path, 0);
     raw(SYS_readlinkat, AT_FDCWD, (long)path, (long)text, sizeof text - 1);

@@ -81,7 +81,7 @@ int main(int argc, char **argv) {
         record("step %ld %lx", step, digest(field, SPAN));
         if ((step + rank) % 16 == 0) say();
         if (step % MEET_EVERY) continue;
-        long is_over = rank == 0 && (steps ? step >= steps : told_to_finish(step));
+        long is_over = rank == 0 && (steps ? step >= steps : told("finish", step));
         MPI_Allreduce(&is_over, &last, 1, MPI_LONG, MPI_MAX, WORLD);
     }
 

@@ -4,7 +4,8 @@
  *
  * With STEPS 0 it runs until FOLDER/finish exists. The field does not depend on timing, so its digest
  * at each step can be compared between runs. The history does, and every message and line carries it.
- * With $ERRANDS, each rank also starts five children in its first 50 steps. */
+ * With $ERRANDS, each rank also starts five children in its first 50 steps.
+ * With $READER, that rank reads 256 KiB of FOLDER/input in each step. */
 #include "load.h"
 
 enum { LAG = 3, ERRAND_EVERY = 10, LAST_ERRAND = 50 };
@@ -120,6 +121,15 @@ static void run_errand(void) {
     record("chose errand %s", answer);
 }
 
+static void read_input(void) {
+    static uint64_t input[32768];
+    char path[4096];
+    snprintf(path, sizeof path, "%s/input", folder);
+    FILE *file = fopen(path, "r");
+    if (!file || fread(input, sizeof input, 1, file) != 1 || fclose(file)) MPI_Abort(WORLD, 97);
+    record("chose input %lx", digest(input, sizeof input / 8));
+}
+
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(WORLD, &rank);
@@ -139,6 +149,7 @@ int main(int argc, char **argv) {
         step++;
         record("chose wtime %a", MPI_Wtime());
         if (getenv("ERRANDS") && step % ERRAND_EVERY == 0 && step <= LAST_ERRAND) run_errand();
+        if (getenv("READER") && rank == atoi(getenv("READER"))) read_input();
         exchange_halos();
         exchange_unevenly(step);
         if (bulk_words >= HEAD) {
@@ -149,7 +160,7 @@ int main(int argc, char **argv) {
         record("step %ld %lx", step, digest(field, CELLS));
         if ((step + rank) % 3 == 0) say();
         if (pause) nap(pause);
-        if (rank == 0) last = steps ? step == steps : told_to_finish(step);
+        if (rank == 0) last = steps ? step == steps : told("finish", step);
         MPI_Bcast(&last, 1, MPI_INT, 0, WORLD);
     }
     for (long sent_in = step - LAG + 1; sent_in <= step; sent_in++) collect(step, LATE, sent_in);
