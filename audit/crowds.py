@@ -19,6 +19,7 @@ from scenarios import halted, load, require, scenario, up
 
 # Machines with ranks, spares, racks and ranks. A rack holds more than k-1 machines.
 SMALL, LARGE = (20, 4, 4, 40), (60, 6, 6, 120)
+LEAST_DESCRIPTORS = 1024
 
 
 def crowd(job, size, options="", every="3s", long_lines=1):
@@ -98,15 +99,30 @@ def crowd_rack(job, size, victim):
 
 @scenario("crowd-few-descriptors", [41], size=SMALL)
 def few_descriptors(job, size):
-    """The same, with as few descriptors as the documents ask for, were there six ranks on a machine."""
-    allowed = size[0] + size[1] + 10 * 6 + 200
-    resource.setrlimit(resource.RLIMIT_NOFILE, (256, allowed))
-    status = crowd(job, size)
-    limits = resource.prlimit(status["machines"][0]["pid"], resource.RLIMIT_NOFILE)
-    require(limits == (allowed, allowed), f"a daemon's limits on descriptors are {limits}")
+    """The same at the least hard limit. That is more than this job should need, so descriptors are counted too."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (256, LEAST_DESCRIPTORS))
+
+    def count(status):
+        for machine in status["machines"]:
+            limits = resource.prlimit(machine["pid"], resource.RLIMIT_NOFILE)
+            require(limits == (LEAST_DESCRIPTORS,) * 2, f"{machine['name']}'s limits on descriptors are {limits}")
+            allowed = size[0] + size[1] + 10 * sum(rank["machine"] == machine["name"] for rank in status["ranks"]) + 200
+            used = len(os.listdir(f"/proc/{machine['pid']}/fd"))
+            require(used <= allowed, f"{machine['name']} has {used} descriptors, and should need only {allowed}")
+
+    count(status := crowd(job, size))
     job.destroy(*rack_of(status, 1), status=status)
-    is_true(job, settled(job))
+    count(status := settled(job))
+    is_true(job, status)
     job.finish()
+
+
+@scenario("too-few-descriptors", [19, 41], quick=True)
+def too_few_descriptors(job):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (256, LEAST_DESCRIPTORS - 1))
+    load(job, "--machines 6")
+    job.ended(2)
+    require(not job.ranks() and "ulimit" in job.text("stderr"), f"ranks ran, or no advice came: {job.text('stderr')}")
 
 
 @scenario("crowd-rack-paused", [11, 14, 38, 44], size=LARGE)

@@ -127,12 +127,14 @@ static int block_size(Way way, long step, int from, int to) {
 
 static void exchange_blocks(Way way, long step) {
     static const char *names[] = {"alltoall", "alltoallv", "in-place", "ialltoall", "gather", "gatherv", "scatter"};
-    int bytes = block_size(ALLTOALL, step, 0, 0), root = step * 7 % ranks, is_uneven = way == ALLTOALLV || way == GATHERV;
+    int bytes = block_size(ALLTOALL, step, 0, 0), root = step * 7 % ranks;
+    int is_uneven = way == ALLTOALLV || way == GATHERV;
     uint64_t in = 0, out = 0;
     for (int peer = 0; peer < ranks; peer++) {
         counts[0][peer] = block_size(way, step, rank, peer), counts[1][peer] = block_size(way, step, peer, rank);
         places[0][peer] = places[1][peer] = is_uneven ? (ranks - 1 - peer) * WIDEST : peer * bytes;
-        if (counts[0][peer]) in += fill_block((way == IN_PLACE ? taken : given) + places[0][peer], counts[0][peer], peer);
+        unsigned char *block = (way == IN_PLACE ? taken : given) + places[0][peer];
+        if (counts[0][peer]) in += fill_block(block, counts[0][peer], peer);
     }
     MPI_Request request;
     switch (way) {
@@ -152,7 +154,8 @@ static void exchange_blocks(Way way, long step) {
         MPI_Gather(given + places[0][root], bytes, MPI_BYTE, taken, bytes, MPI_BYTE, root, WORLD);
         break;
     case GATHERV:
-        MPI_Gatherv(given + places[0][root], counts[0][root], MPI_BYTE, taken, counts[1], places[1], MPI_BYTE, root, WORLD);
+        MPI_Gatherv(given + places[0][root], counts[0][root], MPI_BYTE,
+                    taken, counts[1], places[1], MPI_BYTE, root, WORLD);
         break;
     default:
         MPI_Scatter(given, bytes, MPI_BYTE, taken + places[1][root], bytes, MPI_BYTE, root, WORLD);
@@ -202,7 +205,8 @@ int main(int argc, char **argv) {
         say();
         if (pause) nap(orders & LULL ? 10 * pause : pause);
         if (rank == 0)
-            orders = FINISH * (steps ? step == steps : told("finish", step)) | LULL * (told("lull", step) && !told("wake", step));
+            orders = FINISH * (steps ? step == steps : told("finish", step))
+                     | LULL * (told("lull", step) && !told("wake", step));
         MPI_Bcast(&orders, 1, MPI_INT, 0, WORLD);
     }
     MPI_Finalize();
