@@ -18,7 +18,7 @@ from record import Unchecked
 from scenarios import halted, load, require, scenario, up
 
 # Machines with ranks, spares, racks and ranks. A rack holds more than k-1 machines.
-SMALL, LARGE = (20, 4, 4, 40), (60, 6, 6, 120)
+SMALL, LARGE, DENSE = (20, 4, 4, 40), (60, 6, 6, 120), (34, 6, 8, 272)
 LEAST_DESCRIPTORS = 1024
 
 
@@ -89,6 +89,7 @@ def without_console(job, steps):
 
 @scenario("crowd-rack", [11, 38, 42, 44], quick=True, size=SMALL, victim=1)
 @scenario("crowd-rack-large", [11, 38, 42, 44], size=LARGE, victim=60)
+@scenario("crowd-rack-dense", [11, 38, 42, 44], size=DENSE, victim=136)
 def crowd_rack(job, size, victim):
     """The rack of a rank that all send to."""
     status = crowd(job, size)
