@@ -167,7 +167,8 @@ impl Ledger {
 
     fn lose_for_links(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {
         let links = &mut self.links;
-        links.next_turn = links.reviews + (BACK_OFF << links.losses.min(u16::BITS));
+        // The next review may be a moment away, and so does not count.
+        links.next_turn = links.reviews + 1 + (BACK_OFF << links.losses.min(u16::BITS));
         links.losses += 1;
         links.shunned.retain(|_, until| self.unix_ms < *until);
         links.shunned.extend(lost.iter().map(|&id| (self.roster.name(id).into(), self.unix_ms + SHUNNED_MS)));
