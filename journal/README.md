@@ -44,3 +44,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |
+| [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
