@@ -108,7 +108,7 @@ of intervals every 1.25 ms, and a greater slack makes those rarer.
 
 The bytes are nothing. But a forecast is written at the clock's reading, just before the step's sends, so the daemon made two writes to
 loggers while payloads waited. Some rank of the 20 did so in every step, and a halo code waits for its slowest. Now a batch that holds
-up no send is not *urgent*. It and its acknowledgement linger for up to 0.6 ms (twice that in a daemon that never rests), and go with
+up no send is not *urgent*. It and its acknowledgement linger for 0.6 ms, or [longer with a greater slack](scale.md#receipts-on-one-core) (twice that in a daemon that never rests), and go with
 any other write to that machine. If the rank comes to need it meanwhile, an empty urgent batch pushes both on. To the protocol this is
 only a slower network. Seconds for 16,000 steps, as above:
 

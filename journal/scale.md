@@ -77,5 +77,10 @@ their records still on it. An attempt to copy those had just failed, and we had 
 - **A loss during a round makes every rank store its whole tails.** Over a run with three faults, protocol bytes were 625 a message, against
   60 with none. That is the same for each machine at any size, but competes with replay. Postponing rounds while a machine is suspect would
   close only 1.4 s of the window. Taking the next round's checkpoint in place of the fallback changes the argument for safety, and was not built.
-- **A rack replays no faster than it first ran,** since its 256 ranks wait for each other on cores that are full. That is 23 s of the 34.
+- **A rack replays slowly,** probably because its 256 ranks wait for each other on cores that are full. That is 23 s of the 34.
 - The busiest daemon's CPU for each message grew by 30%, and its share of a core by only 8%. Much of that is the slower pace, but no run has shown how much.
+
+## What it cost a small job
+
+Perhaps 3%. The desk shape by turns on an idle computer, `halo -w 40000 -m 256 -s 130000` with a checkpoint every 10 s: 33.3, 31.8, 31.2 and
+30.5 s before this work (9ebaab8), and 33.1, 32.4, 32.3 and 32.4 s after it (4e54839). The ranges overlap, but it was slower in three turns of four.
