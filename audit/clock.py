@@ -27,8 +27,11 @@ def fresh(life, predecessors, origin, slack):
         return life
     reached = max(other[-1].number for other in predecessors)
     new = [reading for reading in life if reading.number > reached]
-    inherited = errors(new[:max(1, round(MOST_INHERITED * slack / 0.010))], origin)
-    return new[len(list(takewhile(lambda error: error > slack + ROUNDING, inherited))):]
+    inherited = list(errors(new[:max(1, round(MOST_INHERITED * slack / 0.010))], origin))
+    # After a quick restart, inherited readings may come within the slack before the jump to the true time.
+    # Without such a jump, only those that are beyond the slack are excused.
+    bound = ROUNDING if min(inherited, default=0) <= ROUNDING else slack + ROUNDING
+    return new[len(list(takewhile(lambda error: error > bound, inherited))):]
 
 
 def errors(readings, origin):

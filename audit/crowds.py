@@ -51,8 +51,8 @@ def sockets(pid):
     return found
 
 
-def relays(job, status):
-    """The machines that the console is connected to, those that have passed it the most first."""
+def heard(job, status):
+    """The bytes that the console has had from each machine that it is connected to, the most first."""
     if not shutil.which("ss"):
         raise Unchecked("there is no `ss`")
     rows = subprocess.run(["ss", "-tnipOH", "state", "established"], capture_output=True, text=True).stdout
@@ -65,7 +65,11 @@ def relays(job, status):
     job.note(f"the console has had these bytes: {found}")
     if len(found) < 2:
         raise Unchecked("the console's connections were not found")
-    return list(found)
+    return found
+
+
+def relays(job, status):
+    return list(heard(job, status))
 
 
 def rack_of(status, rank):
@@ -145,10 +149,21 @@ def crowd_rack_paused(job, size):
 @scenario("few-calls", [38], size=SMALL)
 @scenario("few-calls-large", [38], size=LARGE)
 def few_calls(job, size):
-    """A job of 16 machines is called directly, so "only a few" is no more than that."""
-    called = relays(job, crowd(job, size, long_lines=4))
+    """The console talks to 16 daemons and watches five. Any other call is left over, and so must carry nothing."""
+    status = crowd(job, size, long_lines=4)
+    time.sleep(2)
+    before = heard(job, status)
+    job.advance(20)
+    time.sleep(2)
+    after = heard(job, status)
+    connections = len(sockets(job.console.pid))
     job.finish()
-    require(len(called) <= 16, f"the console calls {len(called)} daemons of {size[0] + size[1]}")
+    gains = [count - before.get(name, 0) for name, count in after.items()]
+    # In 20 steps any one rank prints far more than this, and a daemon that is only watched says far less.
+    talking, active = sum(gain > 16384 for gain in gains), sum(gain > 0 for gain in gains)
+    require(talking <= 16, f"output comes from {talking} daemons")
+    require(active <= 16 + 5, f"the console hears from {active} daemons")
+    require(connections <= 32, f"the console has {connections} connections")
 
 
 @scenario("relays", [10, 14, 37, 38], size=SMALL)
