@@ -35,6 +35,8 @@ pub(super) struct Agenda {
     next_batch: Time,
     /// The latest term in which this machine led.
     led_term: u64,
+    /// Ticks since it last did not lead.
+    led_for: u64,
     /// Only the pause between batches keeps the queue waiting.
     is_held: bool,
     /// The inquests have aged since the leader last looked.
@@ -66,11 +68,15 @@ impl Control {
     pub(super) fn tick_deciding(&mut self) {
         self.consensus.iter_mut().for_each(Consensus::tick);
         self.beat();
+        let is_leader = self.is_leader();
         let agenda = &mut self.agenda;
         agenda.age = if agenda.own.is_empty() { 0 } else { agenda.age + 1 };
         agenda.is_due |= agenda.age % pace::RETRY == pace::RETRY - 1;
         agenda.review_silence = true;
-        agenda.review_links |= self.tick.is_multiple_of(pace::ticks(&self.config, REVIEW_EVERY));
+        // Reviews measure time, so a new leader waits a whole period, whenever its predecessor called the last.
+        agenda.led_for = if is_leader { agenda.led_for + 1 } else { 0 };
+        let is_due = agenda.led_for.is_multiple_of(pace::ticks(&self.config, REVIEW_EVERY));
+        agenda.review_links = is_leader && (agenda.review_links || is_due);
         agenda.review_voters |= agenda.is_electing;
     }
 
