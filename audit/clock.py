@@ -30,7 +30,7 @@ def fresh(life, predecessors, origin, slack):
     inherited = list(errors(new[:max(1, round(MOST_INHERITED * slack / 0.010))], origin))
     # After a quick restart, inherited readings may come within the slack before the jump to the true time.
     # Without such a jump, only those that are beyond the slack are excused.
-    bound = ROUNDING if min(inherited, default=0) <= ROUNDING else slack + ROUNDING
+    bound = GRACE if min(inherited, default=0) <= GRACE else slack + ROUNDING
     return new[len(list(takewhile(lambda error: error > bound, inherited))):]
 
 

@@ -45,7 +45,8 @@ and a limit of about a quarter the size (calculated), and that was not tried.
 
 That check was replaced after the runs, on a review that did not read the implementation. Nothing promises 48 MiB: the budget is a sum, and
 [the limits](../docs/limits.md) let 8 MiB of unmatched messages wait at a receiver, with 17.7 MiB more from eight busy sources. The script now
-allows just that, once in the rank and once in staging, and still no log: 99 MiB. This is looser than the first check, and both runs' peaks are within it.
+allows that in staging, and still no log: 74 MiB. It first allowed it in the rank as well, which a second review found to be more than is promised.
+This is looser than the first check, and both runs' peaks are only just within it. They are means over a machine's eight ranks, which hide the busiest.
 
 The first check did find waste, which is gone (ae6c7b0). A restored rank kept the file of its inherited receipts for life. And the
 library's heap kept, and every later checkpoint carried, the pages that unmatched messages had once needed. The private memory of a receiving
