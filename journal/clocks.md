@@ -14,6 +14,10 @@ move the time is taken from the calendar, or from the latest reading if that is 
 latest reading. Deadlines for futexes and `clock_nanosleep` are translated back to the kernel's clocks. The test moves a rank
 into time namespaces that are 30 s behind and 11 days ahead.
 
+The first version read the calendar and then the machine's clock, in a process just restored. The audit found that every restarted rank
+then ran 1.2 to 3.5 us behind, probably the page faults between the two. Now the calendar is read between two readings of the other,
+eight times, and the quickest try counts. Seven restarts were then within 0.12 us.
+
 A time namespace for each rank would do the translating in the kernel, but needs a privilege, cannot shift the calendar, and
 records nothing.
 

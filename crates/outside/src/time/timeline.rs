@@ -53,10 +53,39 @@ pub fn thaw(has_moved: bool) {
         return OFFSET.store(OFFSET_BEFORE_FREEZING.load(SeqCst), SeqCst);
     }
     // The calendar is all that machines have in common, and it may be wrong.
-    let by_calendar = machine_clock(ClockId::Realtime).saturating_sub(created());
-    reach(by_calendar.max(now_for_any_thread()));
+    let by_calendar = || machine_clock(ClockId::Realtime).saturating_sub(created()).as_nanos() as i64;
+    let not_backwards = now_for_any_thread().as_nanos() as i64 - machine();
+    OFFSET.fetch_max(lead(by_calendar, machine).max(not_backwards), SeqCst);
+}
+
+/// How far `clock` is ahead of `base`. A page fault or an interruption between two readings would pass for a
+/// difference between the clocks, for the rest of the incarnation. So the quickest of several tries counts.
+fn lead(mut clock: impl FnMut() -> i64, mut base: impl FnMut() -> i64) -> i64 {
+    let tries = (0..8).map(|_| {
+        let (before, reading, after) = (base(), clock(), base());
+        (after - before, reading - before.midpoint(after))
+    });
+    tries.min().map_or(0, |(_, lead)| lead)
 }
 
 fn machine() -> i64 {
     regrow_shm::clock().as_nanos() as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    #[test]
+    fn an_interruption_between_readings_is_not_taken_for_a_difference_between_clocks() {
+        for interrupted in 0..30 {
+            let (readings, time) = (Cell::new(0), Cell::new(0));
+            let read = || {
+                let is_interrupted = readings.replace(readings.get() + 1) == interrupted;
+                time.set(time.get() + if is_interrupted { 4_000_000 } else { 20 });
+                time.get()
+            };
+            assert_eq!(super::lead(|| read() + 777, read), 777);
+        }
+    }
 }
