@@ -7,7 +7,11 @@
 #include <mpi.h>
 #include <unistd.h>
 
-enum { COLUMNS = 8, SLEEP_US = 20000 };
+#ifndef SLEEP_US
+#define SLEEP_US 20000
+#endif
+
+enum { COLUMNS = 8 };
 
 int MPI_Dims_create(int ranks, int dimensions, int lengths[]) {
     lengths[dimensions - 1] = COLUMNS;
