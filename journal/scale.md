@@ -72,6 +72,15 @@ machines; a story in `crates/control/tests/rules.rs` does.
 The cluster was then to grow to 1,000 while the last trials ran. That did not finish within half an hour, and the cluster was closed with
 their records still on it. An attempt to copy those had just failed, and we had not looked. Copy the printed report after each trial.
 
+## Do the pauses overlap?
+
+The record that would have said so was lost, so it was tried on one computer. With steps of 20 ms, 128 daemons already kept 13 cores busy,
+so `bench/overlap` takes steps of 100 ms. Protection cost 0.5% at 8 daemons, 4% at 128 and 19% at 512 (medians of three; the worst was 65%).
+
+That is what spread pauses would look like, and also what a shortage of cores would. To tell them apart, the largest job was run once with no
+checkpoint and once with five. They added 5.1 s, and 123 s of CPU, which is 3.8 s of all 32 cores. So the cores explain three quarters, and
+real machines do not share theirs. The rest is a quarter of a second a round, and this test cannot say what it is. The question stays open.
+
 ## Not mended
 
 - **A loss during a round makes every rank store its whole tails.** Over a run with three faults, protocol bytes were 625 a message, against
