@@ -112,6 +112,9 @@ pub struct JobOptions {
     /// The longest time between a rank's checkpoints; a filling log brings them sooner
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = duration)]
     pub checkpoint_every: Duration,
+    /// Write an archive to the job directory this often, for `regrow resume` to go on from [default: only at `regrow stop`]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub archive_every: Option<Duration>,
     /// The most sender log that one rank keeps in memory
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = size)]
     pub log_memory: u64,

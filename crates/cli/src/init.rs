@@ -72,6 +72,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         hosts,
         store,
         checkpoint_every: options.checkpoint_every,
+        archive_every: options.archive_every,
         log_memory: options.log_memory,
         log_spill: options.log_spill.unwrap_or(4 * options.log_memory),
         wait_for_machines: options.wait_for_machines,
@@ -80,6 +81,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         receipts: options.receipts,
         clock_slack: options.clock_slack,
         encrypt: options.encrypt,
+        resumed: None,
     })
 }
 

@@ -1,5 +1,6 @@
 //! What a machine knows about the job before it has spoken to any other.
 
+use crate::Past;
 use regrow_protocol::roster::Machine;
 use regrow_protocol::{MachineId, Rank};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub struct Config {
     pub wait_for_founders: Duration,
     /// How long a machine must be silent to be declared lost.
     pub failure_timeout: Duration,
+    /// Set if the job goes on from an archive.
+    pub past: Option<Past>,
 }
 
 impl Config {
@@ -46,6 +49,7 @@ impl Config {
             wait_for_machines: Duration::from_secs(300),
             wait_for_founders: Duration::from_secs(17),
             failure_timeout: Duration::from_secs(3),
+            past: None,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The job's history, as `regrow events` shows it.
 
-use regrow_protocol::roster::End;
+use regrow_protocol::roster::{Archived, End};
 use regrow_protocol::{Incarnation, Rank};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -61,6 +61,20 @@ pub enum What {
         can_lose: u32,
     },
     Ended(End),
+    Archived(Archived),
+    ArchiveGivenUp {
+        number: u64,
+        reason: String,
+        /// The job was to stop with it, and goes on instead.
+        refuses_stop: bool,
+    },
+    Stopping,
+    /// In place of `Started`. All that the job did after that archive's cut is done again.
+    Resumed {
+        ranks: u32,
+        machines: u32,
+        from: Archived,
+    },
 }
 
 impl fmt::Display for What {
@@ -89,6 +103,19 @@ impl fmt::Display for What {
             }
             What::RedundancyRestored { can_lose } => {
                 write!(f, "redundancy is restored: any {can_lose} more machines may fail")
+            }
+            What::Archived(Archived { number, bytes, .. }) => {
+                write!(f, "archive {number} is written ({} MiB)", bytes.div_ceil(1 << 20))
+            }
+            What::ArchiveGivenUp { number, reason, refuses_stop: false } => {
+                write!(f, "archive {number} is given up, and another will be tried: {reason}")
+            }
+            What::ArchiveGivenUp { reason, .. } => {
+                write!(f, "the job cannot stop, and goes on, because it cannot be archived: {reason}")
+            }
+            What::Stopping => write!(f, "asked to stop: writing an archive"),
+            What::Resumed { ranks, machines, from } => {
+                write!(f, "resumed {ranks} ranks on {machines} machines, from archive {}", from.number)
             }
             What::Ended(End { halted: true, report, .. }) => write!(f, "halted: {report}"),
             What::Ended(End { code, report, .. }) if report.is_empty() => {

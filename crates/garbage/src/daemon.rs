@@ -4,7 +4,9 @@
 use crate::{decode_all, encode};
 use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::forecast::Forecast;
-use regrow_protocol::machine::{Config, Exit, Limits, Machine, Manifest, Peer, RankEvent, VaultEvent, World};
+use regrow_protocol::machine::{
+    Config, Exit, Limits, Machine, Manifest, Peer, RankEvent, Task, VaultEvent, World,
+};
 use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
@@ -134,6 +136,7 @@ fn start() -> (Machine, Alone) {
         replicas: 1,
         protected: true,
         checkpoint_every: CHECKPOINT_EVERY,
+        archive_every: None,
         wait_for_machines: Duration::from_secs(300),
         limits: Limits::default(),
     };
@@ -205,6 +208,8 @@ impl World for Alone {
     fn fetch(&mut self, id: CheckpointId, _: MachineId) {
         self.answers.push_back(Answer::Fetched(id));
     }
+
+    fn archive(&mut self, _: Task) {}
 
     fn propose(&mut self, proposal: Proposal) {
         self.ledger.apply(0, [&Command::Propose(proposal)]);

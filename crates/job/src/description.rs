@@ -1,5 +1,6 @@
-//! What a job is. `regrow init` writes it once, and nothing changes it afterwards.
+//! What a job is. `regrow init` writes it once, and each `regrow resume` writes another for its leg.
 
+use crate::Resumed;
 use regrow_control::{Config, Founder};
 use regrow_protocol::MachineId;
 use regrow_protocol::rank::Timing;
@@ -37,6 +38,7 @@ pub struct Description {
     pub store: PathBuf,
 
     pub checkpoint_every: Duration,
+    pub archive_every: Option<Duration>,
     /// The most bytes of sender log that one rank keeps in memory.
     pub log_memory: u64,
     /// The most bytes of sender log that one rank spills to its machine's store.
@@ -53,6 +55,8 @@ pub struct Description {
     pub clock_slack: Duration,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
+    /// `None` in the first leg.
+    pub resumed: Option<Resumed>,
 }
 
 impl Description {
@@ -74,6 +78,7 @@ impl Description {
             protected: self.protection,
             wait_for_machines: self.wait_for_machines,
             failure_timeout: self.failure_timeout,
+            past: self.resumed.as_ref().map(|resumed| resumed.past.clone()),
             ..Config::new(id, machine, self.ranks, self.k as usize, self.hosts.clone())
         }
     }

@@ -1,6 +1,6 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
-use crate::{Description, Error, FORMAT, files};
+use crate::{Description, Error, FORMAT, files, legs};
 use regrow_wire::{Credentials, Key};
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
@@ -21,6 +21,8 @@ const ADDRESSES: &str = "addresses";
 #[derive(Clone)]
 pub struct JobDir {
     path: PathBuf,
+    leg: u32,
+    leg_path: PathBuf,
     description: Arc<Description>,
     key: Key,
 }
@@ -43,15 +45,16 @@ impl JobDir {
             outcome => outcome.map_err(Error::io("write in", &path))?,
         }
 
-        let key = Key::generate();
-        let json = serde_json::to_vec_pretty(&description)
-            .map_err(|cause| Error::io("describe the job in", &path)(cause.into()))?;
-        // The description goes last, so that whoever sees it finds the key too.
-        files::publish(&path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", &path))?;
-        files::publish(&path, DESCRIPTION, &json).map_err(Error::io("write in", &path))?;
-        Ok(JobDir { path, description: Arc::new(description), key })
+        files::private_directory(&path.join(legs::LEGS)).map_err(Error::io("write in", &path))?;
+        let key = furnish(&path, &description)?;
+        Ok(JobDir::new(path, 0, description, key))
     }
 
+    pub(crate) fn new(path: PathBuf, leg: u32, description: Description, key: Key) -> JobDir {
+        JobDir { leg_path: legs::path(&path, leg), path, leg, description: Arc::new(description), key }
+    }
+
+    /// Opens the job's latest leg.
     pub fn open(path: &Path) -> Result<JobDir, Error> {
         #[derive(Deserialize)]
         struct Envelope {
@@ -59,7 +62,8 @@ impl JobDir {
         }
 
         let path = std::path::absolute(path).map_err(Error::io("find", path))?;
-        let file = path.join(DESCRIPTION);
+        let leg = legs::latest(&path).map_err(Error::io("read", &path))?;
+        let file = legs::path(&path, leg).join(DESCRIPTION);
         let json = match fs::read(&file) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Err(Error::NotAJob(path));
@@ -74,16 +78,26 @@ impl JobDir {
         }
         let description = serde_json::from_slice(&json).map_err(damaged)?;
 
-        let file = path.join(KEY);
+        let file = file.with_file_name(KEY);
         let key = fs::read_to_string(&file).map_err(Error::io("read", &file))?;
         let key =
             Key::from_hex(&key).map_err(|_| Error::Damaged { path: file, reason: "not a key".into() })?;
-        Ok(JobDir { path, description: Arc::new(description), key })
+        Ok(JobDir::new(path, leg, description, key))
     }
 
     /// Absolute.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// How many times the job had been resumed when this was opened.
+    pub fn leg(&self) -> u32 {
+        self.leg
+    }
+
+    /// Where all is kept that a resume leaves behind.
+    pub fn leg_path(&self) -> &Path {
+        &self.leg_path
     }
 
     pub fn description(&self) -> &Description {
@@ -97,7 +111,7 @@ impl JobDir {
 
     /// Where each rank writes down its appends, and the names that it makes and removes. The first makes it.
     pub fn claims(&self) -> PathBuf {
-        self.path.join(CLAIMS)
+        self.leg_path.join(CLAIMS)
     }
 
     /// Call before any daemon starts.
@@ -120,7 +134,7 @@ impl JobDir {
     /// A mark that cannot be made for certain counts as not the first. The daemon then joins as a
     /// spare, which is always safe.
     pub fn claim(&self, name: &str) -> bool {
-        let directory = self.path.join(STARTED);
+        let directory = self.leg_path.join(STARTED);
         files::private_directory(&directory)
             .and_then(|()| File::create_new(directory.join(name)))
             .and_then(|mark| mark.sync_all())
@@ -130,12 +144,12 @@ impl JobDir {
 
     /// Whether any daemon has started from this directory. One that has its own copy leaves no mark here.
     pub fn has_started(&self) -> bool {
-        files::published(&self.path.join(STARTED)).next().is_some()
+        files::published(&self.leg_path.join(STARTED)).next().is_some()
     }
 
     /// Notes that a daemon listens at `address`, so that the job can be found after its founders are gone.
     pub fn announce(&self, address: SocketAddr) -> Result<(), Error> {
-        let directory = self.path.join(ADDRESSES);
+        let directory = self.leg_path.join(ADDRESSES);
         files::private_directory(&directory)
             .and_then(|()| File::create(directory.join(address.to_string())))
             .map(drop)
@@ -145,8 +159,19 @@ impl JobDir {
     /// Every address at which a daemon may listen: the founders', and then those announced.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         let founders = self.description.hosts.iter().map(|host| host.address);
-        let announced = files::published(&self.path.join(ADDRESSES)).filter_map(|name| name.parse().ok());
+        let announced = files::published(&self.leg_path.join(ADDRESSES)).filter_map(|name| name.parse().ok());
         let mut seen = std::collections::HashSet::new();
         founders.chain(announced).filter(|&address| seen.insert(address)).collect()
     }
+}
+
+/// Writes the description, and a fresh key, which it gives.
+pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Error> {
+    let key = Key::generate();
+    let json = serde_json::to_vec_pretty(description)
+        .map_err(|cause| Error::io("describe the job in", path)(cause.into()))?;
+    // The description goes last, so that whoever sees it finds the key too.
+    files::publish(path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", path))?;
+    files::publish(path, DESCRIPTION, &json).map_err(Error::io("write in", path))?;
+    Ok(key)
 }

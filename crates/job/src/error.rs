@@ -18,6 +18,8 @@ pub enum Error {
     Format { path: PathBuf, found: u32 },
     #[error("{path} is damaged ({reason}). Copy it again from where `regrow init` wrote it.")]
     Damaged { path: PathBuf, reason: String },
+    #[error("another `regrow resume` has just taken up the job in {0}. Watch that with `regrow attach`.")]
+    Overtaken(PathBuf),
     #[error("cannot {action} {path}: {cause}. Check its permissions and its file system.")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }

@@ -65,29 +65,29 @@ impl JobDir {
             committed: *committed,
             version: view.roster.version,
         };
-        let views = self.path().join(VIEWS);
+        let views = self.leg_path().join(VIEWS);
         if !views.join(note.view_name()).exists() {
             files::publish(&views, &note.view_name(), &encode(view))?;
         }
         // A cut-off daemon must not overwrite what its successor of the same name has committed.
         let name = format!("{machine}.{}", note.view_name());
-        files::publish(&self.path().join(NOTES), &name, &encode(&note))
+        files::publish(&self.leg_path().join(NOTES), &name, &encode(&note))
     }
 
     /// The end that some daemon has left with, if it was committed. Only one file is read, so all can afford to ask.
     pub fn committed_end(&self) -> Option<End> {
-        let directory = self.path().join(NOTES);
+        let directory = self.leg_path().join(NOTES);
         let mut committed = files::published(&directory).filter(|name| name.ends_with(COMMITTED));
         committed.find_map(|name| read::<Note>(&directory.join(name))).map(|note| note.end)
     }
 
     /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.
     pub fn last_farewell(&self) -> Option<Farewell> {
-        let directory = self.path().join(NOTES);
+        let directory = self.leg_path().join(NOTES);
         let mut notes: Vec<Note> =
             files::published(&directory).filter_map(|name| read(&directory.join(name))).collect();
         notes.sort_by_key(Note::authority);
-        let views = self.path().join(VIEWS);
+        let views = self.leg_path().join(VIEWS);
         let (best, view) =
             notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;
         Some(Farewell {

@@ -39,12 +39,12 @@ impl JobDir {
             return Ok(());
         }
         let name = format!("{rank}.{stream}.{position}.{}", position + bytes.len() as u64);
-        files::publish(&self.path().join(DIRECTORY), &name, bytes)
+        files::publish(&self.leg_path().join(DIRECTORY), &name, bytes)
     }
 
     /// Every piece that has been left, in order of rank, destination and position.
     pub fn left_output(&self) -> Vec<LeftOutput> {
-        let directory = self.path().join(DIRECTORY);
+        let directory = self.leg_path().join(DIRECTORY);
         let parse = |name: String| {
             let [rank, stream, start, end] = name.split('.').collect::<Vec<_>>()[..] else { return None };
             let destination = match stream {

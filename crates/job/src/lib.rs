@@ -14,9 +14,12 @@
 //!   output.journal     output that a console has collected
 //!   console.lock       held by the console that collects
 //!   logs/NAME.log      the stderr of each daemon that `regrow run` started
+//!   archives/          what `regrow resume` goes on from. For these the directory must be shared
+//!   legs/N/            after the N-th resume: its own job.json and key, and the rest above, but for archives/
 //! ```
 #![forbid(unsafe_code)]
 
+mod archive;
 mod client;
 mod costs;
 mod delays;
@@ -27,9 +30,11 @@ mod farewell;
 mod files;
 mod headline;
 mod left_output;
+mod legs;
 mod route;
 mod tree;
 
+pub use archive::{Archive, ArchiveName, Index, Ingredients, Label};
 pub use client::{RankReport, Reply, Request};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;
@@ -39,5 +44,6 @@ pub use error::Error;
 pub use farewell::Farewell;
 pub use headline::Headline;
 pub use left_output::LeftOutput;
+pub use legs::{Draft, Resumed};
 pub use route::{Arrival, Route};
 pub use tree::{TRUNK, Tree};

@@ -25,6 +25,8 @@ fn description() -> Description {
         hosts: vec![Founder { name: "m0".into(), address, rack: "r0".into(), slots: None, spare: false }],
         store: "/var/tmp/store".into(),
         checkpoint_every: Duration::from_secs(30),
+        archive_every: None,
+        resumed: None,
         log_memory: 1 << 30,
         log_spill: 4 << 30,
         wait_for_machines: Duration::from_secs(300),

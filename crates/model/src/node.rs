@@ -3,7 +3,7 @@
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
-use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEvent, VaultEvent, World};
+use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEvent, Task, VaultEvent, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Proposal, Roster};
@@ -79,6 +79,7 @@ impl Node {
             replicas: scenario.k,
             protected: true,
             checkpoint_every: never,
+            archive_every: None,
             wait_for_machines: never,
             limits,
         };
@@ -341,6 +342,8 @@ impl World for Surroundings<'_> {
     fn remove(&mut self, id: CheckpointId) {
         self.site.vault.remove(&id);
     }
+
+    fn archive(&mut self, _: Task) {}
 
     fn propose(&mut self, proposal: Proposal) {
         // The others only inform the user.

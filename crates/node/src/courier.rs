@@ -3,6 +3,7 @@
 //! Each round gathers everything that has happened, and then writes once to each peer. The busier
 //! the machine, the more messages share a system call.
 
+use crate::archivist::{Done, Fence};
 use crate::checkpoint::Fetched;
 use crate::clients::Clients;
 use crate::cores::Cores;
@@ -41,6 +42,7 @@ pub enum Notice {
     Accepted(Box<Connection>),
     Vault(Event),
     ViewChanged,
+    Archive(Done),
 }
 
 pub struct Courier {
@@ -201,6 +203,12 @@ impl Courier {
             Notice::Accepted(connection) if connection.lane() == Lane::Data => self.peers.adopt(*connection),
             Notice::Accepted(connection) => self.clients.mesh.adopt(*connection),
             Notice::Vault(event) => self.handle_vault(event, now),
+            Notice::Archive(Done::Written { archive, rank }) => self.machine.handle_copy(archive, rank, true),
+            Notice::Archive(Done::Loaded { life, number, checkpoint }) => {
+                if self.machine.handle_loaded(life, number, &checkpoint.manifest) {
+                    self.site.fetched.insert(life.rank, checkpoint);
+                }
+            }
             Notice::ViewChanged => {
                 let view = self.site.member.view();
                 if view == self.view {
@@ -208,6 +216,10 @@ impl Courier {
                 }
                 self.view = view;
                 self.site.roster = self.view.roster.clone();
+                if self.site.fence.is_none() && self.view.roster.archives.cut > 0 {
+                    // Crashing is the one failure that the other machines are certain to handle.
+                    self.site.fence = Some(Fence::spawn(&self.site.job).expect("a thread can be started"));
+                }
                 self.site.cores = Cores::of(self.site.me, &self.view.roster);
                 self.site.tenants.values().for_each(|tenant| tenant.link.set_spin(self.site.cores.spin()));
                 self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
@@ -226,6 +238,21 @@ impl Courier {
     fn handle_vault(&mut self, event: Event, now: Time) {
         tracing::debug!("vault: {event:?}");
         let me = self.site.me;
+        let archive = match event {
+            Event::Fetched { id, .. } | Event::FetchFailed { id, .. } => self.site.archivist.claim(id),
+            _ => None,
+        };
+        let event = match (event, archive) {
+            (Event::Fetched { id, file, .. }, Some(archive)) => {
+                self.machine.handle_copy(archive, id.rank, false);
+                return self.site.archivist.write(archive, id, file);
+            }
+            (Event::FetchFailed { id, reason, .. }, Some(archive)) => {
+                let reason = format!("the checkpoint of rank {} could not be fetched: {reason}", id.rank);
+                return self.site.archivist.give_up(archive, reason, false);
+            }
+            (event, _) => event,
+        };
         let event = match event {
             Event::Arrived(id) => VaultEvent::Arrived(id),
             Event::Damaged(id) => VaultEvent::Damaged(id),

@@ -6,9 +6,11 @@
 //! | member | gossip and consensus, apart so that a busy machine is never taken for a dead one |
 //! | listener | authenticates callers |
 //! | spiller, and the vault's | everything that waits for a disk |
+//! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | preparer | backs growing sender logs with memory |
 //! | watchdog | ends the daemon if the courier is stuck |
 
+mod archivist;
 mod checkpoint;
 mod clients;
 mod cores;

@@ -1,5 +1,6 @@
 //! A daemon's life: it serves until the job ends, it is given up for lost, or it is told to go.
 
+use crate::archivist::Fence;
 use crate::courier::{Courier, costs, reports};
 use crate::heap::Holes;
 use crate::start::{NodeOptions, StartError, start};
@@ -24,12 +25,17 @@ const SPREAD: Duration = Duration::from_secs(10);
 /// How often a machine without a quorum looks whether the job has ended without it.
 const LOOK_FOR_FAREWELL: Duration = Duration::from_secs(2);
 
+/// As for a halt: this daemon's part of the job has come to nothing.
+const SUPERSEDED: i32 = 70;
+
 enum Parting {
     Ended(End),
     /// The others ended the job while this machine was away.
     Missed(End),
     CutOff(End),
     Lost,
+    /// The job has been resumed on other daemons.
+    Superseded,
     Signalled(i32),
 }
 
@@ -55,9 +61,13 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
         Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => Some(128 + number),
-        Parting::Lost => {
+        Parting::Lost if !job.is_superseded().unwrap_or(false) => {
             leave_contacts(&courier);
             None
+        }
+        Parting::Lost | Parting::Superseded => {
+            tracing::warn!("the job has been resumed without this daemon, which therefore leaves");
+            Some(SUPERSEDED)
         }
     };
     courier.site.member.stop();
@@ -78,6 +88,9 @@ fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
             (Standing::Lost, ..) => return Ok(Parting::Lost),
             (Standing::CutOff(end), ..) => return Ok(Parting::CutOff(end.clone())),
             _ => {}
+        }
+        if courier.site.fence.as_ref().is_some_and(Fence::is_superseded) {
+            return Ok(Parting::Superseded);
         }
         if courier.view.has_quorum {
             looked = Instant::now();

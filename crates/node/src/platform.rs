@@ -4,9 +4,7 @@
 //! the program's start has no image to check, and placement should know beforehand where a rank can go.
 
 use crate::process::Launcher;
-use regrow_job::Description;
-use std::fs::File;
-use std::io::{self, BufReader};
+use regrow_job::{Description, Ingredients};
 use std::path::Path;
 use std::process::Stdio;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -14,21 +12,25 @@ use xxhash_rust::xxh3::Xxh3Default;
 const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 
 /// What cannot be read is left out, and so differs from a machine on which it can.
-pub fn platform(job: &Description, launcher: &Launcher) -> u64 {
-    let mut digest = Xxh3Default::new();
-    digest.update(&regrow_snapshot::platform().to_le_bytes());
-    if !job.protection || job.k == 1 {
+pub fn ingredients(job: &Description, launcher: &Launcher) -> Ingredients {
+    let cpu = regrow_snapshot::platform();
+    if !job.protection {
         // No rank outlives its machine.
-        return digest.digest();
+        return Ingredients { cpu, ..Ingredients::default() };
     }
     let mut loader = launcher.command(job, Path::new(LOADER));
     let listing = loader.arg("--list").arg(&job.program).stdin(Stdio::null()).output();
     let listing = String::from_utf8_lossy(listing.as_ref().map_or(&[], |listing| &listing.stdout));
-    for path in listing.lines().filter_map(library).chain([&*job.program]) {
-        if let Ok(file) = File::open(job.cwd.join(path)) {
-            let _ = io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut digest);
-        }
-    }
+    let paths = listing.lines().filter_map(library).chain([&*job.program]).map(|path| job.cwd.join(path));
+    let files =
+        paths.filter_map(|path| Ingredients::digest_of(&path).ok().map(|digest| (path, digest))).collect();
+    Ingredients { cpu, regrow: Ingredients::digest_of(&launcher.library()).unwrap_or_default(), files }
+}
+
+pub fn platform(ingredients: &Ingredients) -> u64 {
+    let mut digest = Xxh3Default::new();
+    digest.update(&ingredients.cpu.to_le_bytes());
+    ingredients.files.iter().for_each(|(_, file)| digest.update(&file.to_le_bytes()));
     digest.digest()
 }
 

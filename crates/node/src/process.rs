@@ -148,15 +148,17 @@ impl Launcher {
         Ok(process)
     }
 
+    pub fn library(&self) -> PathBuf {
+        self.lib.join("libmpi.so.12")
+    }
+
     /// Runs `program` in a rank's directory and environment.
     pub fn command(&self, job: &Description, program: &Path) -> Command {
         let mut command = Command::new(program);
         command.current_dir(&job.cwd).env_clear();
         // A machine that has only fallen silent keeps its locks, and HDF5 gives up on a file that is locked.
         command.env("HDF5_USE_FILE_LOCKING", "FALSE").envs(&job.environment);
-        for (variable, ours) in
-            [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.lib.join("libmpi.so.12"))]
-        {
+        for (variable, ours) in [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.library())] {
             let mut value = ours.into_os_string();
             if let Some(theirs) = job.environment.get(variable).filter(|theirs| !theirs.is_empty()) {
                 value.push(format!(":{theirs}"));

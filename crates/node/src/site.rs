@@ -1,5 +1,6 @@
 //! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
 
+use crate::archivist::{Archivist, Fence};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::clients::{self, Console};
 use crate::cores::Cores;
@@ -11,7 +12,7 @@ use crate::tenant::{Premises, Tenant};
 use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
 use regrow_job::{JobDir, Reply, Sent};
-use regrow_protocol::machine::{Manifest, Peer, World};
+use regrow_protocol::machine::{Manifest, Peer, Task, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
@@ -49,6 +50,9 @@ pub struct Site {
     pub registry: Registry,
     pub member: Member,
     pub vault: Vault,
+    pub archivist: Archivist,
+    /// Set once the job could be resumed.
+    pub fence: Option<Fence>,
     pub roster: Arc<Roster>,
     pub cores: Cores,
     pub tenants: BTreeMap<Rank, Tenant>,
@@ -270,9 +274,10 @@ impl World for Surroundings<'_> {
     }
 
     fn permit_effect(&mut self, rank: Rank, until: Time) {
-        let until = self.site.clock.on_machine(until);
+        let (until, cut) = (self.site.clock.on_machine(until), self.site.roster.archives.cut);
+        let until = self.site.fence.as_ref().map_or(until, |fence| fence.limit(until));
         if let Some(tenant) = self.tenant(rank) {
-            tenant.link.permit_effect(until);
+            tenant.link.permit_effect(until, cut);
         }
     }
 
@@ -338,6 +343,24 @@ impl World for Surroundings<'_> {
 
     fn remove(&mut self, id: CheckpointId) {
         self.site.vault.remove(id);
+    }
+
+    fn archive(&mut self, task: Task) {
+        tracing::debug!("archive: {task:?}");
+        let site = &mut *self.site;
+        match task {
+            Task::Copy { archive, id, from } => {
+                if let Some(flaw) = site.tenants.get(&id.rank).and_then(|tenant| tenant.flaw.as_ref()) {
+                    return site.archivist.give_up(archive, format!("rank {} {flaw}", id.rank), true);
+                }
+                site.archivist.expect(archive, id);
+                self.fetch(id, from);
+            }
+            Task::Publish { archive } => site.archivist.publish(archive, &site.member.view()),
+            Task::Discard { archive, all } => site.archivist.discard(archive, all),
+            Task::Prune => site.archivist.prune(&site.roster.archives.kept),
+            Task::Load(life) => site.archivist.load(life),
+        }
     }
 
     fn propose(&mut self, proposal: Proposal) {

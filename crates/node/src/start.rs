@@ -1,5 +1,6 @@
 //! Takes the machine's port and store, and starts the daemon's threads.
 
+use crate::archivist::Archivist;
 use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
@@ -76,7 +77,8 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     remove_old_spills(&store);
 
     let name = options.name.clone();
-    let platform = crate::platform::platform(description, &launcher);
+    let ingredients = crate::platform::ingredients(description, &launcher);
+    let platform = crate::platform::platform(&ingredients);
     let machine =
         roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
     let notify_of_view = notify.clone();
@@ -84,6 +86,11 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     config.contacts = job.addresses().split_off(description.hosts.len());
     let member =
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;
+
+    let notify_of_archive = notify.clone();
+    let archivist = Archivist::spawn(job, store.clone(), ingredients, member.clone(), move |done| {
+        notify_of_archive(Notice::Archive(done))
+    })?;
 
     let (control, bulk) = (member.clone(), vault.clone());
     let serving =
@@ -106,6 +113,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             replicas: description.k as usize,
             protected: description.protection,
             checkpoint_every: description.checkpoint_every,
+            archive_every: description.archive_every,
             wait_for_machines: description.wait_for_machines,
             limits: Limits { busy_receiver: description.log_memory / 64, ..Limits::default() },
         }),
@@ -121,6 +129,8 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             registry: poll.registry().try_clone()?,
             member,
             vault,
+            archivist,
+            fence: None,
             roster: Arc::default(),
             cores: Cores::Shared,
             tenants: BTreeMap::new(),

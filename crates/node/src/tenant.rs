@@ -73,6 +73,8 @@ pub struct Tenant {
     pub image_len: u64,
     pub staging: Arc<LargeFile>,
     pub pinned: Option<Arc<Pinned>>,
+    /// Why the latest capture could not be restored.
+    pub flaw: Option<String>,
     /// Something has happened to the process or its pipes, which has not been looked at.
     pub stirred: bool,
     /// Until the first capture.
@@ -161,6 +163,7 @@ impl Tenant {
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
             pinned: checkpoint.map(Fetched::pin),
+            flaw: None,
             stirred: false,
             has_unread: false,
             printed: [0; 2],
@@ -324,7 +327,8 @@ impl Tenant {
                 news.events.push(RankEvent::Report(report));
             }
             Record::Stamp(written) => self.unsaved.stamp(written),
-            Record::Paused => {}
+            Record::Paused => self.flaw = None,
+            Record::Flawed(flaw) => self.flaw = Some(flaw),
             Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }
                 if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
@@ -416,7 +420,7 @@ fn token(life: Life) -> Token {
     Token(crate::courier::RANKS + life.rank as usize)
 }
 
-fn private_memory(name: &str) -> io::Result<File> {
+pub fn private_memory(name: &str) -> io::Result<File> {
     let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC)?;
     rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
     Ok(file.into())

@@ -88,6 +88,17 @@ impl Outside {
     pub fn has_changed_directory(&self) -> bool {
         self.files.directory.has_changed()
     }
+
+    /// After [`Session::before_capture`]: why a rank that was restored from the capture would have to halt.
+    pub fn flaw(&self) -> Option<String> {
+        match &self.script {
+            _ if !matches!(DIVERTED.get(), Some(Ok(()))) => Some("cannot have its files recorded".into()),
+            script::Script::Kept(Err(reason)) => {
+                Some(format!("was started by a script that cannot be brought back: {reason}"))
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Session<'_> {

@@ -28,6 +28,9 @@ pub trait Recorder {
     /// Waits until every receipt so far is saved, and no other incarnation can change a file.
     fn await_lease(&mut self);
 
+    /// After `await_lease`: the number of the latest archive's cut that the whole job has passed, or 0.
+    fn cut(&mut self) -> u64;
+
     /// Says how far the receipts have got, to whichever process may become the rank after this one.
     fn bequeath(&mut self, is_leaving: bool);
 

@@ -57,13 +57,13 @@ impl Checkpointer {
         crate::heap::release_unused();
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
+                if let Some(flaw) = outside.flaw().or_else(|| flaw_of(&unrestorable)) {
+                    daemon.tell(&Record::Flawed(flaw));
+                }
                 daemon.finish_capture(capture, len);
                 daemon.tell(&Record::Resumed { after: clock() - began });
-                if !unrestorable.is_empty() && unrestorable != self.reported {
-                    daemon.tell(&Record::Warn(format!(
-                        "holds what no checkpoint can bring back: {}. The job will halt if this rank fails",
-                        unrestorable.join("; ")
-                    )));
+                if let Some(flaw) = flaw_of(&unrestorable).filter(|_| unrestorable != self.reported) {
+                    daemon.tell(&Record::Warn(format!("{flaw}. The job will halt if this rank fails")));
                 }
                 (self.failures, self.reported) = (0, unrestorable);
                 Ok(Returned::Original)
@@ -80,4 +80,9 @@ impl Checkpointer {
             }
         }
     }
+}
+
+fn flaw_of(unrestorable: &[String]) -> Option<String> {
+    (!unrestorable.is_empty())
+        .then(|| format!("holds what no checkpoint can bring back: {}", unrestorable.join("; ")))
 }

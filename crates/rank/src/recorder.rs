@@ -62,6 +62,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
         }
     }
 
+    fn cut(&mut self) -> u64 {
+        self.link.daemon().map_or(0, |daemon| daemon.cut())
+    }
+
     fn bequeath(&mut self, is_leaving: bool) {
         if self.has_joined {
             return;

@@ -151,7 +151,8 @@ impl DaemonEnd {
     }
 
     /// `until` is by [`clock`](crate::clock).
-    pub fn permit_effect(&mut self, until: Duration) {
+    pub fn permit_effect(&mut self, until: Duration, cut: u64) {
+        self.header().from_daemon.cut.store(cut, Relaxed);
         self.header().from_daemon.lease.store(until.as_nanos() as u64, Relaxed);
         self.header().from_daemon.effects_permitted.fetch_add(1, Release);
         self.has_news = true;

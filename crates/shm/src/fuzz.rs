@@ -41,6 +41,6 @@ pub fn link(bytes: &[u8]) {
     daemon.give_page(0);
     daemon.want_capture();
     daemon.hear_pause();
-    daemon.permit_effect(Duration::ZERO);
+    daemon.permit_effect(Duration::ZERO, 0);
     daemon.wake_rank();
 }

@@ -34,7 +34,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow06");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow07");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +73,8 @@ pub struct FromDaemon {
     pub spin: AtomicU32,
     /// When the lease ends, in nanoseconds of [`clock`](crate::clock).
     pub lease: AtomicU64,
+    /// The number of the latest cut that the job had passed when that lease was given.
+    pub cut: AtomicU64,
 }
 
 #[derive(Default)]

@@ -163,6 +163,8 @@ impl RankEnd {
     /// Tells the daemon that no thread runs, and waits until it has read all output. Allocates nothing.
     pub fn pause(&mut self) {
         self.captures += 1;
+        // The capture may be for an archive, and a change after it must then wait for all other ranks'.
+        self.has_unsaved = true;
         self.tell(&Record::Paused);
         self.wait_until(|end| end.header().from_daemon.pauses_heard.load(Acquire) == end.captures);
     }
@@ -187,6 +189,11 @@ impl RankEnd {
             self.wait_until(|end| end.header().from_daemon.effects_permitted.load(Acquire) != permitted);
             self.has_unsaved = false;
         }
+    }
+
+    /// The cut that a change falls after, if it is made straight after [`await_lease`](Self::await_lease).
+    pub fn cut(&self) -> u64 {
+        self.header().from_daemon.cut.load(Relaxed)
     }
 
     pub fn note_progress(&self, progress: u64) {

@@ -83,7 +83,9 @@ impl Control {
             next_tick: now + pace::tick(&config),
             tick: 0,
             standing: Standing::Joining,
-            history: History::new(Ledger::new(config.k, config.protected)),
+            history: History::new(
+                config.past.iter().fold(Ledger::new(config.k, config.protected), Ledger::going_on_from),
+            ),
             contact: Contact::default(),
             founding: Some(Founding::new(&config)),
             consensus: None,

@@ -51,9 +51,10 @@ impl Ledger {
                 homes[rank as usize] = Some(home);
             }
         }
+        let incarnation = self.roster.first_incarnation();
         let unplaced = |home: Option<MachineId>| Placement {
             machine: home.expect("the berths cover every rank"),
-            incarnation: 0,
+            incarnation,
             sets: Vec::new(),
             recovering: false,
             exit: None,
@@ -62,7 +63,11 @@ impl Ledger {
         self.partners = partners::found(self.k, &self.seats);
         self.repair_partners();
         self.append_sets();
-        self.record(What::Started { ranks: count, machines: present as u32 });
+        let (ranks, machines) = (count, present as u32);
+        self.record(match self.roster.archives.kept.last() {
+            Some(&from) => What::Resumed { ranks, machines, from },
+            None => What::Started { ranks, machines },
+        });
     }
 
     /// The live machines with the same name or address. Only one daemon at a time can have either.

@@ -3,6 +3,7 @@
 //! Every machine applies the same commands in the same order to its own [`Ledger`], so a decision
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
+mod archives;
 mod links;
 mod machines;
 mod partners;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use archives::{Past, STOPPED};
 pub(crate) use links::REVIEW_EVERY;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list};
 pub(crate) use seats::{VoterId, Voters, voters_for};
@@ -102,6 +104,8 @@ pub struct Ledger {
     births: BTreeMap<MachineId, u64>,
     links: Links,
     notes: BTreeMap<Rank, RankNotes>,
+    /// The machines that have still to do their part of an archive's phase.
+    awaited: Arc<BTreeSet<MachineId>>,
     events: Arc<Vec<Event>>,
     /// The time of the command being applied.
     unix_ms: u64,
@@ -125,6 +129,7 @@ impl Ledger {
             births: BTreeMap::new(),
             links: Links::default(),
             notes: BTreeMap::new(),
+            awaited: Arc::default(),
             events: Arc::default(),
             unix_ms: 0,
         }
@@ -194,6 +199,7 @@ impl Ledger {
     pub fn state(&self) -> JobState {
         match &self.roster.end {
             Some(End { halted: true, .. }) => JobState::Halted,
+            Some(_) if self.roster.is_stopped() => JobState::Stopped,
             Some(_) => JobState::Finished,
             None if !self.has_started() => JobState::Starting,
             None if self.waiting || self.roster.ranks.distinct().any(|rank| rank.recovering) => {
@@ -236,6 +242,11 @@ impl Ledger {
     }
 
     fn close(&mut self, end: End) {
+        Arc::make_mut(&mut self.roster).archives.attempt = None;
+        self.declare(end);
+    }
+
+    fn declare(&mut self, end: End) {
         self.revise().end = Some(end.clone());
         self.record(What::Ended(end));
     }

@@ -43,6 +43,7 @@ impl Ledger {
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
+            Proposal::Archive(step) => self.is_step_open(step),
             Proposal::Commit { round } => *round == self.roster.round,
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { life, .. }
@@ -122,6 +123,7 @@ impl Ledger {
                 self.roster.name(self.home(life.rank)),
                 reason.trim_end_matches('.'),
             )),
+            Proposal::Archive(ref step) => self.take_step(step),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Interrupt { signal } => {
                 self.end(128 + signal, format!("interrupted by {}.", name(signal)))
@@ -131,6 +133,8 @@ impl Ledger {
 
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn restart(&mut self, rank: Rank, home: MachineId, reason: String) {
+        // Its successor would know nothing of the cut, and might start from before it.
+        self.give_up_archive(&format!("rank {rank} had to be restarted"), false);
         Arc::make_mut(&mut self.roster).ranks.update(rank, |placement| {
             placement.machine = home;
             placement.incarnation += 1;

@@ -4,6 +4,7 @@
 //! Its driver calls `handle` for whatever happens, `flush` after each round of that, and `tick` as
 //! time passes. It acts through a [`World`].
 
+mod archiving;
 mod host;
 mod incoming;
 mod inquest;
@@ -19,6 +20,7 @@ mod tape;
 mod window;
 mod world;
 
+pub use archiving::Task;
 pub use manifest::{Exit, Manifest, Tail};
 pub use world::{Config, Limits, Peer, World};
 
@@ -27,6 +29,7 @@ use crate::rank::{Capture, Report};
 use crate::receipt::Deliveries;
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
+use archiving::Archiving;
 use host::Host;
 use recovery::{Answer, Inheritance, Progress, Recovery};
 use replica::{Batch, Replica};
@@ -133,6 +136,7 @@ pub struct Machine {
     tenants: BTreeMap<Rank, (Life, Tenant)>,
     replicas: BTreeMap<Rank, Replica>,
     rounds: Rounds,
+    archiving: Archiving,
     /// Whether the last flush left any rank waiting for room on a link.
     is_stalled: bool,
 }
@@ -153,6 +157,7 @@ impl Machine {
             tenants,
             replicas,
             rounds: Rounds::default(),
+            archiving: Archiving::default(),
             is_stalled: false,
         }
     }
@@ -216,6 +221,9 @@ impl Machine {
             cx.world.stop(rank);
         }
         self.rounds.handle_roster(cx);
+        if self.archiving.handle_roster(cx) {
+            self.rounds.hear_call(cx.roster.round);
+        }
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
         for rank in cx.roster.ranks.on(cx.config.me) {
             let placement = &cx.roster.ranks[rank as usize];
@@ -364,6 +372,23 @@ impl Machine {
         }
     }
 
+    /// The same for the checkpoint of this number in the archive that the job went on from.
+    pub fn handle_loaded(&mut self, life: Life, number: u64, manifest: &Manifest) -> bool {
+        match self.tenants.get_mut(&life.rank) {
+            Some((own, Tenant::Recovering(recovery))) if *own == life => {
+                recovery.handle_loaded(number, manifest)
+            }
+            _ => false,
+        }
+    }
+
+    /// The driver has fetched the rank's checkpoint for an archive. Call again once it `is_written` and synced.
+    pub fn handle_copy(&mut self, archive: u64, rank: Rank, is_written: bool) {
+        if let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&rank) {
+            host.handle_copy(archive, is_written);
+        }
+    }
+
     pub fn flush(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         // Whichever rank goes first takes the room on a full link, so that must not always be the same.
@@ -398,6 +423,7 @@ impl Machine {
         hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
         self.replicas.values_mut().for_each(Replica::tick);
         self.rounds.remind(cx);
+        self.archiving.tick(cx);
         self.advance_round(now, world);
     }
 
@@ -419,6 +445,7 @@ impl Machine {
             Tenant::Recovering(_) | Tenant::Abandoned => false,
         };
         self.rounds.report(|| self.tenants.values().all(is_ready), cx);
+        self.archiving.advance(&mut self.tenants, cx);
     }
 
     fn hosts(&self) -> impl Iterator<Item = &Host> {

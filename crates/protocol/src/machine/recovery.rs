@@ -7,7 +7,7 @@
 //! Members leave out provisional checkpoints whose round was not committed. That is settled for good:
 //! the restart gave up the open round, and no later one is committed while a rank is being recovered.
 
-use super::{Context, Manifest, Peer, World};
+use super::{Context, Manifest, Peer, Task, World};
 use crate::message::{Message, ReceiptLog};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
@@ -65,6 +65,8 @@ pub struct Recovery {
     /// When a member first did not deliver, since the last progress.
     troubled: Option<Time>,
     fetching: BTreeMap<MachineId, (CheckpointId, Time)>,
+    /// No vault has a checkpoint, and the archive's has been asked for.
+    is_loading: bool,
     /// `Some(None)` once it is known that there is no checkpoint.
     checkpoint: Option<Option<(CheckpointId, Manifest)>>,
     reading: Option<Reading>,
@@ -82,6 +84,7 @@ impl Recovery {
             failed: BTreeMap::new(),
             troubled: None,
             fetching: BTreeMap::new(),
+            is_loading: false,
             checkpoint: None,
             reading: None,
             interrupted: None,
@@ -98,6 +101,17 @@ impl Recovery {
         if wanted {
             self.checkpoint = Some(Some((id, manifest.clone())));
             (self.failed, self.troubled) = (BTreeMap::new(), None);
+        }
+        wanted
+    }
+
+    /// Likewise. The archive stands in for the program's start, as if incarnation 0 had left it.
+    pub fn handle_loaded(&mut self, number: u64, manifest: &Manifest) -> bool {
+        let wanted = self.is_loading && self.checkpoint.is_none();
+        if wanted {
+            let id =
+                CheckpointId { rank: self.life.rank, incarnation: 0, number, basis: Basis::SelfContained };
+            self.checkpoint = Some(Some((id, manifest.clone())));
         }
         wanted
     }
@@ -132,7 +146,7 @@ impl Recovery {
             self.asked = Some(cx.now);
             self.seal(cx);
         }
-        if self.checkpoint.is_none() {
+        if self.checkpoint.is_none() && !self.is_loading {
             self.fetch(cx);
         }
         if self.checkpoint.is_some()
@@ -176,6 +190,11 @@ impl Recovery {
         }
         match self.choose(|answer| answer.checkpoint, cx) {
             None => {}
+            Some((None, _)) if cx.roster.archives.is_resumed => {
+                (self.is_loading, self.troubled) = (true, None);
+                self.fetching.clear();
+                cx.world.archive(Task::Load(self.life));
+            }
             Some((None, _)) => self.checkpoint = Some(None),
             Some((Some(id), holders)) => {
                 if let Some(from) = holders.into_iter().find(|holder| !self.fetching.contains_key(holder)) {
@@ -199,7 +218,8 @@ impl Recovery {
                 let (best, holders) =
                     self.choose(|answer| answer.receipts.map(|log| (log.writer, log.end)), cx)?;
                 if best.is_none() {
-                    return Some((ORIGIN, Vec::new()));
+                    let archived = self.checkpoint.iter().flatten().find(|_| self.is_loading);
+                    return Some((archived.map_or(ORIGIN, |(_, manifest)| manifest.receipts), Vec::new()));
                 }
                 let log = self.answers[&holders[0]].receipts.expect("a holder has a log");
                 // Every logger has the same bytes from one writer.

@@ -242,6 +242,10 @@ impl SenderLog {
             .map(Outgoing::tail)
     }
 
+    pub fn has_released_output(&self) -> bool {
+        self.streams.range(Destination::Stdout..).any(|(_, stream)| !stream.released_range().is_empty())
+    }
+
     /// Leaves the released output that no console has taken over with the job. Says whether it could.
     pub fn leave_output(&self, cx: &mut Context<impl World>) -> bool {
         self.streams.range(Destination::Stdout..).all(|(&to, stream)| {

@@ -121,6 +121,12 @@ impl Storing {
         self.latest.as_ref().is_some_and(|latest| latest.stage != Stage::Durable)
     }
 
+    /// The latest checkpoint if it is durable, and a vault that has it: that of `near` if possible.
+    pub fn durable_copy(&self, near: MachineId) -> Option<(CheckpointId, MachineId)> {
+        let latest = self.latest.as_ref().filter(|latest| latest.stage == Stage::Durable)?;
+        Some((latest.id, *latest.holders.get(&near).or(latest.holders.first())?))
+    }
+
     pub fn has_stored(&self, number: u64) -> bool {
         self.stored >= number
     }

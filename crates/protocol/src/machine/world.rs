@@ -1,6 +1,6 @@
 //! What a [`Machine`](super::Machine) asks of its surroundings, and the settings that it runs with.
 
-use super::Manifest;
+use super::{Manifest, Task};
 use crate::message::Message;
 use crate::roster::Proposal;
 use crate::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
@@ -79,6 +79,9 @@ pub trait World {
     /// Deletes this vault's copy.
     fn remove(&mut self, id: CheckpointId);
 
+    /// Does something about an archive, in the background.
+    fn archive(&mut self, task: Task);
+
     /// Asks the consensus group for a change, until it is decided or void.
     fn propose(&mut self, proposal: Proposal);
 }
@@ -92,6 +95,7 @@ pub struct Config {
     pub protected: bool,
     /// A rank's checkpoint falls due this long after its last, and then calls a round.
     pub checkpoint_every: Duration,
+    pub archive_every: Option<Duration>,
     pub wait_for_machines: Duration,
     pub limits: Limits,
 }

@@ -3,8 +3,10 @@
 //! The data path only reads the roster, and may skip versions. It asks for changes with a
 //! [`Proposal`]. The rules that turn proposals into the next roster are in `regrow-control`.
 
+mod archives;
 mod placements;
 
+pub use archives::{Archived, Archives, Attempt, Phase, Step};
 pub use placements::Placements;
 
 use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
@@ -28,6 +30,7 @@ pub struct Roster {
     pub round: Round,
     /// The latest round that was committed, or 0.
     pub committed: Round,
+    pub archives: Archives,
     pub end: Option<End>,
 }
 
@@ -135,6 +138,8 @@ pub enum Proposal {
     Interrupt { signal: i32 },
     /// Both machines are alive, and no data connection between them works. `ends` is in order.
     BadLink { ends: [MachineId; 2], urgency: Urgency },
+    /// A step towards an archive.
+    Archive(Step),
 }
 
 /// How long a link has been bad.
@@ -160,6 +165,16 @@ impl Roster {
     pub fn committed_for(&self, rank: Rank) -> Committed {
         let oldest = self.placement(rank).and_then(|placement| placement.sets.first());
         Committed { round: self.committed, since: oldest.map_or(0, |set| set.writer) }
+    }
+
+    /// Whether the job has ended with an archive of all that it did.
+    pub fn is_stopped(&self) -> bool {
+        self.end.is_some() && self.archives.attempt.is_some()
+    }
+
+    /// The incarnation that every rank starts as. One that is restored from an archive is a restart.
+    pub fn first_incarnation(&self) -> Incarnation {
+        self.archives.is_resumed.into()
     }
 
     pub fn is_lost(&self, machine: MachineId) -> bool {

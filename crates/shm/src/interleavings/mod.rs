@@ -146,7 +146,7 @@ fn a_permit_brings_its_lease() {
         Some(3),
         |daemon| {
             assert_eq!(await_record(daemon), Record::Effect);
-            daemon.permit_effect(Duration::from_nanos(u64::MAX));
+            daemon.permit_effect(Duration::from_nanos(u64::MAX), 0);
         },
         // With a stale lease it would ask again, and wait for ever.
         |rank| rank.await_lease(Duration::ZERO),

@@ -79,6 +79,7 @@ impl Daemon {
             replicas: scenario.replicas,
             protected: scenario.protected,
             checkpoint_every: scenario.checkpoint_every,
+            archive_every: None,
             wait_for_machines: scenario.wait_for_machines,
             limits: scenario.limits.clone(),
         };

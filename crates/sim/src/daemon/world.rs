@@ -6,7 +6,7 @@ use super::vault::Checkpoint;
 use crate::checkers::Fact;
 use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
-use regrow_protocol::machine::{LEASE, Manifest, Peer, World};
+use regrow_protocol::machine::{LEASE, Manifest, Peer, Task, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Basis, CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
@@ -241,6 +241,8 @@ impl World for Surroundings<'_> {
             self.here.vault.copies.remove(&id);
         }
     }
+
+    fn archive(&mut self, _: Task) {}
 
     fn propose(&mut self, proposal: Proposal) {
         match proposal {

@@ -1,6 +1,6 @@
 //! When a rank is checkpointed, and what a checkpoint lets others forget once it is durable.
 
-use super::{Held, Host, Stage};
+use super::{Host, Stage};
 use crate::machine::rounds::Opening;
 use crate::machine::storing::DurableCheckpoint;
 use crate::machine::{Context, Manifest, World};
@@ -102,6 +102,7 @@ impl Host {
         cx.config.protected
             && self.stage == Stage::Running
             && !self.storing.is_busy()
+            && !self.has_cut_to_keep()
             && capture.unreplayed
                 <= if self.replaying { self.saving.inherited().saturating_sub(previous) } else { 0 }
             && capture.deliveries <= self.deliveries
@@ -162,6 +163,7 @@ impl Host {
     /// Joins a round that has just begun, unless it would copy its memory again for next to nothing.
     pub fn handle_call(&mut self, cx: &mut Context<impl World>) {
         let is_worthwhile = self.schedule.need > Pressure::None
+            || self.is_due_for_cut()
             || cx.now >= self.schedule.asked + cx.config.checkpoint_every / MOST_ROUNDS_JOINED
             || self.incoming.uncovered() >= cx.config.limits.busy_receiver;
         if is_worthwhile && self.stage == Stage::Running && self.is_free(cx) {
@@ -174,6 +176,7 @@ impl Host {
             && cx.roster.end.is_none()
             && !self.schedule.is_capturing
             && !self.storing.is_busy()
+            && !self.is_kept_from_capturing()
     }
 
     /// Starts a checkpoint that is no part of a round, unless one is under way.
@@ -186,7 +189,7 @@ impl Host {
                 let (receipts, deliveries) = (self.saving.end(), self.deliveries);
                 let (taken, tails) = (self.incoming.received(), self.log.tails());
                 self.pin(Manifest { receipts, deliveries, taken, tails, image_len: 0, exit: Some(exit) }, cx);
-                self.hold(Held::Checkpoint);
+                self.hold_checkpoint();
             }
             Stage::Exiting(_) | Stage::Halted => {}
         }
@@ -201,5 +204,6 @@ impl Host {
         let id = self.storing.next_id();
         cx.world.pin(id, &manifest);
         self.storing.hold(id, manifest);
+        self.note_pin();
     }
 }

@@ -4,6 +4,7 @@
 //! waits there until the receipts before it are saved. That queue is the first promise.
 
 mod checkpoints;
+mod cut;
 mod round;
 
 use super::incoming::Incoming;
@@ -19,6 +20,7 @@ use crate::receipt::{Deliveries, Receipt};
 use crate::roster::Proposal;
 use crate::{Basis, CheckpointId, Destination, Life, Mark, ORIGIN, Time};
 use checkpoints::Schedule;
+use cut::Cut;
 use round::Part;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -41,6 +43,8 @@ enum Held {
     /// Something that the rank is waiting to do to the world outside.
     Effect,
     Exit,
+    /// What follows came after the capture for this archive, and waits until all ranks have captured.
+    Cut(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -81,6 +85,7 @@ pub struct Host {
     inquest: Inquest,
     schedule: Schedule,
     part: Part,
+    cut: Cut,
     deliveries: u64,
     deliveries_saved: u64,
     /// The end of its stdout.
@@ -131,6 +136,7 @@ impl Host {
             inquest: Inquest::default(),
             schedule: Schedule::new(cx.now),
             part: Part::default(),
+            cut: Cut::default(),
             deliveries,
             deliveries_saved: 0,
             printed: stdout
@@ -147,7 +153,7 @@ impl Host {
             host.storing.hold(id, manifest);
             host.hold(Held::Checkpoint);
         }
-        if life.incarnation > 0 {
+        if life.incarnation > cx.roster.first_incarnation() {
             cx.world.propose(Proposal::Restored { life, checkpoint: number });
         }
         if let Some(exit) = exit {
@@ -189,7 +195,11 @@ impl Host {
     }
 
     pub fn has_output(&self) -> bool {
-        self.stage != Stage::Halted && self.log.uncollected().next().is_some()
+        match self.stage {
+            Stage::Halted => false,
+            _ if self.is_held_at_cut() => self.log.has_released_output(),
+            _ => self.log.uncollected().next().is_some(),
+        }
     }
 
     pub fn leave_output(&self, cx: &mut Context<impl World>) {
@@ -200,6 +210,7 @@ impl Host {
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
         let is_new_round = self.follow_rounds(cx);
+        self.follow_archives(cx);
         let sets = &cx.roster.placement(self.life.rank).expect("a hosted rank is placed").sets;
         if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
             self.set = set.version;
@@ -411,6 +422,7 @@ impl Host {
             (Held::Bytes { to, end }, _) => return self.log.release(to, end),
             (Held::Checkpoint, _) => self.storing.release(cx),
             (Held::Deliveries(count), _) => self.deliveries_saved = count,
+            (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),
             (Held::Effect, _) => self.effect = Some(Time::ZERO),
             (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
             (Held::Exit, _) => unreachable!("an exit is held once"),

@@ -4,8 +4,8 @@
 //! The rank never waits for any of this. Whenever the round fails it, the same capture is stored
 //! with its whole tails, and then depends on nobody.
 
+use super::Host;
 use super::checkpoints::Schedule;
-use super::{Held, Host};
 use crate::machine::{Context, Manifest, Peer, Tail, World};
 use crate::message::{Message, Pressure};
 use crate::roster::Roster;
@@ -75,6 +75,10 @@ impl Host {
         self.part.stage == Stage::Absent
     }
 
+    pub(super) fn is_listening(&self) -> bool {
+        matches!(self.part.stage, Stage::Listening { .. })
+    }
+
     pub fn join_round(&mut self, cx: &mut Context<impl World>) {
         self.part.stage = Stage::Capturing;
         self.request_capture(cx);
@@ -109,7 +113,7 @@ impl Host {
         }
         self.part.notices.retain(|_, (round, _)| *round > ended);
         if let Stage::Listening { .. } = std::mem::take(&mut self.part.stage) {
-            self.hold(Held::Checkpoint);
+            self.hold_checkpoint();
         } else if let Some(durable) = self.storing.end_round(cx) {
             self.forget_covered(&durable, cx);
         }
@@ -119,7 +123,7 @@ impl Host {
     /// Sends a capture that has just been pinned on its way, as part of the round if it is in time.
     pub(super) fn announce(&mut self, cx: &mut Context<impl World>) {
         if self.part.stage != Stage::Capturing {
-            return self.hold(Held::Checkpoint);
+            return self.hold_checkpoint();
         }
         for &(sender, mark) in &self.pinned().taken {
             if self.incoming.is_uncovered(sender, mark) {
@@ -206,7 +210,7 @@ impl Host {
             self.shorten_tails(cx);
         }
         self.part.stage = Stage::Storing(self.storing.latest().expect("a checkpoint is pinned").0.number);
-        self.hold(Held::Checkpoint);
+        self.hold_checkpoint();
     }
 
     fn shorten_tails(&mut self, cx: &mut Context<impl World>) {

@@ -1,0 +1,169 @@
+//! Archives in the job directory: which there are, making one valid, and deleting them.
+//!
+//! ```text
+//! JOB/archives/NUMBER.LEG/
+//!   0, 1, 2, ...   each rank's checkpoint, written by its own machine (`part`)
+//!   index          written last, by one atomic step. Without it the directory is no archive
+//!   damaged        a machine has found one of the parts to be wrong
+//! ```
+
+mod checked;
+mod ingredients;
+mod part;
+
+pub use ingredients::Ingredients;
+pub use part::Label;
+
+use crate::{JobDir, files};
+use regrow_control::Event;
+use regrow_protocol::Rank;
+use regrow_protocol::roster::Archived;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+const ARCHIVES: &str = "archives";
+const INDEX: &str = "index";
+const DAMAGED: &str = "damaged";
+
+/// A leg that was cut off may use a number again, which the next leg must not take for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveName {
+    pub number: u64,
+    pub leg: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    pub archived: Archived,
+    pub ingredients: Ingredients,
+    /// The job's history so far, in case no machine lives to leave a farewell.
+    pub events: Vec<Event>,
+}
+
+/// The directory of one archive, which need not exist or be whole.
+#[derive(Clone)]
+pub struct Archive {
+    job: JobDir,
+    pub name: ArchiveName,
+}
+
+impl JobDir {
+    /// The archive of this number that this leg makes.
+    pub fn own_archive(&self, number: u64) -> Archive {
+        Archive { job: self.clone(), name: ArchiveName { number, leg: self.leg() } }
+    }
+
+    /// The archive that this leg went on from.
+    pub fn origin(&self) -> Option<Archive> {
+        Some(Archive { job: self.clone(), name: *self.inherited_archives().last()? })
+    }
+
+    /// The archives that have been made valid, and that lie in this leg's past, newest first. They may be damaged.
+    pub fn archives(&self) -> Vec<Archive> {
+        let is_ours = |name: ArchiveName| name.leg == self.leg() || self.inherited_archives().contains(&name);
+        let mut archives = self.archive_directories();
+        archives.retain(|archive| is_ours(archive.name) && archive.path().join(INDEX).exists());
+        archives
+    }
+
+    /// What a resume would try first.
+    pub fn newest_archive(&self) -> Option<Archived> {
+        self.archives().iter().find_map(|archive| archive.index().ok()).map(|index| index.archived)
+    }
+
+    pub fn greatest_archive_number(&self) -> u64 {
+        self.archive_directories().first().map_or(0, |archive| archive.name.number)
+    }
+
+    /// Deletes whatever is older than the newest of `kept`, and is not among them.
+    pub fn prune_archives(&self, kept: &[Archived]) -> io::Result<()> {
+        let Some(newest) = kept.last() else { return Ok(()) };
+        let is_kept = |number| kept.iter().any(|kept| kept.number == number);
+        let is_surplus =
+            |archive: &Archive| archive.name.number < newest.number && !is_kept(archive.name.number);
+        let surplus: Vec<_> = self.archive_directories().into_iter().filter(is_surplus).collect();
+        // The next leg may have gone on from one of them.
+        if self.is_superseded()? { Ok(()) } else { surplus.iter().try_for_each(Archive::remove) }
+    }
+
+    fn inherited_archives(&self) -> &[ArchiveName] {
+        self.description().resumed.as_ref().map_or(&[], |resumed| &resumed.archives)
+    }
+
+    fn archive_directories(&self) -> Vec<Archive> {
+        let parse = |name: String| {
+            let (number, leg) = name.split_once('.')?;
+            Some(ArchiveName { number: number.parse().ok()?, leg: leg.parse().ok()? })
+        };
+        let mut names: Vec<_> = files::published(&self.path().join(ARCHIVES)).filter_map(parse).collect();
+        names.sort();
+        names.into_iter().rev().map(|name| Archive { job: self.clone(), name }).collect()
+    }
+}
+
+impl Archive {
+    pub fn path(&self) -> PathBuf {
+        self.job.path().join(ARCHIVES).join(format!("{}.{}", self.name.number, self.name.leg))
+    }
+
+    pub fn index(&self) -> io::Result<Index> {
+        if let Ok(finding) = fs::read_to_string(self.path().join(DAMAGED)) {
+            return Err(damaged(finding));
+        }
+        let index = checked::decode::<Index>(&fs::read(self.path().join(INDEX))?);
+        index
+            .filter(|it| it.archived.number == self.name.number)
+            .ok_or_else(|| damaged("its index is damaged"))
+    }
+
+    /// Makes it valid, if every rank's part is there. Fills in its size, and gives that.
+    pub fn publish(&self, mut index: Index) -> io::Result<u64> {
+        index.archived.bytes = self.labels()?.iter().map(|label| label.len).sum();
+        if self.job.is_superseded()? {
+            return Err(io::Error::other("the job has been resumed elsewhere"));
+        }
+        files::publish(&self.path(), INDEX, &checked::encode(&index))?;
+        Ok(index.archived.bytes)
+    }
+
+    /// Every rank's, in order. This shows that all parts are there at their full length.
+    pub fn labels(&self) -> io::Result<Vec<Label>> {
+        // NFS may still believe what it last saw of the directory, until that is opened.
+        drop(fs::read_dir(self.path()));
+        (0..self.job.description().ranks).map(|rank| self.label(rank)).collect()
+    }
+
+    /// No resume will use it again.
+    pub fn mark_damaged(&self, finding: &str) -> io::Result<()> {
+        files::publish(&self.path(), DAMAGED, finding.as_bytes())
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        // It must stop being valid before it stops being whole.
+        unless_missing(fs::remove_file(self.path().join(INDEX)))?;
+        unless_missing(fs::remove_dir_all(self.path()))
+    }
+
+    pub fn remove_part(&self, rank: Rank) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.path().join(INDEX)))?;
+        unless_missing(fs::remove_file(self.part(rank)))?;
+        // This fails for all but the last.
+        let _ = fs::remove_dir(self.path());
+        Ok(())
+    }
+
+    fn part(&self, rank: Rank) -> PathBuf {
+        self.path().join(rank.to_string())
+    }
+}
+
+/// An error of this kind says that the archive is wrong, and not that this machine cannot read it.
+fn damaged(finding: impl Into<String>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, finding.into())
+}
+
+fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,130 @@
+//! One rank's file in an archive.
+//!
+//! ```text
+//! | the checkpoint, as a vault holds it | label (`checked`) | length of that, u8 |
+//! ```
+//!
+//! The label comes last, so a file that was cut short has none.
+
+use super::{Archive, ArchiveName, checked, damaged};
+use crate::files;
+use regrow_protocol::Rank;
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use xxhash_rust::xxh3::Xxh3Default;
+
+const CHUNK: u64 = 1 << 20;
+/// The room that an archive leaves on its disk, for the job's output and the program's own files.
+/// Every machine may be about to write a chunk, so it grows with them. It is a twentieth of the disk at most.
+const RESERVE: u64 = 256 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// These three say where it belongs.
+    job: u64,
+    archive: ArchiveName,
+    rank: Rank,
+    /// The number of the checkpoint.
+    pub number: u64,
+    /// The positions that the rank's stdout and stderr had reached.
+    pub printed: [u64; 2],
+    pub len: u64,
+    digest: u64,
+}
+
+impl Archive {
+    /// Copies a checkpoint, for as long as it `is_wanted`. It is synced when this returns.
+    pub fn write_part(
+        &self,
+        rank: Rank,
+        number: u64,
+        printed: [u64; 2],
+        checkpoint: &File,
+        is_wanted: impl Fn() -> bool,
+    ) -> io::Result<()> {
+        let directory = self.path();
+        [directory.parent().expect("it is in the job's"), &directory]
+            .into_iter()
+            .try_for_each(files::private_directory)?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(self.part(rank))?;
+        let len = checkpoint.metadata()?.len();
+        let digest = pour(checkpoint, len, |chunk| {
+            if !is_wanted() {
+                return Err(io::Error::other("it was given up"));
+            }
+            self.check_room(&file, chunk.len() as u64)?;
+            file.write_all(chunk)
+        })?;
+        let job = self.job.description().id;
+        let mut label =
+            checked::encode(&Label { job, archive: self.name, rank, number, printed, len, digest });
+        label.push(label.len().try_into().expect("a label is a few integers"));
+        file.write_all(&label)?;
+        file.sync_all()?;
+        // It may never be read, and would push the program's files out of memory.
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        files::sync_directory(&directory)
+    }
+
+    /// Hands a rank's checkpoint to `sink`. Only success says that what it got was right.
+    pub fn read_part(&self, rank: Rank, sink: &mut impl Write) -> io::Result<Label> {
+        let (file, label) = self.open_part(rank)?;
+        if pour(&file, label.len, |chunk| sink.write_all(chunk))? != label.digest {
+            return Err(damaged(format!("the checkpoint of rank {rank} does not match its checksum")));
+        }
+        Ok(label)
+    }
+
+    pub(super) fn label(&self, rank: Rank) -> io::Result<Label> {
+        self.open_part(rank).map(|(_, label)| label)
+    }
+
+    fn open_part(&self, rank: Rank) -> io::Result<(File, Label)> {
+        let file = File::open(self.part(rank)).map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound => {
+                io::Error::new(cause.kind(), format!("the checkpoint of rank {rank} is missing"))
+            }
+            _ => cause,
+        })?;
+        let size = file.metadata()?.len();
+        let mut end = vec![0; size.min(256) as usize];
+        let start = size - end.len() as u64;
+        file.read_exact_at(&mut end, start)?;
+        let label = end.split_last().and_then(|(&len, rest)| {
+            let label: Label = checked::decode(&rest[rest.len().checked_sub(len.into())?..])?;
+            let belongs =
+                (label.job, label.archive, label.rank) == (self.job.description().id, self.name, rank);
+            (belongs && label.len == size - 1 - u64::from(len)).then_some(label)
+        });
+        let label = label
+            .ok_or_else(|| damaged(format!("the checkpoint of rank {rank} is cut short, or overwritten")))?;
+        Ok((file, label))
+    }
+
+    fn check_room(&self, file: &File, len: u64) -> io::Result<()> {
+        // A file system that cannot say fails the write instead.
+        let Ok(disk) = rustix::fs::fstatvfs(file) else { return Ok(()) };
+        let (size, room) =
+            (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
+        let reserve = (RESERVE + CHUNK * self.job.description().hosts.len() as u64).min(size / 20);
+        if size > 0 && room < len + reserve {
+            return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
+        }
+        Ok(())
+    }
+}
+
+/// Hands the first `len` bytes of `file` to `sink`, and gives their digest.
+fn pour(file: &File, len: u64, mut sink: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<u64> {
+    let (mut buffer, mut digest) = (vec![0; len.min(CHUNK) as usize], Xxh3Default::new());
+    for at in (0..len).step_by(CHUNK as usize) {
+        let chunk = &mut buffer[..(len - at).min(CHUNK) as usize];
+        file.read_exact_at(chunk, at)?;
+        digest.update(chunk);
+        sink(chunk)?;
+    }
+    Ok(digest.digest())
+}

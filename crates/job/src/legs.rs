@@ -1,0 +1,104 @@
+//! A job's legs: the first run, and one more for each `regrow resume`.
+//!
+//! Each leg has a directory and a key of its own. So a daemon of an earlier leg that wakes up cannot
+//! talk to the new one, or write where it reads. The latest leg is the job.
+
+use crate::{ArchiveName, Description, Error, JobDir, files};
+use regrow_control::Past;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+pub(crate) const LEGS: &str = "legs";
+const LOCK: &str = "resume.lock";
+const DRAFT: &str = ".draft";
+
+/// What a leg after the first goes on from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumed {
+    /// The archives of earlier legs that it may go back to. It starts from the last.
+    pub archives: Vec<ArchiveName>,
+    pub past: Past,
+    /// How many bytes of its journal are the output of earlier legs.
+    pub printed: u64,
+}
+
+/// A leg that is being made ready. Nobody sees it until [`Draft::begin`].
+pub struct Draft {
+    job: JobDir,
+    directory: tempfile::TempDir,
+}
+
+/// The number of the latest leg. The first is 0.
+pub(crate) fn latest(job: &Path) -> io::Result<u32> {
+    // Opening a directory is one of the few things that make NFS ask its server.
+    let entries = match fs::read_dir(job.join(LEGS)) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => return Ok(0),
+        entries => entries?,
+    };
+    let number = |entry: fs::DirEntry| entry.file_name().to_str().and_then(|name| name.parse().ok());
+    entries.into_iter().try_fold(0, |latest, entry| Ok(latest.max(number(entry?).unwrap_or(0))))
+}
+
+pub(crate) fn path(job: &Path, leg: u32) -> PathBuf {
+    if leg == 0 { job.to_owned() } else { job.join(LEGS).join(leg.to_string()) }
+}
+
+impl JobDir {
+    /// Whether the job has been resumed since this was opened.
+    pub fn is_superseded(&self) -> io::Result<bool> {
+        Ok(latest(self.path())? > self.leg())
+    }
+
+    /// The directory of this leg or another.
+    pub fn path_of_leg(&self, leg: u32) -> PathBuf {
+        path(self.path(), leg)
+    }
+
+    /// Keeps other resumes out for as long as the file is open. `None` if one is at work.
+    pub fn lock_for_resuming(&self) -> Result<Option<File>, Error> {
+        let failed = || Error::io("write in", self.path());
+        let lock = File::options().create(true).append(true).open(self.path().join(LOCK)).map_err(failed())?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => Ok(None),
+            // Without locks, only one of two resumes can still begin the next leg.
+            Err(TryLockError::Error(error)) if error.kind() != ErrorKind::Unsupported => Err(failed()(error)),
+            _ => Ok(Some(lock)),
+        }
+    }
+
+    /// Call with the lock.
+    pub fn draft_next_leg(&self) -> Result<Draft, Error> {
+        let legs = self.path().join(LEGS);
+        let directory = files::private_directory(&legs).and_then(|()| {
+            for entry in fs::read_dir(&legs)?.flatten() {
+                if entry.file_name().to_string_lossy().starts_with(DRAFT) {
+                    // It is left from a resume that was killed, and only takes up room.
+                    let _ = fs::remove_dir_all(entry.path());
+                }
+            }
+            tempfile::Builder::new().prefix(DRAFT).tempdir_in(&legs)
+        });
+        Ok(Draft { job: self.clone(), directory: directory.map_err(Error::io("write in", &legs))? })
+    }
+}
+
+impl Draft {
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Makes this the job's latest leg, in one atomic step.
+    pub fn begin(mut self, description: Description) -> Result<JobDir, Error> {
+        let (top, leg) = (self.job.path(), self.job.leg() + 1);
+        let key = crate::directory::furnish(self.path(), &description)?;
+        match fs::rename(self.path(), path(top, leg)) {
+            Err(_) if path(top, leg).exists() => return Err(Error::Overtaken(top.to_owned())),
+            renamed => renamed.map_err(Error::io("write in", top))?,
+        }
+        self.directory.disable_cleanup(true);
+        files::sync_directory(&top.join(LEGS)).map_err(Error::io("write in", top))?;
+        Ok(JobDir::new(top.to_owned(), leg, description, key))
+    }
+}

@@ -1,0 +1,128 @@
+//! The part of the archivist that waits for the job directory.
+
+use super::Done;
+use crate::checkpoint::Fetched;
+use crate::member::Member;
+use regrow_job::{Index, JobDir};
+use regrow_protocol::machine::Manifest;
+use regrow_protocol::roster::{Archived, Proposal, Step};
+use regrow_protocol::{CheckpointId, Destination, Life, ORIGIN, Rank};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::Receiver;
+
+/// They are done in order, so nothing is written after it has been discarded.
+pub enum Chore {
+    Write { archive: u64, id: CheckpointId, checkpoint: File },
+    Publish(Index),
+    Discard { archive: u64, all: bool },
+    Prune(Vec<Archived>),
+}
+
+pub struct Desk {
+    pub job: JobDir,
+    pub store: PathBuf,
+    pub member: Member,
+    pub notify: Box<dyn Fn(Done) + Send + Sync>,
+    /// No archive up to this number is wanted any more.
+    pub discarded: AtomicU64,
+}
+
+impl Desk {
+    pub fn work(&self, chores: Receiver<Chore>) {
+        // This machine's parts of the latest archive.
+        let mut parts: Vec<(u64, Rank)> = Vec::new();
+        for chore in chores {
+            let cleared = match chore {
+                Chore::Write { archive, id, checkpoint } => {
+                    parts.retain(|&(of, _)| of == archive);
+                    parts.push((archive, id.rank));
+                    self.write(archive, id, checkpoint);
+                    continue;
+                }
+                Chore::Publish(index) => {
+                    self.publish(index);
+                    continue;
+                }
+                Chore::Discard { archive, all: true } => self.job.own_archive(archive).remove(),
+                Chore::Discard { archive, all: false } => parts
+                    .extract_if(.., |&mut (of, _)| of == archive)
+                    .try_for_each(|(_, rank)| self.job.own_archive(archive).remove_part(rank)),
+                Chore::Prune(kept) => self.job.prune_archives(&kept),
+            };
+            if let Err(cause) = cleared {
+                tracing::warn!("cannot delete an archive from {}: {cause}", self.job.path().display());
+            }
+        }
+    }
+
+    pub fn load(&self, life: Life) {
+        let archive = self.job.origin().expect("only a resumed job loads");
+        let load_into = |mut file: File| {
+            let label = archive.read_part(life.rank, &mut file)?;
+            io::Result::Ok(Done::Loaded { life, number: label.number, checkpoint: Fetched::open(file)? })
+        };
+        // It is copied, because the archive may be deleted while the rank still needs its tail.
+        let loaded =
+            tempfile::tempfile_in(&self.store).and_then(load_into).or_else(|cause| match cause.kind() {
+                ErrorKind::InvalidData => Err(cause),
+                _ => crate::tenant::private_memory("regrow-checkpoint").and_then(load_into),
+            });
+        let path = archive.path();
+        match loaded {
+            Ok(done) => (self.notify)(done),
+            Err(finding) if finding.kind() == ErrorKind::InvalidData => {
+                if let Err(cause) = archive.mark_damaged(&finding.to_string()) {
+                    tracing::warn!("cannot mark {} as damaged: {cause}", path.display());
+                }
+                let reason = format!("the archive {} is damaged: {finding}", path.display());
+                self.member.propose(Proposal::Halt { life, reason });
+            }
+            Err(cause) => {
+                let reason = format!("cannot read the archive {}: {cause}", path.display());
+                self.member.propose(Proposal::Unfit { life, reason });
+            }
+        }
+    }
+
+    fn write(&self, archive: u64, id: CheckpointId, checkpoint: File) {
+        let is_wanted = || archive > self.discarded.load(Ordering::Relaxed);
+        let written = Fetched::open(checkpoint).and_then(|Fetched { manifest, file, .. }| {
+            let directory = self.job.own_archive(archive);
+            directory.write_part(id.rank, id.number, printed(&manifest), file.file(), is_wanted)
+        });
+        match written {
+            Ok(()) => (self.notify)(Done::Written { archive, rank: id.rank }),
+            Err(cause) => {
+                self.fail(archive, format!("cannot write in {}: {cause}", self.job.path().display()))
+            }
+        }
+    }
+
+    fn publish(&self, index: Index) {
+        let (number, path) = (index.archived.number, self.job.path().display());
+        match self.job.own_archive(number).publish(index) {
+            Ok(bytes) => self.member.propose(Proposal::Archive(Step::Published { number, bytes })),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => self.fail(
+                number,
+                format!(
+                    "all machines have written to {path}, and yet {cause}. \
+                     Archives need a job directory that all machines share, and not a copy on each"
+                ),
+            ),
+            Err(cause) => self.fail(number, format!("cannot complete it in {path}: {cause}")),
+        }
+    }
+
+    fn fail(&self, number: u64, reason: String) {
+        self.member.propose(Proposal::Archive(Step::GiveUp { number, reason, is_lasting: true }));
+    }
+}
+
+fn printed(manifest: &Manifest) -> [u64; 2] {
+    let end =
+        |stream| manifest.tails.iter().find(|tail| tail.stream == stream).map_or(ORIGIN, |tail| tail.end);
+    [Destination::Stdout, Destination::Stderr].map(end)
+}

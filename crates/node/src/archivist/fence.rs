@@ -1,0 +1,66 @@
+//! Keeps a leg's ranks from changing files once the job has been resumed without them.
+//!
+//! Machines that were only paused or cut off may still have a quorum, and loggers that grant leases. All that
+//! they share with the next leg is the job directory. So once there is anything to resume from, a lease also
+//! runs from the last look at that, and `regrow resume` waits for a whole lease before it touches a file.
+
+use regrow_job::JobDir;
+use regrow_protocol::machine::LEASE;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+/// How often a daemon looks while no rank changes files. It only decides how soon a stale one leaves.
+const IDLE_LOOK: Duration = Duration::from_secs(10);
+
+pub struct Fence {
+    sight: Arc<Sight>,
+    looker: Thread,
+}
+
+#[derive(Default)]
+struct Sight {
+    /// A time at which no later leg had begun, in nanoseconds of the machine's clock.
+    was_latest: AtomicU64,
+    is_superseded: AtomicBool,
+}
+
+impl Fence {
+    pub fn spawn(job: &JobDir) -> io::Result<Fence> {
+        let (job, sight) = (job.clone(), Arc::<Sight>::default());
+        let seen = sight.clone();
+        let look = move || {
+            while Arc::strong_count(&seen) > 1 {
+                let before = regrow_shm::clock();
+                match job.is_superseded() {
+                    Ok(false) => seen.was_latest.store(before.as_nanos() as u64, Relaxed),
+                    Ok(true) => seen.is_superseded.store(true, Relaxed),
+                    Err(cause) => {
+                        tracing::warn!(
+                            "ranks cannot change files while {} cannot be read: {cause}",
+                            job.path().display()
+                        );
+                        thread::sleep(LEASE);
+                    }
+                }
+                thread::park_timeout(IDLE_LOOK);
+            }
+        };
+        Ok(Fence { looker: thread::Builder::new().name("fence".into()).spawn(look)?.thread().clone(), sight })
+    }
+
+    /// Shortens a lease, by the machine's clock. A rank that gets too little asks again.
+    pub fn limit(&self, until: Duration) -> Duration {
+        let was_latest = Duration::from_nanos(self.sight.was_latest.load(Relaxed));
+        if regrow_shm::clock() > was_latest + LEASE / 2 {
+            self.looker.unpark();
+        }
+        until.min(was_latest + LEASE)
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.sight.is_superseded.load(Relaxed)
+    }
+}

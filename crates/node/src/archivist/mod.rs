@@ -1,0 +1,101 @@
+//! The daemon's work on archives. The job directory may be slow or stuck, so the courier never touches it for them.
+
+mod desk;
+mod fence;
+
+pub use fence::Fence;
+
+use crate::checkpoint::Fetched;
+use crate::member::Member;
+use desk::{Chore, Desk};
+use regrow_control::View;
+use regrow_job::{Index, Ingredients, JobDir};
+use regrow_protocol::roster::{Archived, Proposal, Step};
+use regrow_protocol::{CheckpointId, Life, Rank};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+
+/// What has been done in the background. Failures go straight to the consensus group.
+pub enum Done {
+    Written { archive: u64, rank: Rank },
+    Loaded { life: Life, number: u64, checkpoint: Fetched },
+}
+
+pub struct Archivist {
+    desk: Arc<Desk>,
+    chores: Sender<Chore>,
+    ingredients: Ingredients,
+    /// The checkpoints that are being fetched from vaults, and for which archive.
+    awaited: BTreeMap<CheckpointId, u64>,
+}
+
+impl Archivist {
+    pub fn spawn(
+        job: &JobDir,
+        store: PathBuf,
+        ingredients: Ingredients,
+        member: Member,
+        notify: impl Fn(Done) + Send + Sync + 'static,
+    ) -> io::Result<Archivist> {
+        let (job, notify, discarded) = (job.clone(), Box::new(notify), AtomicU64::new(0));
+        let desk = Arc::new(Desk { job, store, member, notify, discarded });
+        let (chores, queue) = mpsc::channel();
+        let worker = desk.clone();
+        std::thread::Builder::new().name("archivist".into()).spawn(move || worker.work(queue))?;
+        Ok(Archivist { desk, chores, ingredients, awaited: BTreeMap::new() })
+    }
+
+    pub fn expect(&mut self, archive: u64, id: CheckpointId) {
+        self.awaited.insert(id, archive);
+    }
+
+    /// The archive that a fetch which has now ended was for, if any.
+    pub fn claim(&mut self, id: CheckpointId) -> Option<u64> {
+        self.awaited.remove(&id)
+    }
+
+    pub fn write(&self, archive: u64, id: CheckpointId, checkpoint: File) {
+        self.assign(Chore::Write { archive, id, checkpoint });
+    }
+
+    pub fn give_up(&self, number: u64, reason: String, is_lasting: bool) {
+        self.desk.member.propose(Proposal::Archive(Step::GiveUp { number, reason, is_lasting }));
+    }
+
+    pub fn publish(&self, number: u64, view: &View) {
+        let archived = Archived { number, unix_ms: view.roster.archives.cut_unix_ms, bytes: 0 };
+        let (ingredients, events) = (self.ingredients.clone(), view.events.to_vec());
+        self.assign(Chore::Publish(Index { archived, ingredients, events }));
+    }
+
+    pub fn discard(&mut self, archive: u64, all: bool) {
+        self.awaited.clear();
+        self.desk.discarded.fetch_max(archive, Ordering::Relaxed);
+        self.assign(Chore::Discard { archive, all });
+    }
+
+    pub fn prune(&self, kept: &[Archived]) {
+        self.assign(Chore::Prune(kept.to_vec()));
+    }
+
+    /// All of a machine's ranks are read at once, since the job is waiting.
+    pub fn load(&self, life: Life) {
+        let desk = self.desk.clone();
+        if let Err(cause) =
+            std::thread::Builder::new().name("archive-load".into()).spawn(move || desk.load(life))
+        {
+            self.desk
+                .member
+                .propose(Proposal::Unfit { life, reason: format!("cannot start a thread: {cause}") });
+        }
+    }
+
+    fn assign(&self, chore: Chore) {
+        self.chores.send(chore).expect("its thread lives as long as the archivist");
+    }
+}
