@@ -20,6 +20,10 @@ pub enum Command {
     },
     /// Be one machine of a job
     Node(NodeArgs),
+    /// Lend the nodes of this Slurm allocation to a running job, as spares
+    Join { job: PathBuf },
+    #[command(name = "__slurm", hide = true, subcommand)]
+    Slurm(crate::slurm::Task),
     /// Print a job's output from its start, and exit with the job's code
     Attach {
         job: PathBuf,
@@ -60,7 +64,7 @@ pub struct NodeArgs {
     /// Where to keep checkpoints and spilled log [default: the job's store]
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
-    /// Let `regrow run` end this daemon through stdin, since ssh passes on no signals
+    /// Let `regrow run` end this daemon through stdin, since ssh and srun pass on no signals
     #[arg(long, hide = true)]
     pub signals_on_stdin: bool,
 }
@@ -86,24 +90,8 @@ pub struct JobOptions {
     #[arg(short, value_parser = value_parser!(u32).range(1..=16))]
     pub k: Option<u32>,
 
-    /// Lines of `host[:slots] [port=P] [rack=R] [spare]`
-    #[arg(long, value_name = "FILE", group = "where")]
-    pub hosts: Option<PathBuf>,
-    /// Instead of a file: those lines, separated by commas
-    #[arg(long, value_name = "LIST", group = "where")]
-    pub host_list: Option<String>,
-    /// Instead: M machines on this one, each with its own daemon, loopback address and store
-    #[arg(long, value_name = "M", group = "where", value_parser = value_parser!(u32).range(1..=2000))]
-    pub machines: Option<u32>,
-    /// With --machines: S more that start with no ranks
-    #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
-    pub spares: Option<u32>,
-    /// With --machines: deal them into R racks, in blocks [default: a rack each]
-    #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
-    pub racks: Option<u32>,
-    /// Give every machine this many slots
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 16))]
-    pub slots: Option<u32>,
+    #[command(flatten)]
+    pub on: MachineOptions,
 
     /// Where each machine keeps checkpoints and spilled log, on its own disk
     /// [default: under /var/tmp, or with --machines in the job directory]
@@ -153,6 +141,34 @@ pub struct JobOptions {
     /// The program and its arguments, after `--`
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct MachineOptions {
+    /// Lines of `host[:slots] [port=P] [rack=R] [spare]` [default: under Slurm, the allocation]
+    #[arg(long, value_name = "FILE", group = "where")]
+    pub hosts: Option<PathBuf>,
+    /// Instead of a file: those lines, separated by commas
+    #[arg(long, value_name = "LIST", group = "where")]
+    pub host_list: Option<String>,
+    /// Instead: M machines on this one, each with its own daemon, loopback address and store
+    #[arg(long, value_name = "M", group = "where", value_parser = value_parser!(u32).range(1..=2000))]
+    pub machines: Option<u32>,
+    /// With --machines: S more that start with no ranks. Under Slurm: S of the nodes
+    #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
+    pub spares: Option<u32>,
+    /// With --machines: deal them into R racks, in blocks [default: a rack each]
+    #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
+    pub racks: Option<u32>,
+    /// Give every machine this many slots
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 16))]
+    pub slots: Option<u32>,
+}
+
+impl MachineOptions {
+    pub fn names_machines(&self) -> bool {
+        self.hosts.is_some() || self.host_list.is_some() || self.machines.is_some()
+    }
 }
 
 fn slack(text: &str) -> Result<Duration, &'static str> {

@@ -3,6 +3,7 @@
 use crate::args::JobOptions;
 use crate::installation::Installation;
 use crate::report::{Result, count, refusal, say};
+use crate::slurm::Allocation;
 use crate::{address, input, machines, program};
 use bytesize::ByteSize;
 use regrow_control::Founder;
@@ -45,18 +46,18 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
     let program = program::find(name, environment.get("PATH").map_or("", String::as_str), &cwd)?;
     program::check(&program)?;
 
-    let hosts = machines::founders(options, id)?;
+    let ranks = options.ranks.or(Allocation::of(&options.on)?.map(|slurm| slurm.tasks(&options.on)));
+    let hosts = machines::founders(&options.on, ranks, id)?;
     let workers = hosts.iter().filter(|host| !host.spare);
-    let ranks = options
-        .ranks
-        .unwrap_or_else(|| workers.map(|host| host.slots.unwrap_or(1)).fold(0, u32::saturating_add));
+    let ranks =
+        ranks.unwrap_or_else(|| workers.map(|host| host.slots.unwrap_or(1)).fold(0, u32::saturating_add));
     let k = replicas(options, &hosts)?;
     check_log_memory(options.log_memory, ranks)?;
     Installation::find()?.check_library()?;
 
     let store = match &options.store {
         Some(store) => absolute(store)?,
-        None if options.machines.is_some() => absolute(job)?.join("store"),
+        None if options.on.machines.is_some() => absolute(job)?.join("store"),
         None => format!("/var/tmp/regrow-{id:016x}").into(),
     };
     Ok(Description {

@@ -1,16 +1,26 @@
 //! From the command line's options to the machines that found a job.
 
 use crate::address;
-use crate::args::JobOptions;
+use crate::args::MachineOptions;
 use crate::hosts::{self, Host};
 use crate::report::{Result, refusal};
+use crate::slurm::Allocation;
 use regrow_control::Founder;
 use std::collections::HashMap;
 use std::fs;
 use std::net::SocketAddr;
 
-/// `random` chooses the addresses and ports that the user has left open.
-pub fn founders(options: &JobOptions, random: u64) -> Result<Vec<Founder>> {
+/// `ranks` tells which nodes of an allocation are left over. `random` chooses the addresses and ports
+/// that the user has left open.
+pub fn founders(options: &MachineOptions, ranks: Option<u32>, random: u64) -> Result<Vec<Founder>> {
+    if let Some(allocation) = spanning_allocation(options)? {
+        if options.racks.is_some() {
+            return Err(refusal!(
+                "--racks goes with --machines. Under Slurm, the racks are those of its topology."
+            ));
+        }
+        return allocation.founders(options, ranks.unwrap_or_else(|| allocation.tasks(options)), random);
+    }
     if options.machines.is_none() && (options.spares.is_some() || options.racks.is_some()) {
         return Err(refusal!(
             "--spares and --racks go with --machines. In a hosts file, write `spare` and `rack=R`."
@@ -28,7 +38,12 @@ pub fn founders(options: &JobOptions, random: u64) -> Result<Vec<Founder>> {
     Ok(founders)
 }
 
-fn listed_hosts(options: &JobOptions) -> Result<Option<Vec<Host>>> {
+/// The allocation whose nodes are the job's machines, unless that is only this node.
+pub fn spanning_allocation(options: &MachineOptions) -> Result<Option<Allocation>> {
+    Ok(Allocation::of(options)?.filter(|allocation| !allocation.is_this_node()))
+}
+
+fn listed_hosts(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
     let (source, text) = match (&options.hosts, &options.host_list) {
         (Some(file), _) => {
             let source = format!("the hosts file {}", file.display());
@@ -79,7 +94,12 @@ fn on_hosts(hosts: &[Host], default_port: u16) -> Result<Vec<Founder>> {
         Ok(Founder { name, address: SocketAddr::new(ip, port), rack, slots: host.slots, spare: host.spare })
     };
     let mut founders = hosts.iter().map(founder).collect::<Result<Vec<_>>>()?;
+    check_addresses(&mut founders)?;
+    Ok(founders)
+}
 
+/// Sees that each machine has an address of its own, which the others can reach.
+pub fn check_addresses(founders: &mut [Founder]) -> Result<()> {
     // Many systems resolve their own name to a loopback address, which other machines cannot reach.
     if let Some(peer) =
         founders.iter().map(|founder| founder.address).find(|address| !address::is_local(address.ip()))
@@ -92,19 +112,14 @@ fn on_hosts(hosts: &[Host], default_port: u16) -> Result<Vec<Founder>> {
     }
 
     let mut owners = HashMap::new();
-    for Founder { name, address, .. } in &founders {
+    for Founder { name, address, .. } in &*founders {
         if let Some(other) = owners.insert(address, name) {
             return Err(refusal!(
                 "{other} and {name} are both {address}. List a machine once, or give each a `port=`."
             ));
         }
     }
-    Ok(founders)
-}
-
-/// Where to reach `founder` with ssh.
-pub fn ssh_host(founder: &Founder) -> &str {
-    founder.name.strip_suffix(&format!(":{}", founder.address.port())).unwrap_or(&founder.name)
+    Ok(())
 }
 
 #[cfg(test)]
@@ -128,6 +143,6 @@ mod tests {
         let founders = on_hosts(&hosts::parse("127.0.0.1 port=7\n127.0.0.1\n127.0.0.2").unwrap(), 9).unwrap();
         let names: Vec<_> = founders.iter().map(|founder| founder.name.as_str()).collect();
         assert_eq!(names, ["127.0.0.1:7", "127.0.0.1:9", "127.0.0.2"]);
-        assert_eq!((&founders[0].rack, ssh_host(&founders[0])), (&founders[1].rack, "127.0.0.1"));
+        assert_eq!((&founders[0].rack, crate::ssh::host(&founders[0])), (&founders[1].rack, "127.0.0.1"));
     }
 }

@@ -12,6 +12,7 @@ mod hosts;
 mod init;
 mod input;
 mod installation;
+mod join;
 mod machines;
 mod mpiexec;
 mod news;
@@ -20,6 +21,8 @@ mod program;
 mod report;
 mod run;
 mod signals;
+mod slurm;
+mod ssh;
 mod status;
 mod story;
 mod survey;
@@ -55,6 +58,8 @@ fn dispatch() -> Result<i32> {
             Command::Run(options) => run::run(&options, run::Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),
             Command::Node(args) => node::node(&args),
+            Command::Join { job } => join::join(&job),
+            Command::Slurm(task) => task.perform(),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
             Command::Status(question) => status::status(&question),
             Command::Events(question) => events::events(&question),

@@ -1,12 +1,12 @@
 //! `regrow run`: `init`, then one `node` per machine, then a console that can end the job.
 
-use crate::args::RunOptions;
+use crate::args::{MachineOptions, RunOptions};
 use crate::console::{Console, Ending};
 use crate::daemons::Daemons;
 use crate::report::{Result, refusal, say};
 use crate::signals::Signals;
-use crate::{address, attach, init, input};
-use regrow_job::Description;
+use crate::{address, attach, init, input, machines};
+use regrow_job::{Description, JobDir};
 use regrow_protocol::Time;
 use regrow_protocol::roster::{End, Proposal};
 use std::fs;
@@ -29,7 +29,8 @@ pub enum Manner {
 
 pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let (options, id) = (&run.options, init::new_id()?);
-    let on_one_machine = options.hosts.is_none() && options.host_list.is_none() && options.machines.is_none();
+    let on_one_machine =
+        !options.on.names_machines() && machines::spanning_allocation(&options.on)?.is_none();
     let is_throwaway = manner == Manner::Mpiexec && on_one_machine && run.job.is_none();
     let path = match &run.job {
         Some(path) => path.clone(),
@@ -54,14 +55,23 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
             say(format_args!("the job directory is {}", path.display()));
         }
     }
+    launch(&job, &options.on, run.tag_output, manner, &signals)
+}
 
-    let mut console = Console::new(&job, run.tag_output)?;
-    let mut daemons = Daemons::default();
-    for founder in &job.description().hosts {
-        daemons.start(&job, founder)?;
-    }
+/// Starts the daemons of `job`, whose machines came from `on`, and is its console to the end.
+pub fn launch(
+    job: &JobDir,
+    on: &MachineOptions,
+    tag_output: bool,
+    manner: Manner,
+    signals: &Signals,
+) -> Result<i32> {
+    let allocation = machines::spanning_allocation(on)?;
+    allocation.iter().filter(|_| job.description().protection).filter_map(|it| it.warning()).for_each(say);
+    let mut console = Console::new(job, tag_output)?;
+    let mut daemons = Daemons::found(job, allocation.as_ref())?;
     console.note_start();
-    let ending = supervise(&mut console, &mut daemons, &signals, manner)?;
+    let ending = supervise(&mut console, &mut daemons, signals, manner)?;
     console.hang_up();
     if ending.committed {
         daemons.see_off(&console.view().roster);
@@ -69,7 +79,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     // They go first, because they may leave output as they go.
     daemons.end();
     let code = console.conclude(ending);
-    Ok(attach::wait_for_printer(&console, code, Some(&signals)))
+    Ok(attach::wait_for_printer(&console, code, Some(signals)))
 }
 
 fn supervise(
@@ -99,9 +109,11 @@ fn supervise(
             continue;
         }
         next_chores = now + PROPOSE_EVERY;
+        let failures = daemons.reap();
         // Once ranks are running, a daemon's exit is a failure like any other, and the job's to deal with.
-        if let Some(failure) = daemons.reap().into_iter().next().filter(|_| !is_placed) {
-            return Err(failure);
+        if !is_placed {
+            daemons.absences().into_iter().for_each(say);
+            failures.into_iter().next().map_or_else(|| daemons.check_absences(), Err)?;
         }
         match interruption {
             _ if console.is_ending() => {}

@@ -6,6 +6,7 @@
 //! `regrow_outside` diverts here from the C library.
 
 mod checkpoint;
+mod foreign_launcher;
 mod heap;
 mod link;
 mod recorder;

@@ -86,7 +86,9 @@ fn a_port_in_use() {
 #[test]
 fn a_host_that_ssh_cannot_reach() {
     let sandbox = Sandbox::new();
-    sandbox.shell(r"printf '#!/bin/sh\necho No route to $1 >&2; exit 255\n' > bin/ssh; chmod +x bin/ssh");
+    sandbox.shell(
+        r"printf '#!/bin/sh\nshift 4; echo No route to $1 >&2; exit 255\n' > bin/ssh; chmod +x bin/ssh",
+    );
     // The console dials this address too. It is not local, and without an interface no packet can go to it.
     sandbox.write("hosts", "fe80::1");
     let outcome = sandbox.run("regrow run --job job --hosts hosts -- true");

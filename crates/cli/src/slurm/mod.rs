@@ -1,0 +1,16 @@
+//! Running inside a Slurm allocation.
+//!
+//! Slurm owns the daemons, as the tasks of one job step, and the daemons own the ranks. Only Slurm's
+//! commands are used, never its library, whose interface changes with each release.
+
+mod allocation;
+mod commands;
+mod deputy;
+mod no_kill;
+mod nodes;
+mod step_log;
+mod task;
+
+pub use allocation::Allocation;
+pub use step_log::StepLog;
+pub use task::Task;

@@ -1,0 +1,39 @@
+//! A program that srun, or another MPI's launcher, has started many times over.
+//!
+//! Without a daemon each copy would be rank 0 of a job of one, and all would write the same files.
+
+use std::time::Duration;
+
+/// The code for bad usage.
+const REFUSED: i32 = 2;
+
+/// Each launcher, with its variables for the number of copies and for which of them this is.
+const LAUNCHERS: [(&str, &str, &str); 3] = [
+    ("srun", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID"),
+    ("another MPI's mpiexec", "PMI_SIZE", "PMI_RANK"),
+    ("another MPI's mpiexec", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK"),
+];
+
+/// Ends this process if it is one of several such copies.
+pub fn refuse() {
+    let number = |name| std::env::var(name).ok()?.parse::<u32>().ok();
+    // In `srun --pty bash`, it is the user who starts programs.
+    let launchers = &LAUNCHERS[usize::from(number("SLURM_PTY_PORT").is_some())..];
+    for &(launcher, copies, index) in launchers {
+        let Some(copies @ 2..) = number(copies) else { continue };
+        if number(index).unwrap_or(0) == 0 {
+            let program = std::env::args_os().next().unwrap_or_default();
+            eprintln!(
+                "regrow: {launcher} has started {copies} copies of this program, which cannot find each other. \
+                 Regrow restarts ranks, so it has to be what starts them. Use this instead, without {launcher}: \
+                 regrow run -n {copies} -- {}",
+                program.display()
+            );
+        } else {
+            // The first copy to fail may get all killed, before the one that explains has done so.
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        // SAFETY: ending the process is always sound.
+        unsafe { libc::_exit(REFUSED) }
+    }
+}
