@@ -45,8 +45,9 @@ impl Allocation {
         let others: Vec<&str> =
             machines.iter().map(|it| &*it.name).filter(|&name| name != this_node).collect();
         // Nodes that are far apart in the list are in different racks.
+        let count = others.len().min(DEPUTIES);
         let nodes: Vec<&str> =
-            others.iter().rev().step_by(others.len().div_ceil(DEPUTIES).max(1)).copied().collect();
+            (1..=count).rev().map(|part| others[part * others.len() / count - 1]).collect();
         if nodes.is_empty() {
             return None;
         }
@@ -123,7 +124,8 @@ impl Orders {
         match Command::new(regrow).arg("stop").arg(&self.job).stdin(Stdio::null()).output() {
             Ok(stop) if stop.status.code() == Some(STOPPED) => {}
             Ok(stop) => {
-                return self.tell(String::from_utf8_lossy(&stop.stderr).trim().trim_start_matches("regrow: "));
+                return self
+                    .tell(String::from_utf8_lossy(&stop.stderr).trim().trim_start_matches("regrow: "));
             }
             Err(cause) => return self.tell(format_args!("cannot run `regrow stop`: {cause}")),
         }

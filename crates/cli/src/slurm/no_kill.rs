@@ -29,16 +29,16 @@ impl Allocation {
             true => "Add `#SBATCH --no-kill` to the batch script, and submit it again",
             false => "Ask for the allocation again, with --no-kill",
         };
-        let doubt = match (line, given) {
-            (None, None) => {
-                " (If you gave it on the command line, which this Slurm does not show, all is well.)"
-            }
-            _ => "",
-        };
-        Some(format!(
-            "warning: Slurm job {} was not given --no-kill, so Slurm will end the whole job when any one node fails. {remedy}.{doubt}",
-            self.name
-        ))
+        let name = &self.name;
+        Some(match (line, given) {
+            (None, None) => format!(
+                "warning: Slurm job {name} shows no sign of --no-kill. Unless that was on the command line, which this Slurm does not show, \
+                 Slurm will end the whole job when any one node fails. {remedy}."
+            ),
+            _ => format!(
+                "warning: Slurm job {name} was not given --no-kill, so Slurm will end the whole job when any one node fails. {remedy}."
+            ),
+        })
     }
 
     /// Only recent releases show it, and older ones that keep accounts.
