@@ -35,6 +35,8 @@ pub enum Command {
     Status(Question),
     /// Show a job's failures and recoveries
     Events(Question),
+    /// Print a job's machines as targets for Prometheus's `file_sd_configs`
+    Targets { job: PathBuf },
 }
 
 #[derive(Debug, Args)]
@@ -131,6 +133,9 @@ pub struct JobOptions {
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,
+    /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    pub metrics_port: Option<u16>,
 
     /// Add to the environment of the ranks, which is otherwise this one
     #[arg(long = "env", value_name = "NAME=VALUE", value_parser = variable)]

@@ -65,7 +65,12 @@ mod tests {
     #[test]
     fn an_event_is_one_flat_object() {
         let flat = |what| flatten(&Event { number: 2, unix_ms: 1500, what });
-        let lost = flat(What::MachineLost { machine: "m1".into(), reason: "silent".into() });
+        let lost = flat(What::MachineLost {
+            machine: "m1".into(),
+            rack: "r0".into(),
+            reason: "silent".into(),
+            silent_ms: 0,
+        });
         assert_eq!(
             [&lost["kind"], &lost["machine"], &lost["time"]],
             ["machine_lost", "m1", "1970-01-01T00:00:01.500Z"]

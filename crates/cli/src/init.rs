@@ -83,6 +83,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         clock_slack: options.clock_slack,
         encrypt: options.encrypt,
         resumed: None,
+        metrics_port: options.metrics_port,
     })
 }
 

@@ -26,6 +26,7 @@ mod ssh;
 mod status;
 mod story;
 mod survey;
+mod targets;
 
 use args::Command;
 use clap::Parser;
@@ -62,6 +63,7 @@ fn dispatch() -> Result<i32> {
             Command::Slurm(task) => task.perform(),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
             Command::Status(question) => status::status(&question),
+            Command::Targets { job } => targets::targets(&job),
             Command::Events(question) => events::events(&question),
         },
     }

@@ -35,8 +35,9 @@ pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
 
 pub fn line(what: &What) -> String {
     match what {
-        What::Waiting { machines } => {
-            What::Waiting { machines: vec![names(machines.iter().map(String::as_str).collect())] }.to_string()
+        &What::Waiting { ref machines, silent_ms } => {
+            What::Waiting { machines: vec![names(machines.iter().map(String::as_str).collect())], silent_ms }
+                .to_string()
         }
         _ => what.to_string(),
     }
@@ -149,10 +150,12 @@ pub mod tests {
     pub fn loss_of(machines: u32) -> Vec<Event> {
         let (mut story, ranks) = (vec![What::Started { ranks: 4096, machines: 544 }], 64..64 + 8 * machines);
         for lost in Vec::from_iter(8..8 + machines).chunks(20) {
-            story.extend(
-                lost.iter()
-                    .map(|n| What::MachineLost { machine: format!("m{n}"), reason: "it was silent".into() }),
-            );
+            story.extend(lost.iter().map(|n| What::MachineLost {
+                machine: format!("m{n}"),
+                rack: "r1".into(),
+                reason: "it was silent".into(),
+                silent_ms: 3000,
+            }));
             story.extend(lost.iter().flat_map(|n| 8 * n..8 * n + 8).map(|rank| What::RankRestarted {
                 rank,
                 incarnation: 1,

@@ -28,11 +28,16 @@ pub enum What {
     },
     MachineLost {
         machine: String,
+        rack: String,
         reason: String,
+        /// For about how long it had not answered. 0 if that is not why.
+        silent_ms: u64,
     },
     /// These machines are silent, and the job could not be recovered without them.
     Waiting {
         machines: Vec<String>,
+        /// For about how long the first of them has been.
+        silent_ms: u64,
     },
     /// The machines that the job was waiting for have answered, or have been replaced.
     WaitOver,
@@ -82,8 +87,8 @@ impl fmt::Display for What {
         match self {
             What::Started { ranks, machines } => write!(f, "started {ranks} ranks on {machines} machines"),
             What::MachineJoined { machine, rack } => write!(f, "machine {machine} joined in rack {rack}"),
-            What::MachineLost { machine, reason } => write!(f, "machine {machine} is lost: {reason}"),
-            What::Waiting { machines } => {
+            What::MachineLost { machine, reason, .. } => write!(f, "machine {machine} is lost: {reason}"),
+            What::Waiting { machines, .. } => {
                 write!(f, "waiting for silent machines that the job needs: {}", machines.join(", "))
             }
             What::WaitOver => write!(f, "no longer waiting for silent machines"),

@@ -8,6 +8,7 @@
 //! Nor does a voter's own failure prove anything, for its paths are cold and it may be swamped. So a
 //! verdict also takes a witness: a neighbour of the machine that has missed it for the failure timeout.
 
+use crate::message::Evidence;
 use crate::{Silence, pace};
 use regrow_protocol::MachineId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,8 @@ pub(crate) struct Inquests {
 struct Inquest {
     /// The tick at which it began.
     opened: u64,
+    /// For how many ticks the machine must have been gone by then, going by the first report.
+    unnoticed: u64,
     /// The number of its first ping. Answers to earlier pings are no sign of life.
     first_ping: u64,
     /// Ticks without an answer, while this machine was in touch with a quorum.
@@ -54,9 +57,19 @@ pub(crate) struct Probe {
 
 impl Inquests {
     /// Returns whether it is new.
-    pub fn open(&mut self, machine: MachineId, tick: u64, first_ping: u64) -> bool {
+    pub fn open(&mut self, machine: MachineId, evidence: Evidence, tick: u64, first_ping: u64) -> bool {
+        let unnoticed = match evidence {
+            Evidence::BrokenConnection => 0,
+            Evidence::Silence => pace::REPORT,
+            Evidence::Testimony => pace::TESTIMONY,
+        };
         let is_new = !self.open.contains_key(&machine);
-        self.open.entry(machine).or_insert(Inquest { opened: tick, first_ping, ..Inquest::default() });
+        self.open.entry(machine).or_insert(Inquest {
+            opened: tick,
+            unnoticed,
+            first_ping,
+            ..Inquest::default()
+        });
         is_new
     }
 
@@ -101,8 +114,8 @@ impl Inquests {
                 inquest.overdue_for += u64::from(inquest.is_overdue());
                 inquest.age += 1;
             } else {
-                let Inquest { opened, first_ping, .. } = *inquest;
-                *inquest = Inquest { opened, first_ping, ..Inquest::default() };
+                let Inquest { opened, unnoticed, first_ping, .. } = *inquest;
+                *inquest = Inquest { opened, unnoticed, first_ping, ..Inquest::default() };
             }
             let since = tick - inquest.opened;
             if since % pace::BEAT == 1 || (inquest.refused.is_some() && !inquest.is_overdue()) {
@@ -120,6 +133,12 @@ impl Inquests {
         !overdue.is_empty()
             && overdue.iter().all(|inquest| inquest.overdue_for < pace::GATHER && inquest.refused.is_none())
             && pending.iter().any(|inquest| inquest.age >= pace::BEAT)
+    }
+
+    /// For about how many ticks the first of the overdue machines has been silent.
+    pub fn longest_silence(&self, tick: u64) -> u64 {
+        let overdue = self.open.values().filter(|inquest| inquest.is_overdue());
+        overdue.map(|inquest| tick - inquest.opened + inquest.unnoticed).max().unwrap_or(0)
     }
 
     /// What the leader has to say, given the `suspects` so far and the ticks of `wait_for_machines`.

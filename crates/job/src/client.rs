@@ -61,6 +61,8 @@ pub struct RankReport {
     pub pid: u32,
     /// How many of its checkpoints have become durable.
     pub checkpoints: u64,
+    /// Since the newest of those was captured, or else since this incarnation started.
+    pub checkpoint_age_ms: u64,
     /// Sender log in memory.
     pub log_bytes: u64,
     /// Sender log on disk.
@@ -72,6 +74,8 @@ pub struct RankReport {
     /// What this incarnation has sent to ranks, envelopes included.
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    /// How far it is through the receipts that it inherited. It means nothing once the rank has caught up.
+    pub replayed_percent: u8,
 }
 
 impl Request {

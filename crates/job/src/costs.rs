@@ -1,6 +1,6 @@
 //! What protection has cost so far. Each total only grows, so a rate is a subtraction.
 
-use crate::Delays;
+use crate::{Delays, Waits};
 use regrow_protocol::message::Message;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -10,6 +10,9 @@ use std::time::Duration;
 pub struct Costs {
     /// The job's age when this was counted, by that machine's clock.
     pub age_ms: u64,
+    /// Of all the ranks that have run under this daemon. Replays do not count again.
+    pub deliveries: u64,
+    pub waits: Waits,
     pub sent: Sent,
     /// From the writing of each receipt that holds sends, for the ranks on this machine.
     pub time_to_saved: Delays,

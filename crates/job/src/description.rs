@@ -57,6 +57,9 @@ pub struct Description {
     pub encrypt: bool,
     /// `None` in the first leg.
     pub resumed: Option<Resumed>,
+    /// Where each daemon serves its metrics, on its own address.
+    #[serde(default)]
+    pub metrics_port: Option<u16>,
 }
 
 impl Description {

@@ -12,6 +12,7 @@
 //!   farewells/ views/  how each daemon left
 //!   left-output/       output that no console had collected when its rank exited
 //!   output.journal     output that a console has collected
+//!   history.jsonl      the events that consoles have seen, of all runs
 //!   console.lock       held by the console that collects
 //!   logs/NAME.log      the stderr of each daemon that `regrow run` started
 //!   archives/          what `regrow resume` goes on from. For these the directory must be shared
@@ -29,10 +30,13 @@ mod error;
 mod farewell;
 mod files;
 mod headline;
+mod history;
 mod left_output;
 mod legs;
 mod route;
+mod targets;
 mod tree;
+mod waits;
 
 pub use archive::{Archive, ArchiveName, Index, Ingredients, Label};
 pub use client::{RankReport, Reply, Request};
@@ -46,4 +50,6 @@ pub use headline::Headline;
 pub use left_output::LeftOutput;
 pub use legs::{Draft, Resumed};
 pub use route::{Arrival, Route};
+pub use targets::targets;
 pub use tree::{TRUNK, Tree};
+pub use waits::{Cause, Waits};

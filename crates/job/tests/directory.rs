@@ -34,6 +34,7 @@ fn description() -> Description {
         protection: true,
         receipts: Default::default(),
         clock_slack: Duration::ZERO,
+        metrics_port: None,
         encrypt: false,
     }
 }

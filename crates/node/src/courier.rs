@@ -9,10 +9,11 @@ use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::links::Links;
 use crate::log::Spiller;
+use crate::metrics::Metrics;
 use crate::site::{Site, Surroundings};
 use crate::tenant::News;
 use mio::{Events, Poll, Token};
-use regrow_control::View;
+use regrow_control::{JobState, View};
 use regrow_job::{Costs, RankReport};
 use regrow_protocol::machine::{Machine, Peer, TICK, VaultEvent};
 use regrow_protocol::message::Message;
@@ -55,6 +56,7 @@ pub struct Courier {
     pub links: Links,
     pub clients: Clients,
     pub spiller: Spiller,
+    pub metrics: Option<Metrics>,
     pub view: View,
     pub news: News,
     pub last_work: Time,
@@ -87,6 +89,10 @@ impl Courier {
         for tenant in self.site.tenants.values_mut() {
             tenant.tick();
             tenant.warm_staging(&self.site.vault, now, interval);
+        }
+        self.read_gauges(now);
+        if let Some(metrics) = &mut self.metrics {
+            metrics.tick(&self.machine, &self.site, &self.view, now);
         }
         while now < end {
             let has_worked = self.round(now);
@@ -293,6 +299,16 @@ impl Courier {
         has_worked
     }
 
+    fn read_gauges(&mut self, now: Time) {
+        let is_recovering = self.view.state == JobState::Recovering || !self.view.suspects.is_empty();
+        for status in self.machine.statuses() {
+            if let Some(tenant) = self.site.tenants.get_mut(&status.life.rank) {
+                let waited = tenant.is_running().then(|| tenant.link.waited());
+                tenant.gauges.read(&status, waited, is_recovering, now, &mut self.site.totals);
+            }
+        }
+    }
+
     fn time_receipts(&mut self, now: Time) {
         let site = &mut self.site;
         for (&rank, tenant) in site.tenants.iter_mut().filter(|(_, tenant)| !tenant.unsaved.is_empty()) {
@@ -345,6 +361,8 @@ pub fn costs(machine: &Machine, site: &Site) -> Costs {
     let logger_bytes = machine.logger_bytes();
     Costs {
         age_ms: site.clock.now().as_millis() as u64,
+        deliveries: site.totals.deliveries,
+        waits: site.totals.waits,
         sent: site.sent,
         time_to_saved: site.time_to_saved.delays(),
         logger_bytes,
@@ -362,6 +380,7 @@ pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
             incarnation: status.life.incarnation,
             pid: tenant.pid(),
             checkpoints: status.checkpoints,
+            checkpoint_age_ms: tenant.gauges.checkpoint_age(site.clock.now()).as_millis() as u64,
             log_bytes,
             spilled_bytes,
             deliveries: status.deliveries,
@@ -369,6 +388,7 @@ pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
             restored_deliveries: tenant.restored_deliveries,
             payload_bytes: tenant.payload_bytes,
             pauses: tenant.pauses,
+            replayed_percent: tenant.replayed_percent(),
         })
     };
     machine.statuses().filter_map(report).collect()

@@ -8,6 +8,7 @@
 //! | spiller, and the vault's | everything that waits for a disk |
 //! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | preparer | backs growing sender logs with memory |
+//! | metrics | answers Prometheus, if the job has asked for that |
 //! | watchdog | ends the daemon if the courier is stuck |
 
 mod archivist;
@@ -17,12 +18,14 @@ mod cores;
 mod courier;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod gauges;
 mod heap;
 mod life;
 mod links;
 mod log;
 mod loopback;
 mod member;
+mod metrics;
 mod platform;
 mod process;
 mod script;

@@ -4,6 +4,7 @@ use crate::archivist::{Archivist, Fence};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::clients::{self, Console};
 use crate::cores::Cores;
+use crate::gauges::Totals;
 use crate::log::Part;
 use crate::loopback::Loopback;
 use crate::member::Member;
@@ -60,6 +61,7 @@ pub struct Site {
     pub console: Option<Console>,
     /// When output was last transmitted to a console.
     pub last_output: Time,
+    pub totals: Totals,
     pub sent: Sent,
     pub time_to_saved: TimeToSaved,
     pub most_logger_bytes: u64,
@@ -248,6 +250,7 @@ impl World for Surroundings<'_> {
             store: &site.store,
             launcher: &site.launcher,
             registry: &site.registry,
+            now: site.clock.now(),
         };
         match Tenant::start(&premises, life, fetched.as_ref(), receipts) {
             Ok(tenant) => {
@@ -293,7 +296,9 @@ impl World for Surroundings<'_> {
             manifest.image_len,
             manifest.bytes()
         );
+        let now = self.site.clock.now();
         if let Some(tenant) = self.tenant(id.rank) {
+            tenant.gauges.note_capture(now);
             tenant.image_len = manifest.image_len;
             tenant.pinned = Some(Pinned::new(manifest, &tenant.staging, &tenant.log));
         }

@@ -7,6 +7,7 @@ use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
+use crate::metrics::Metrics;
 use crate::process::Launcher;
 use crate::site::{Clock, Site};
 use mio::{Events, Poll, Waker};
@@ -137,6 +138,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             fetched: BTreeMap::new(),
             console: None,
             last_output: Default::default(),
+            totals: Default::default(),
             sent: Default::default(),
             time_to_saved: Default::default(),
             most_logger_bytes: 0,
@@ -147,6 +149,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
         events: Events::with_capacity(256),
         notices,
         spiller,
+        metrics: Metrics::serve(job, address.ip()),
         news: Default::default(),
         last_work: clock.now(),
         last_cleared: clock.now(),

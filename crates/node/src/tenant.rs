@@ -3,6 +3,7 @@
 //! It turns what the rank does, through three different channels, into one ordered list of events.
 
 use crate::checkpoint::{Fetched, Pinned};
+use crate::gauges::Gauges;
 use crate::log::{LargeFile, Log, Spiller};
 use crate::process::{Death, Inherited, Launcher, Process};
 use crate::time_to_saved::Unsaved;
@@ -59,6 +60,7 @@ pub struct Premises<'a> {
     pub claims: &'a Path,
     pub launcher: &'a Launcher,
     pub registry: &'a Registry,
+    pub now: Time,
 }
 
 pub struct Tenant {
@@ -68,6 +70,7 @@ pub struct Tenant {
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    pub gauges: Gauges,
     pub unsaved: Unsaved,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
@@ -81,6 +84,7 @@ pub struct Tenant {
     warming: Option<Warming>,
     /// Likewise: the receipts that it inherited. By then it has read them.
     inherited: Option<File>,
+    inherited_len: u64,
     /// Its pipes may hold something.
     has_unread: bool,
     /// How much they gave in this tick, and in the last.
@@ -159,6 +163,7 @@ impl Tenant {
             restored_deliveries: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.deliveries),
             payload_bytes: 0,
             pauses: Pauses::default(),
+            gauges: Gauges::new(life.incarnation > 0, premises.now),
             unsaved: Unsaved::default(),
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
@@ -170,6 +175,7 @@ impl Tenant {
             pid,
             board,
             inherited: Some(receipts_file),
+            inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
             process,
             ranks: job.ranks,
@@ -184,6 +190,11 @@ impl Tenant {
 
     pub fn pid(&self) -> u32 {
         self.pid
+    }
+
+    pub fn replayed_percent(&self) -> u8 {
+        let replayed = self.link.left_to_replay().map_or(0, |left| self.inherited_len.saturating_sub(left));
+        (100 * replayed / self.inherited_len.max(1)) as u8
     }
 
     /// Ends the process, without that counting as a crash.

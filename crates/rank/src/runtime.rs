@@ -333,6 +333,9 @@ impl Runtime {
         self.progress += 1;
         if let Some(daemon) = self.link.daemon() {
             daemon.note_progress(self.progress);
+            if self.engine.is_replaying() {
+                daemon.note_replay(self.engine.left_to_replay());
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
+use crate::stopwatch::Awaited;
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
@@ -171,6 +172,16 @@ impl DaemonEnd {
 
     pub fn progress(&self) -> u64 {
         self.header().from_rank.progress.load(Relaxed)
+    }
+
+    /// The bytes of its receipts that a restarted rank has yet to replay, once it has said.
+    pub fn left_to_replay(&self) -> Option<u64> {
+        Some(self.header().from_rank.left_to_replay.load(Relaxed)).filter(|&left| left != 0)
+    }
+
+    /// How long the rank has waited for each of [`Awaited::ALL`], up to this moment.
+    pub fn waited(&self) -> [Duration; Awaited::ALL.len()] {
+        Awaited::ALL.map(|awaited| self.header().waits[awaited].read(crate::clock))
     }
 
     /// Wakes the rank, if it sleeps and there is anything for it.

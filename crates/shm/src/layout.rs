@@ -10,6 +10,7 @@
 
 use crate::bell::Bell;
 use crate::ring::{Positions, Ring};
+use crate::stopwatch::Stopwatches;
 use crate::sync::{AtomicU32, AtomicU64};
 use regrow_protocol::rank::Timing;
 use regrow_protocol::{Incarnation, Rank};
@@ -34,7 +35,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow07");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow08");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +85,8 @@ pub struct FromRank {
     pub missed: AtomicU64,
     /// Counts the program's sends and receives. It tells one crash from another.
     pub progress: AtomicU64,
+    /// The bytes of receipts that replay had left at the latest of those, or zero before the first.
+    pub left_to_replay: AtomicU64,
     /// The process that is the rank, or zero. Until `MPI_Init`, one may follow another.
     pub holder: AtomicU32,
     /// The [`Legacy`](crate::Legacy) of the last such process. No call is numbered zero.
@@ -98,6 +101,7 @@ pub struct Header {
     pub setup: [u8; 512],
     pub from_daemon: FromDaemon,
     pub from_rank: FromRank,
+    pub waits: Stopwatches,
     pub rank_bell: Bell,
     pub daemon_bell: Bell,
     pub rings: [Positions; 3],

@@ -15,6 +15,7 @@ mod rank_end;
 mod record;
 mod ring;
 mod runs;
+mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 mod sync;
 
@@ -25,6 +26,7 @@ pub use rank_end::{Legacy, RankEnd};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
+pub use stopwatch::Awaited;
 
 use std::os::fd::RawFd;
 

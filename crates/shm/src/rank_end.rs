@@ -6,6 +6,7 @@ use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
 use crate::ring::{Reader, Writer};
 use crate::runs::{Cutter, Run};
+use crate::stopwatch::Awaited;
 use crate::sync;
 use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
@@ -123,7 +124,10 @@ impl RankEnd {
         while !self.outbox.push([&self.scratch]) {
             self.has_news = true;
             self.wake_daemon();
+            // The daemon leaves the outbox alone while the rank is far ahead of its loggers.
+            self.header().waits[Awaited::Receipts].start(crate::clock());
             let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
+            self.header().waits[Awaited::Receipts].stop(crate::clock());
         }
         self.has_news = true;
     }
@@ -144,7 +148,7 @@ impl RankEnd {
     /// Waits for something that could let a pending call go on, or for a capture to be wanted and
     /// the [`clock`](crate::clock) to have reached `capture_from`.
     pub fn wait(&mut self, capture_from: Duration) {
-        self.wait_until(|end| {
+        self.wait_until(if self.needs_page { Awaited::Page } else { Awaited::Message }, |end| {
             end.inbox.refresh()
                 || end.needs_page && end.empty_pages.refresh()
                 || end.is_capture_wanted() && crate::clock() >= capture_from
@@ -153,7 +157,7 @@ impl RankEnd {
 
     /// Waits for the inbox to have something, and says whether it has by `deadline`.
     pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
-        self.wait_at_most(deadline, |end| end.inbox.refresh())
+        self.wait_at_most(deadline, Awaited::Message, |end| end.inbox.refresh())
     }
 
     pub fn is_capture_wanted(&self) -> bool {
@@ -166,11 +170,15 @@ impl RankEnd {
         // The capture may be for an archive, and a change after it must then wait for all other ranks'.
         self.has_unsaved = true;
         self.tell(&Record::Paused);
-        self.wait_until(|end| end.header().from_daemon.pauses_heard.load(Acquire) == end.captures);
+        self.wait_until(Awaited::Capture, |end| {
+            end.header().from_daemon.pauses_heard.load(Acquire) == end.captures
+        });
+        self.header().waits[Awaited::Capture].start(crate::clock());
     }
 
     /// Follows [`pause`](Self::pause), in the process that was captured.
     pub fn finish_capture(&mut self, capture: Capture, image_len: u64) {
+        self.header().waits[Awaited::Capture].stop(crate::clock());
         let Capture { taken, unreplayed, deliveries } = capture;
         taken.chunks(SOURCES_IN_A_RECORD).for_each(|few| self.tell(&Record::Taken(few.to_vec())));
         self.tell(&Record::Captured { unreplayed, deliveries, image_len });
@@ -186,7 +194,9 @@ impl RankEnd {
         {
             let permitted = self.header().from_daemon.effects_permitted.load(Acquire);
             self.tell(&Record::Effect);
-            self.wait_until(|end| end.header().from_daemon.effects_permitted.load(Acquire) != permitted);
+            self.wait_until(Awaited::Receipts, |end| {
+                end.header().from_daemon.effects_permitted.load(Acquire) != permitted
+            });
             self.has_unsaved = false;
         }
     }
@@ -200,14 +210,35 @@ impl RankEnd {
         self.header().from_rank.progress.store(progress, Relaxed);
     }
 
-    fn wait_until(&mut self, is_ready: impl FnMut(&mut RankEnd) -> bool) {
-        self.wait_at_most(Duration::MAX, is_ready);
+    pub fn note_replay(&self, left: u64) {
+        self.header().from_rank.left_to_replay.store(left, Relaxed);
     }
 
-    fn wait_at_most(&mut self, deadline: Duration, mut is_ready: impl FnMut(&mut RankEnd) -> bool) -> bool {
+    fn wait_until(&mut self, awaited: Awaited, is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        self.wait_at_most(Duration::MAX, awaited, is_ready);
+    }
+
+    fn wait_at_most(
+        &mut self,
+        deadline: Duration,
+        awaited: Awaited,
+        is_ready: impl FnMut(&mut RankEnd) -> bool,
+    ) -> bool {
         self.wake_daemon();
-        let drowsy_from =
-            crate::clock() + Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
+        let began = crate::clock();
+        self.header().waits[awaited].start(began);
+        let is_in_time = self.spin_then_sleep(began, deadline, is_ready);
+        self.header().waits[awaited].stop(crate::clock());
+        is_in_time
+    }
+
+    fn spin_then_sleep(
+        &mut self,
+        began: Duration,
+        deadline: Duration,
+        mut is_ready: impl FnMut(&mut RankEnd) -> bool,
+    ) -> bool {
+        let drowsy_from = began + Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
         while !is_ready(self) {
             let now = crate::clock();
             if now >= deadline {

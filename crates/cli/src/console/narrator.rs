@@ -132,7 +132,12 @@ mod tests {
             reason: "m1 was lost".into(),
         };
         let mut story = vec![What::Started { ranks: 32, machines: 8 }];
-        story.push(What::MachineLost { machine: "m1".into(), reason: "silent".into() });
+        story.push(What::MachineLost {
+            machine: "m1".into(),
+            rack: "r0".into(),
+            reason: "silent".into(),
+            silent_ms: 0,
+        });
         story.extend((4..8).map(restart));
         story.extend((4..8).map(|rank| What::RankRestored { rank, incarnation: 1, checkpoint: 2 }));
         story.extend((4..8).map(|rank| What::RankCaughtUp { rank, incarnation: 1 }));

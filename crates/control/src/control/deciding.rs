@@ -6,7 +6,7 @@ use crate::history::Batch;
 use crate::message::{Body, Peer};
 use crate::pulse::Pulse;
 use crate::rules::{REVIEW_EVERY, VoterId};
-use crate::{Command, electing, pace};
+use crate::{Command, Silence, electing, pace};
 use rand::seq::IndexedRandom;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{MachineId, Time};
@@ -219,7 +219,9 @@ impl Control {
         let mut commands = Vec::new();
         if std::mem::take(&mut self.agenda.review_silence) {
             let verdict = self.inquests.verdict(self.ledger().suspects(), self.patience());
-            commands.extend(verdict.map(Command::Silence));
+            let tick_us = pace::tick(&self.config).as_micros() as u64;
+            let silent_ms = self.inquests.longest_silence(self.tick).saturating_mul(tick_us) / 1000;
+            commands.extend(verdict.map(|silence| Command::Silence(Silence { silent_ms, ..silence })));
         }
         if std::mem::take(&mut self.agenda.review_links) {
             commands.extend(self.ledger().next_link_review().map(Command::ReviewLinks));

@@ -149,7 +149,7 @@ impl Control {
             if machine == self.config.id || self.member(machine).is_none() {
                 continue;
             }
-            if self.inquests.open(machine, self.tick, self.pings + 1) {
+            if self.inquests.open(machine, evidence, self.tick, self.pings + 1) {
                 self.probe(machine, evidence == Evidence::BrokenConnection);
             }
             if evidence == Evidence::Testimony {

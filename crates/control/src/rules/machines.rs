@@ -25,7 +25,8 @@ impl Ledger {
         self.lineage = self.seats.first().copied();
         self.seats = partners::interleave(&self.roster, &self.seats);
         for berth in &absent {
-            self.record(What::MachineLost { machine: berth.name.clone(), reason: "it never started".into() });
+            let (machine, reason) = (berth.name.clone(), "it never started".into());
+            self.record(What::MachineLost { machine, rack: String::new(), reason, silent_ms: 0 });
         }
         let present = self.seats.len();
         if present < self.fewest_machines() {
@@ -79,7 +80,7 @@ impl Ledger {
     pub(super) fn join(&mut self, id: MachineId, machine: &Machine, born: u64) {
         let predecessors = self.namesakes(machine).collect();
         self.revise();
-        self.mark_lost(&predecessors, "a new daemon has taken its place");
+        self.mark_lost(&predecessors, "a new daemon has taken its place", 0);
         self.admit(id, machine, None, born);
         self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
         self.replace(&predecessors);
@@ -105,21 +106,25 @@ impl Ledger {
         match obstacle {
             Some(report) if silence.expired => self.halt(report),
             _ if must_wait && was_waiting && !has_changed => {}
-            _ if must_wait => self.record(What::Waiting { machines: names }),
+            _ if must_wait => self.record(What::Waiting { machines: names, silent_ms: silence.silent_ms }),
             _ => {
                 if was_waiting {
                     self.record(What::WaitOver);
                 }
                 if !overdue.is_empty() {
-                    self.lose(&overdue, "it stopped answering");
+                    self.lose_after(&overdue, "it stopped answering", silence.silent_ms);
                 }
             }
         }
     }
 
     pub(super) fn lose(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {
+        self.lose_after(lost, reason, 0);
+    }
+
+    fn lose_after(&mut self, lost: &BTreeSet<MachineId>, reason: &str, silent_ms: u64) {
         self.revise();
-        self.mark_lost(lost, reason);
+        self.mark_lost(lost, reason, silent_ms);
         self.replace(lost);
     }
 
@@ -136,12 +141,12 @@ impl Ledger {
         self.voters.enrol(id, voter);
     }
 
-    fn mark_lost(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {
+    fn mark_lost(&mut self, lost: &BTreeSet<MachineId>, reason: &str, silent_ms: u64) {
         for &id in lost {
             let machine = self.machines_mut().get_mut(&id).expect("it was live");
             machine.lost = true;
-            let machine = machine.name.clone();
-            self.record(What::MachineLost { machine, reason: reason.into() });
+            let (machine, rack) = (machine.name.clone(), machine.rack.clone());
+            self.record(What::MachineLost { machine, rack, reason: reason.into(), silent_ms });
             Arc::make_mut(&mut self.suspects).remove(&id);
             self.leave_seat(id);
             self.births.remove(&id);

@@ -72,6 +72,8 @@ pub struct Silence {
     pub overdue: BTreeSet<MachineId>,
     /// One has been silent for `wait_for_machines`. If the job cannot do without them, it halts.
     pub expired: bool,
+    /// For about how long the first of the overdue has been silent. It is for the history, and decides nothing.
+    pub silent_ms: u64,
 }
 
 impl Silence {

@@ -46,7 +46,7 @@ loom::lazy_static! {
             setup: [0; _],
             from_daemon: Default::default(),
             from_rank: Default::default(),
-            rank_bell: Default::default(),
+            waits: Default::default(), rank_bell: Default::default(),
             daemon_bell: Default::default(),
             rings: Default::default(),
         },

@@ -168,6 +168,9 @@ impl Host {
             checkpoints: self.storing.count(),
             deliveries: self.deliveries,
             receipts_saved: self.deliveries_saved,
+            holds_sends: self.held.iter().any(|&(needed, held)| {
+                matches!(held, Held::Bytes { to: Destination::Rank(_), .. }) && needed > self.saving.saved()
+            }),
         }
     }
 

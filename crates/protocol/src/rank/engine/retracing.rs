@@ -64,6 +64,11 @@ impl<B: Buffer> Engine<B> {
         self.script.remaining() > 0
     }
 
+    /// The bytes of those receipts.
+    pub fn left_to_replay(&self) -> u64 {
+        self.script.remaining() as u64
+    }
+
     /// Whether it has been restarted, and has not broken new ground.
     pub fn is_retracing(&self) -> bool {
         self.retracing.is_some()

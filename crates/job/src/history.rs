@@ -1,0 +1,39 @@
+//! The job's events, one line of JSON each. Daemons remember only the latest few thousand, and only of one run.
+//!
+//! Lines are only ever appended, and may repeat or be torn. Reading puts that right.
+
+use crate::JobDir;
+use regrow_control::Event;
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+
+const HISTORY: &str = "history.jsonl";
+
+impl JobDir {
+    /// Adds `events`, some of which may be there already.
+    pub fn keep_history(&self, events: &[Event]) -> io::Result<()> {
+        if events.is_empty() {
+            return Ok(());
+        }
+        // The first newline ends whatever a writer that died has left.
+        let mut lines = vec![b'\n'];
+        for event in events {
+            serde_json::to_writer(&mut lines, event)?;
+            lines.push(b'\n');
+        }
+        let path = self.path().join(HISTORY);
+        OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(&lines)
+    }
+
+    /// All that has been kept, together with `latest`: oldest first, and each once.
+    pub fn history(&self, latest: &[Event]) -> Vec<Event> {
+        let bytes = fs::read(self.path().join(HISTORY)).unwrap_or_default();
+        let kept = bytes.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
+        let mut events: Vec<Event> = kept.chain(latest.iter().cloned()).collect();
+        // Numbers start again with each run.
+        events.sort_by_key(|event| (event.unix_ms, event.number));
+        events.dedup();
+        events
+    }
+}
