@@ -1,0 +1,46 @@
+//! Why a job's files could not be put back.
+
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "{} cannot be put back as at the archive, because {record} is damaged or missing. A resumed job would \
+         give wrong results. Copy the job directory's `undo` from a backup, or start the job afresh.",
+        file.as_ref().map_or("the job's files".into(), |file| file.display().to_string())
+    )]
+    Damaged { record: PathBuf, file: Option<PathBuf> },
+    #[error(
+        "{0} was changed by the job after the archive, and has since been {1} by something else. It cannot be \
+         put back as it was, and nothing has been touched. Bring back the job's own file, or move this one away \
+         if the job no longer needs it, and resume again."
+    )]
+    Tampered(PathBuf, &'static str),
+    #[error(
+        "{0} has different inode numbers on different machines, so the job's changes to it cannot be taken back. \
+         Start the job afresh, with its files on a file system that numbers them alike everywhere."
+    )]
+    Ambiguous(PathBuf),
+    #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
+    Forgotten(u64),
+    #[error(
+        "the job's files have been taken back beyond archive {wanted}, and cannot go forward. Resume from \
+         archive {reached}."
+    )]
+    Passed { wanted: u64, reached: u64 },
+    #[error(
+        "cannot {action} {path}: {cause}. Nothing is lost. Check its permissions and its file system, and try \
+         again."
+    )]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+}
+
+impl Error {
+    pub(crate) fn io<E: Into<io::Error>>(
+        action: &'static str,
+        path: impl Into<PathBuf>,
+    ) -> impl FnOnce(E) -> Error {
+        move |cause| Error::Io { action, path: path.into(), cause: cause.into() }
+    }
+}

@@ -1,0 +1,135 @@
+//! The records of what files held. An append needs only the old length, and a file made since the cut needs nothing.
+
+use super::looking::{At, Volume, birth_of, examine, glance, kind_of, path_of};
+use super::{Keeper, apart};
+use crate::record::{BLOCK, FileId, Original, Record, Subject, Was};
+use crate::shelf::{Shelf, cuts};
+use crate::step;
+use rustix::fs::{self, AtFlags, CWD, FileType};
+use rustix::io::{Errno, Result};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+impl Keeper {
+    /// The bytes in `range` are about to change or go. With an empty one, only the length or the mode is.
+    pub fn before_writing(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<()> {
+        match glance(At(file, b"")).as_ref().map(kind_of) {
+            Ok(FileType::RegularFile) => self.durably(|keeper| keeper.keep_range(file, range).map(drop)),
+            Ok(FileType::Directory) => self.durably(|keeper| keeper.keep_name(&path_of(file)).map(drop)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The same for a file that is not open. Symbolic links are followed.
+    pub fn before_writing_at(&mut self, at: At, range: Range<u64>) -> Result<()> {
+        at.open().map_or(Ok(()), |file| self.before_writing(file.as_fd(), range))
+    }
+
+    /// The file is about to lose its name, and then be written unseen. So no hard link can stand for what it held.
+    pub fn before_losing_sight(&mut self, file: BorrowedFd) -> Result<()> {
+        self.durably(|keeper| {
+            let Some(id) = keeper.copy(file)? else { return Ok(()) };
+            keeper.sync()?;
+            for cut in cuts(&keeper.directory)? {
+                step()?;
+                let _ = fs::unlink(Shelf::new(&keeper.directory, cut).link_to(id));
+            }
+            Ok(())
+        })
+    }
+
+    /// Keeps a file that is about to lose a name.
+    pub(super) fn keep_whole(&mut self, file: BorrowedFd) -> Result<()> {
+        let Some(id) = self.keep_range(file, 0..0)? else { return Ok(()) };
+        if self.has(Subject::Copied(id)) {
+            return Ok(());
+        }
+        step()?;
+        self.owes_sync = true;
+        let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+        match fs::linkat(CWD, source, CWD, self.shelf.link_to(id), AtFlags::SYMLINK_FOLLOW) {
+            Ok(()) | Err(Errno::EXIST) => Ok(()),
+            // It is on another file system, or another user's.
+            Err(_) => self.copy(file).map(drop),
+        }
+    }
+
+    fn copy(&mut self, file: BorrowedFd) -> Result<Option<FileId>> {
+        let Some(id) = self.keep_range(file, 0..u64::MAX)? else { return Ok(None) };
+        let blocks = self.files[&id].as_ref().map_or(0, Original::blocks);
+        if !(0..blocks).all(|index| self.has(Subject::Block(id, index))) {
+            return Ok(None);
+        }
+        if !self.has(Subject::Copied(id)) {
+            self.sync()?;
+            self.put(&Record::Copied(id), &[])?;
+        }
+        Ok(Some(id))
+    }
+
+    /// Says which file it is, if it was there at the cut.
+    pub(super) fn keep_range(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<Option<FileId>> {
+        let status = glance(At(file, b""))?;
+        let Some(volume) = self.volume(&status, || path_of(file))? else { return Ok(None) };
+        let id = volume.identify(&status);
+        if !self.files.contains_key(&id) {
+            let original = self.find_original(file, volume, id)?;
+            self.files.insert(id, original);
+        }
+        let Some(len) = self.files[&id].as_ref().map(|original| original.len) else { return Ok(None) };
+        let end = range.end.min(len);
+        for index in if range.start < end { range.start / BLOCK..end.div_ceil(BLOCK) } else { 0..0 } {
+            if self.has(Subject::Block(id, index)) {
+                continue;
+            }
+            let mut bytes = vec![0; (len - index * BLOCK).min(BLOCK) as usize];
+            match apart::read(file, &mut bytes, index * BLOCK) {
+                Err(Errno::ACCESS) => {
+                    let path = String::from_utf8_lossy(&path_of(file)).into_owned();
+                    self.note_unseen(format!("the job changed {path}, which it was not allowed to read"))?;
+                    break;
+                }
+                read => read?,
+            }
+            self.put(&Record::Block { file: id, index }, &bytes)?;
+        }
+        Ok(Some(id))
+    }
+
+    /// Whoever moves an old file records it first. So the path is read before the file's record is looked for.
+    fn find_original(&mut self, file: BorrowedFd, volume: Volume, id: FileId) -> Result<Option<Original>> {
+        let path = path_of(file);
+        let is_under_new_name = self.was_at(&path)?.is_some_and(|was| was != Was::File(id));
+        let record = match self.get(Subject::File(id))? {
+            Some(record) => record,
+            None if is_under_new_name => return Ok(None),
+            None => {
+                let status = examine(At(file, b""))?;
+                if status.stx_nlink == 0 {
+                    return Ok(None);
+                }
+                let original = Original {
+                    id,
+                    birth: birth_of(&status).filter(|_| volume.keeps_births),
+                    path,
+                    len: status.stx_size,
+                    mode: u32::from(status.stx_mode) & 0o7777,
+                    modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
+                };
+                self.put(&Record::File(original), &[])?
+            }
+        };
+        let Record::File(original) = record else { return Err(Errno::BADMSG) };
+        Ok(Some(original))
+    }
+
+    /// The file is about to be given a second name, under which it must not be taken for a new one.
+    pub fn before_linking(&mut self, at: At) -> Result<()> {
+        match at.open() {
+            Some(file) if glance(At(file.as_fd(), b"")).is_ok_and(|it| kind_of(&it).is_file()) => {
+                self.before_writing(file.as_fd(), 0..0)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The records of what paths named.
+//!
+//! Moving a directory counts as moving everything in it. That is slow for a large one, and it is what lets a record be
+//! found by its path alone, with no history of renames to put in order.
+
+use super::Keeper;
+use super::looking::{At, examine, glance, kind_of, parent};
+use crate::record::{Record, Subject, Was, ancestors};
+use crate::shelf::list;
+use rustix::fs::{self, CWD, FileType, Mode, OFlags};
+use rustix::io::{Errno, Result};
+use std::os::fd::AsFd;
+
+impl Keeper {
+    /// A name is about to be made, unless it exists.
+    pub fn before_making(&mut self, at: At) -> Result<()> {
+        self.before_making_at(at.resolve())
+    }
+
+    /// The same for `open`, which follows symbolic links.
+    pub fn before_creating(&mut self, at: At) -> Result<()> {
+        self.before_making_at(at.follow())
+    }
+
+    fn before_making_at(&mut self, path: Option<Vec<u8>>) -> Result<()> {
+        match path.filter(|path| examine(At(CWD, path)).is_err()) {
+            Some(path) => self.durably(|keeper| keeper.keep_name(&path).map(drop)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn before_removing(&mut self, at: At) -> Result<()> {
+        match at.resolve().filter(|path| examine(At(CWD, path)).is_ok()) {
+            Some(path) => self.durably(|keeper| keeper.keep_name(&path).map(drop)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn before_moving(&mut self, from: At, to: At) -> Result<()> {
+        match from.resolve().filter(|path| examine(At(CWD, path)).is_ok()).zip(to.resolve()) {
+            Some((from, to)) => self.durably(|keeper| keeper.keep_move(from, to)),
+            None => Ok(()),
+        }
+    }
+
+    fn keep_move(&mut self, from: Vec<u8>, to: Vec<u8>) -> Result<()> {
+        let mut moves = vec![(from, to)];
+        while let Some((from, to)) = moves.pop() {
+            let were_directories = [self.keep_name(&from)?, self.keep_name(&to)?];
+            if were_directories.contains(&true)
+                && examine(At(CWD, &from)).is_ok_and(|it| kind_of(&it).is_dir())
+            {
+                let under =
+                    |name: Vec<u8>| ([&from, &b"/"[..], &name].concat(), [&to, &b"/"[..], &name].concat());
+                match list(&from) {
+                    Ok(names) => moves.extend(names.into_iter().map(under)),
+                    Err(_) => {
+                        let from = String::from_utf8_lossy(&from);
+                        self.note_unseen(format!("the job moved {from}, which it could not list"))?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What the records say that `path` named at the cut. `None` if it has not been changed.
+    pub(super) fn was_at(&mut self, path: &[u8]) -> Result<Option<Was>> {
+        for ancestor in ancestors(path) {
+            if self.recorded(ancestor)?.is_some_and(|was| !was.is_directory()) {
+                return Ok(Some(Was::Nothing));
+            }
+        }
+        self.recorded(path)
+    }
+
+    fn recorded(&mut self, path: &[u8]) -> Result<Option<Was>> {
+        if !self.names.contains_key(path)
+            && let Some(Record::Name { was, .. }) = self.get(Subject::Name(path))?
+        {
+            self.names.insert(path.to_vec(), was);
+        }
+        Ok(self.names.get(path).cloned())
+    }
+
+    /// Says whether `path` was a directory at the cut.
+    ///
+    /// If the name has a record then what it held has been kept, since that comes first. Whatever it holds now is
+    /// new, or was kept when it left its own place.
+    pub(super) fn keep_name(&mut self, path: &[u8]) -> Result<bool> {
+        if let Some(was) = self.was_at(path)? {
+            return Ok(was.is_directory());
+        }
+        // What is moved with a directory has no directory to go to yet.
+        let directory = ancestors(path).filter_map(|it| Some((glance(At(CWD, it)).ok()?, it))).last();
+        let (status, directory) =
+            directory.map_or_else(|| glance(At(CWD, parent(path))).map(|it| (it, path)), Ok)?;
+        if self.volume(&status, || directory.to_vec())?.is_none() {
+            return Ok(false);
+        }
+        let Some(was) = self.look_and_keep(path)? else { return Ok(false) };
+        let Record::Name { was, .. } = self.put(&Record::Name { path: path.to_vec(), was }, &[])? else {
+            return Err(Errno::BADMSG);
+        };
+        let is_directory = was.is_directory();
+        self.names.insert(path.to_vec(), was);
+        Ok(is_directory)
+    }
+
+    /// `None` if the program will not be able to change it either.
+    fn look_and_keep(&mut self, path: &[u8]) -> Result<Option<Was>> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let found =
+            fs::open(path, flags, Mode::empty()).and_then(|it| Ok((examine(At(it.as_fd(), b""))?, it)));
+        let (status, file) = match found {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => return Ok(Some(Was::Nothing)),
+            Err(Errno::ACCESS | Errno::NAMETOOLONG | Errno::LOOP) => return Ok(None),
+            found => found?,
+        };
+        let mode = u32::from(status.stx_mode);
+        Ok(match kind_of(&status) {
+            FileType::RegularFile => {
+                self.keep_whole(file.as_fd())?;
+                // A name that outlasted this would mean a file that is lost.
+                self.sync()?;
+                self.volume(&status, || path.to_vec())?.map(|volume| Was::File(volume.identify(&status)))
+            }
+            FileType::Directory => Some(Was::Directory { mode: mode & 0o7777 }),
+            FileType::Symlink => {
+                Some(Was::Link { target: fs::readlinkat(&file, c"", Vec::new())?.into_bytes() })
+            }
+            _ => Some(Was::Special { mode }),
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! Puts a job's files back to how they were when an archive was taken.
+//!
+//! An archive is taken at a *cut*: an instant at which no rank is changing a file. After it, whoever is about to
+//! change something first makes sure that there is a *record* of how that thing was at the cut. The first record
+//! of each thing stands, and the file system decides which is first. So any number of processes on any number of
+//! machines can keep records, with no lock, clock or order among them, and any of them may die at any step.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `record` | what a record says, and its bytes |
+//! | `shelf` | the records of one cut, in the job directory |
+//! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
+//! | `rolling` | takes the changes back, before a job is resumed |
+
+mod error;
+mod keeping;
+mod record;
+mod rolling;
+mod shelf;
+#[cfg(test)]
+mod tests;
+
+pub use error::Error;
+pub use keeping::{At, Keeper, is_on_own_disk};
+pub use rolling::Report;
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+/// What a job keeps in order to take its changes back.
+///
+/// ```text
+/// JOB/undo/7/        the records of cut 7
+/// JOB/undo/7.tally   their names, so that the loss of one shows
+/// JOB/undo/oldest    the earliest cut that the files can still be taken back to
+/// JOB/undo/newest    the latest, while they are being taken back
+/// JOB/undo/remade/   a mark for each file that came back as a copy
+/// JOB/set-aside/     what was in the way
+/// ```
+pub struct Undo {
+    job: PathBuf,
+    directory: PathBuf,
+}
+
+const OLDEST: &str = "oldest";
+const NEWEST: &str = "newest";
+
+impl Undo {
+    pub fn in_job(job: &Path) -> Undo {
+        Undo { job: job.to_owned(), directory: job.join("undo") }
+    }
+
+    /// What a [`Keeper`] is given.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Frees the records that only archives before `cut` would need.
+    pub fn forget_before(&self, cut: u64) -> Result<(), Error> {
+        let needless: Vec<u64> = self.cuts()?.into_iter().filter(|&it| it < cut).collect();
+        if !needless.is_empty() && self.bound(OLDEST)?.is_none_or(|oldest| oldest < cut) {
+            self.set_bound(OLDEST, cut)?;
+        }
+        needless.into_iter().try_for_each(|cut| self.shelf(cut).remove())
+    }
+
+    fn shelf(&self, cut: u64) -> shelf::Shelf {
+        shelf::Shelf::new(self.directory.as_os_str().as_bytes(), cut)
+    }
+
+    /// Those after which something was changed, in order.
+    fn cuts(&self) -> Result<Vec<u64>, Error> {
+        shelf::cuts(self.directory.as_os_str().as_bytes()).map_err(Error::io("read", &self.directory))
+    }
+
+    fn bound(&self, name: &str) -> Result<Option<u64>, Error> {
+        let path = self.directory.join(name);
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => {
+                let cut = text.map_err(Error::io("read", &path))?.parse();
+                cut.map(Some).map_err(|_| Error::Damaged { record: path, file: None })
+            }
+        }
+    }
+
+    fn set_bound(&self, name: &str, cut: u64) -> Result<(), Error> {
+        let (path, draft) = (self.directory.join(name), self.directory.join(format!("{name}.draft")));
+        fs::write(&draft, cut.to_string())
+            .and_then(|()| sync(&draft))
+            .and_then(|()| Ok(step()?))
+            .and_then(|()| fs::rename(&draft, &path))
+            .and_then(|()| sync(&self.directory))
+            .map_err(Error::io("write", &path))
+    }
+}
+
+/// Whether a roll-back made the file that is now at `path`, as a copy of one that was deleted.
+pub fn was_remade(directory: &[u8], path: &[u8], inode: u64) -> bool {
+    rustix::fs::stat(remade_mark(directory, path, inode)).is_ok()
+}
+
+fn remade_mark(directory: &[u8], path: &[u8], inode: u64) -> Vec<u8> {
+    let digest = xxhash_rust::xxh3::xxh3_128_with_seed(path, inode);
+    [directory, format!("/remade/{digest:032x}").as_bytes()].concat()
+}
+
+fn sync(path: &Path) -> std::io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+/// Comes between any two changes that this crate makes. Tests end the work here, as a crash would.
+fn step() -> rustix::io::Result<()> {
+    #[cfg(test)]
+    tests::crash_if_due()?;
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! Where a roll-back puts what is in its way. It deletes nothing, since it cannot be sure that the job made it.
+//!
+//! Each roll-back has a numbered directory in `JOB/set-aside`, with a list of where each thing came from.
+
+use crate::{Error, step, sync};
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+const LIST: &str = "where-from.txt";
+
+pub struct Aside {
+    top: PathBuf,
+    /// Made when first needed, with its list.
+    opened: Option<(PathBuf, File)>,
+    /// How many things have had each name.
+    names: BTreeMap<OsString, u32>,
+}
+
+impl Aside {
+    pub fn new(job: &Path) -> Aside {
+        Aside { top: job.join("set-aside"), opened: None, names: BTreeMap::new() }
+    }
+
+    pub fn take(&mut self, path: &Path) -> Result<(), Error> {
+        let taken = self.place_for(path).and_then(|place| {
+            // Moving a directory changes its `..`.
+            if fs::symlink_metadata(path)?.is_dir() {
+                unprotect(path)?;
+            }
+            match fs::rename(path, &place) {
+                Err(error) if error.kind() == ErrorKind::CrossesDevices => move_by_copying(path, &place),
+                renamed => renamed,
+            }
+        });
+        taken.map_err(Error::io("set aside", path))
+    }
+
+    pub fn copy(&mut self, path: &Path) -> Result<(), Error> {
+        match self.place_for(path).and_then(|place| fs::copy(path, &place).and_then(|_| sync(&place))) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            copied => copied.map_err(Error::io("set aside a copy of", path)),
+        }
+    }
+
+    /// Says where things are, if there are any.
+    pub fn finish(self) -> Result<Option<PathBuf>, Error> {
+        let Some((directory, list)) = self.opened else { return Ok(None) };
+        list.sync_all().and_then(|()| sync(&directory)).map_err(Error::io("sync", &directory))?;
+        Ok(Some(directory))
+    }
+
+    fn place_for(&mut self, path: &Path) -> io::Result<PathBuf> {
+        let (directory, list) = match &mut self.opened {
+            Some(opened) => opened,
+            none => none.insert(open(&self.top)?),
+        };
+        let name = path.file_name().unwrap_or_default();
+        let count = self.names.entry(name.into()).or_default();
+        let place = loop {
+            *count += 1;
+            let place = directory.join(if *count == 1 { name.into() } else { numbered(name.into(), *count) });
+            if fs::symlink_metadata(&place).is_err() {
+                break place;
+            }
+        };
+        writeln!(list, "{}\t{}", place.file_name().unwrap_or_default().display(), path.display())?;
+        step()?;
+        Ok(place)
+    }
+}
+
+/// The name is shortened, in case it was as long as a name may be.
+fn numbered(name: OsString, count: u32) -> OsString {
+    format!("{count}-{}", name.to_string_lossy().chars().take(60).collect::<String>()).into()
+}
+
+fn open(top: &Path) -> io::Result<(PathBuf, File)> {
+    fs::create_dir_all(top)?;
+    let numbers = fs::read_dir(top)?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let directory = top.join((numbers.max().unwrap_or(0u64) + 1).to_string());
+    fs::create_dir(&directory)?;
+    top.ancestors().take(2).try_for_each(sync)?;
+    let list = File::create_new(directory.join(LIST))?;
+    Ok((directory, list))
+}
+
+fn unprotect(directory: &Path) -> io::Result<()> {
+    match fs::metadata(directory)?.permissions().mode() {
+        mode if mode & 0o700 == 0o700 => Ok(()),
+        mode => fs::set_permissions(directory, Permissions::from_mode(mode | 0o700)),
+    }
+}
+
+/// Each file is removed only once its copy will last.
+fn move_by_copying(from: &Path, to: &Path) -> io::Result<()> {
+    let kind = fs::symlink_metadata(from)?.file_type();
+    if kind.is_dir() {
+        unprotect(from)?;
+        fs::create_dir(to)?;
+    } else if kind.is_symlink() {
+        symlink(fs::read_link(from)?, to)?;
+    } else if kind.is_file() {
+        fs::copy(from, to).and_then(|_| sync(to))?;
+    }
+    sync(to.parent().unwrap_or(to))?;
+    step()?;
+    if !kind.is_dir() {
+        return fs::remove_file(from);
+    }
+    for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+        move_by_copying(&entry.path(), &to.join(entry.file_name()))?;
+    }
+    fs::remove_dir(from)
+}

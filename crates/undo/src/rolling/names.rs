@@ -1,0 +1,122 @@
+//! Makes each path name what it named at the cut.
+
+use super::Rolling;
+use super::past::{File, Name};
+use crate::record::{FileId, Was};
+use crate::shelf::as_path;
+use crate::{Error, step};
+use rustix::fs::{CWD, FileType, Mode};
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::path::Path;
+
+impl<'a> Rolling<'a> {
+    /// In the order of their paths, so a directory is there before anything is put in it.
+    pub(super) fn restore_names(&mut self) -> Result<(), Error> {
+        let kept = self.past.files.values().filter(|file| file.is_old && !file.links.is_empty());
+        let kept: BTreeMap<u64, &File> = kept.map(|file| (file.original.id.inode, file)).collect();
+        let mut remade = BTreeMap::new();
+        for (bytes, name) in &self.past.names {
+            let path = as_path(bytes);
+            let found = match fs::symlink_metadata(path) {
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
+                {
+                    None
+                }
+                found => Some(found.map_err(Error::io("look at", path))?),
+            };
+            if self.is_in_place(bytes, name, found.as_ref()) {
+                if let Some(found) = found.filter(|found| found.is_dir() && found.mode() & 0o700 != 0o700) {
+                    let _ = fs::set_permissions(path, Permissions::from_mode(found.mode() | 0o700));
+                }
+                continue;
+            }
+            let Some(directory) = path.parent().filter(|it| it.is_dir()) else {
+                self.report.gone.insert(path.into());
+                continue;
+            };
+            step().map_err(Error::io("put back", path))?;
+            self.unsynced.insert(directory.into());
+            match found {
+                // This is only a later name of a file that gets its own back.
+                Some(found) if kept.get(&found.ino()).is_some_and(|file| file.at(bytes).is_some()) => {
+                    fs::remove_file(path).map_err(Error::io("remove", path))?;
+                }
+                Some(_) => {
+                    self.aside.take(path)?;
+                    self.report.set_aside.insert(path.into());
+                }
+                None => {}
+            }
+            if name.was != Was::Nothing {
+                self.make(path, &name.was, &mut remade).map_err(Error::io("put back", path))?;
+                self.report.put_back.insert(path.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn is_in_place(&self, path: &[u8], name: &Name, found: Option<&fs::Metadata>) -> bool {
+        let Some(found) = found else { return name.was == Was::Nothing };
+        match &name.was {
+            Was::Nothing => false,
+            Was::File(id) => self.past.files[id].at(path).is_some(),
+            Was::Directory { .. } => found.is_dir() && !name.was_vacated,
+            Was::Link { target } => fs::read_link(as_path(path)).is_ok_and(|it| it == as_path(target)),
+            Was::Special { mode } => found.mode() == *mode,
+        }
+    }
+
+    /// `remade` has the copies that have been made so far.
+    fn make(&mut self, path: &'a Path, was: &Was, remade: &mut BTreeMap<FileId, &'a Path>) -> io::Result<()> {
+        step()?;
+        match was {
+            Was::Nothing => Ok(()),
+            Was::Link { target } => symlink(as_path(target), path),
+            &Was::Special { mode } => {
+                rustix::fs::mknodat(CWD, path, FileType::from_raw_mode(mode), Mode::empty(), 0)?;
+                fs::set_permissions(path, Permissions::from_mode(mode & 0o7777))
+            }
+            Was::Directory { .. } => fs::create_dir(path).and_then(|()| self.mark_as_remade(path)),
+            Was::File(id) => {
+                let file = &self.past.files[id];
+                match (remade.get(id), file.links.first()) {
+                    (Some(copy), _) => fs::hard_link(copy, path)?,
+                    (None, Some(link)) if !file.is_copied => return fs::hard_link(as_path(link), path),
+                    (None, _) => {
+                        self.remake(file, path)?;
+                        remade.insert(*id, path);
+                    }
+                }
+                self.mark_as_remade(path)
+            }
+        }
+    }
+
+    /// A rank that had the old one open would otherwise take this for a stranger's.
+    fn mark_as_remade(&mut self, path: &Path) -> io::Result<()> {
+        let (directory, inode) =
+            (self.undo.directory.as_os_str().as_bytes(), fs::symlink_metadata(path)?.ino());
+        let mark = crate::remade_mark(directory, path.as_os_str().as_bytes(), inode);
+        let marks = as_path(&mark).parent().expect("a mark is in a directory");
+        fs::create_dir_all(marks)?;
+        self.unsynced.insert(marks.into());
+        fs::write(as_path(&mark), [])
+    }
+
+    /// Last, since one may have been protected against writing.
+    pub(super) fn restore_modes_of_directories(&mut self) -> Result<(), Error> {
+        for (path, name) in self.past.names.iter().rev() {
+            let (path, &Was::Directory { mode }) = (as_path(path), &name.was) else { continue };
+            if fs::symlink_metadata(path).is_ok_and(|found| found.mode() & 0o7777 != mode) {
+                fs::set_permissions(path, Permissions::from_mode(mode))
+                    .map_err(Error::io("put back", path))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,224 @@
+//! How things were at one cut, from its records and those of every later cut.
+//!
+//! What has no record at one cut was unchanged until the next. So of all the records of a thing, the earliest counts.
+
+use crate::keeping::{At, birth_of, examine};
+use crate::record::{BLOCK, FileId, Key, Original, Record, Subject, Was, ancestors};
+use crate::shelf::{Shelf, as_path};
+use crate::{Error, Undo, step};
+use rustix::fs::{CWD, FileType, Statx};
+use rustix::io::Errno;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct Name {
+    pub was: Was,
+    /// It has been something other than a directory, and what was then put under it has no records.
+    pub was_vacated: bool,
+}
+
+pub struct File {
+    pub original: Original,
+    /// Whether it was there at the cut. Otherwise it was made before a later one.
+    pub is_old: bool,
+    pub is_copied: bool,
+    /// Which shelf has each block.
+    pub blocks: BTreeMap<u64, usize>,
+    /// The hard links that keep it. Those of earlier cuts are among them.
+    pub links: Vec<Vec<u8>>,
+}
+
+pub struct Past {
+    /// That of the cut itself is first, even if it has yet to be made.
+    shelves: Vec<Shelf>,
+    pub names: BTreeMap<Vec<u8>, Name>,
+    pub files: BTreeMap<FileId, File>,
+    pub unseen: BTreeSet<String>,
+}
+
+impl File {
+    /// What `path` names, if it is this file.
+    pub fn at(&self, path: &[u8]) -> Option<Statx> {
+        examine(At(CWD, path)).ok().filter(|status| {
+            FileType::from_raw_mode(status.stx_mode.into()).is_file()
+                && status.stx_ino == self.original.id.inode
+                && birth_of(status).zip(self.original.birth).is_none_or(|(now, then)| now == then)
+        })
+    }
+
+    /// Whether it can be given a name again.
+    pub fn is_kept(&self) -> bool {
+        self.is_copied || !self.links.is_empty()
+    }
+
+    /// Whether the records hold all that it had from `len` on.
+    fn can_grow_from(&self, len: u64) -> bool {
+        len >= self.original.len
+            || (len / BLOCK..self.original.blocks()).all(|it| self.blocks.contains_key(&it))
+    }
+}
+
+impl Past {
+    pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
+        let cuts = undo.cuts()?;
+        let shelves = [cut].into_iter().chain(cuts.iter().copied().filter(|&it| it > cut));
+        let mut past = Past {
+            shelves: shelves.map(|cut| undo.shelf(cut)).collect(),
+            names: BTreeMap::new(),
+            files: BTreeMap::new(),
+            unseen: BTreeSet::new(),
+        };
+        for shelf in 0..past.shelves.len() {
+            past.add(shelf)?;
+        }
+        for (&id, file) in &mut past.files {
+            let links = cuts.iter().map(|&cut| undo.shelf(cut).link_to(id));
+            file.links = links.filter(|link| file.at(link).is_some()).collect();
+        }
+        Ok(past)
+    }
+
+    fn add(&mut self, index: usize) -> Result<(), Error> {
+        let shelf = self.shelves[index].clone();
+        let (mut records, mut damaged) = (Vec::new(), None);
+        for key in shelf.keys()? {
+            match shelf.get(key) {
+                Ok(Some((record, _))) => records.push(record),
+                Ok(None) | Err(Errno::BADMSG) => damaged = Some(key),
+                Err(errno) => return Err(Error::io("read", as_path(&shelf.path_of(key)))(errno)),
+            }
+        }
+        // Directories come before what is in them, and names before files, and files before their blocks.
+        records.sort_by_cached_key(|record| match record {
+            Record::Name { path, .. } => (0, path.len()),
+            Record::File(_) => (1, 0),
+            _ => (2, 0),
+        });
+        for record in records {
+            match record {
+                Record::Name { path, .. } if self.is_in_new_directory(&path) => {}
+                Record::Name { path, was } => {
+                    let was_vacated = !was.is_directory();
+                    self.names.entry(path).or_insert(Name { was, was_vacated }).was_vacated |= was_vacated;
+                }
+                Record::File(original) => {
+                    let is_old = !self.is_in_new_directory(&original.path)
+                        && self.names.get(&original.path).is_none_or(|it| it.was == Was::File(original.id));
+                    let (id, blocks, links) = (original.id, BTreeMap::new(), Vec::new());
+                    self.files.entry(id).or_insert(File {
+                        original,
+                        is_old,
+                        is_copied: false,
+                        blocks,
+                        links,
+                    });
+                }
+                // The power may have failed before the file's own record lasted. Then it was not changed either.
+                Record::Block { file, index: block } => {
+                    self.files.get_mut(&file).map(|file| file.blocks.entry(block).or_insert(index));
+                }
+                Record::Copied(file) => {
+                    self.files.get_mut(&file).into_iter().for_each(|it| it.is_copied = true)
+                }
+                Record::Unseen(what) => drop(self.unseen.insert(what)),
+            }
+        }
+        damaged.map_or(Ok(()), |key| Err(self.damage(index, key)))
+    }
+
+    fn is_in_new_directory(&self, path: &[u8]) -> bool {
+        ancestors(path).any(|it| self.names.get(it).is_some_and(|name| name.was_vacated))
+    }
+
+    /// Names the file that a record was about, if the others show that.
+    fn damage(&self, shelf: usize, key: Key) -> Error {
+        let is_about = |original: &&Original| {
+            let whole =
+                [Subject::Name(&original.path), Subject::File(original.id), Subject::Copied(original.id)];
+            let blocks = (0..original.blocks()).map(|index| Subject::Block(original.id, index));
+            whole.into_iter().chain(blocks).any(|subject| subject.key() == key)
+        };
+        let original = self.files.values().map(|file| &file.original).find(is_about);
+        Error::Damaged {
+            record: as_path(&self.shelves[shelf].path_of(key)).into(),
+            file: original.map(|original| as_path(&original.path).into()),
+        }
+    }
+
+    /// Refuses if any file would come out wrong.
+    pub fn check_files(&self) -> Result<(), Error> {
+        for (path, name) in &self.names {
+            let Was::File(id) = name.was else { continue };
+            if !self.files.get(&id).is_some_and(|file| file.is_kept() || file.at(path).is_some()) {
+                let record = as_path(&self.shelves[0].link_to(id)).into();
+                return Err(Error::Damaged { record, file: Some(as_path(path).into()) });
+            }
+        }
+        let mut paths = BTreeSet::new();
+        for file in self.files.values().filter(|file| file.is_old) {
+            let (id, path) = (file.original.id, &file.original.path);
+            if !paths.insert(path) {
+                return Err(Error::Ambiguous(as_path(path).into()));
+            }
+            if let Some(block) =
+                (0..file.original.blocks()).find(|it| file.is_copied && !file.blocks.contains_key(it))
+            {
+                return Err(self.damage(0, Subject::Block(id, block).key()));
+            }
+            let is_named = self.names.contains_key(path);
+            match file.at(path).or_else(|| file.at(file.links.first().filter(|_| is_named)?)) {
+                Some(status) if !file.can_grow_from(status.stx_size) => {
+                    return Err(Error::Tampered(as_path(path).into(), "cut short"));
+                }
+                None if !is_named && examine(At(CWD, path)).is_ok() => {
+                    return Err(Error::Tampered(as_path(path).into(), "replaced"));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// What the file held there at the cut.
+    pub fn block(&self, file: &File, index: u64) -> Result<Vec<u8>, Error> {
+        let (shelf, key) = (file.blocks[&index], Subject::Block(file.original.id, index).key());
+        let Ok(Some((_, mut bytes))) = self.shelves[shelf].get(key) else {
+            return Err(self.damage(shelf, key));
+        };
+        bytes.resize(file.original.len_of_block(index), 0);
+        Ok(bytes)
+    }
+
+    /// Drops the records of later cuts, once the files are back.
+    ///
+    /// A file that came back as a copy has another inode. Earlier records know it by its old one, and make sense only
+    /// together with those that say how it was lost. So these move to the cut's own shelf, where they are just as true.
+    pub fn forget_later(&self) -> Result<(), Error> {
+        self.inherit().map_err(Error::io("write in", as_path(self.shelves[0].path())))?;
+        self.shelves[1..].iter().rev().try_for_each(Shelf::remove)
+    }
+
+    fn inherit(&self) -> rustix::io::Result<()> {
+        let shelf = &self.shelves[0];
+        shelf.create()?;
+        for (&id, file) in self.files.iter().filter(|(_, file)| file.is_old && file.is_copied) {
+            shelf.put(&Record::File(file.original.clone()), &[])?;
+            for (&index, &holder) in file.blocks.iter().filter(|&(_, &holder)| holder != 0) {
+                let key = Subject::Block(id, index).key();
+                step()?;
+                match rustix::fs::link(self.shelves[holder].path_of(key), shelf.path_of(key)) {
+                    Ok(()) | Err(Errno::EXIST) => {}
+                    failed => return failed,
+                }
+            }
+            shelf.sync(&[])?;
+            shelf.put(&Record::Copied(id), &[])?;
+        }
+        shelf.sync(&[])?;
+        for (path, name) in &self.names {
+            if matches!(name.was, Was::File(id) if self.files[&id].is_copied) {
+                shelf.put(&Record::Name { path: path.clone(), was: name.was.clone() }, &[])?;
+            }
+        }
+        shelf.sync(&[])
+    }
+}

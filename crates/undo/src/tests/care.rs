@@ -1,0 +1,140 @@
+//! What records cost, and what a roll-back does about damage, and about changes that were not the job's.
+
+use super::Change::*;
+use super::*;
+
+#[test]
+fn an_append_or_a_new_file_needs_one_record_and_a_new_directory_one_for_all_in_it() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("b", 10), Append("b", 10), Write("b", 3 * BLOCK, 10)]);
+    assert_eq!(world.records(1).len(), 1);
+    world.run(&[Write("c", 0, 10)]);
+    world.run(&[Write("c", 0, 10), Resize("c", 0), Remove("c")]);
+    assert_eq!(world.records(1).len(), 2);
+    world.run(&[MakeDirectory("e"), Write("e/a", 0, 10), Move("e/a", "e/b")]);
+    assert_eq!(world.records(1).len(), 3);
+}
+
+#[test]
+fn a_file_comes_back_with_its_inode_and_its_time() {
+    let (mut world, _) = model(false);
+    let identity = |world: &World| fs::metadata(world.path("a")).map(|it| (it.ino(), it.modified().unwrap()));
+    let before = identity(&world).unwrap();
+    world.run(&[Append("a", 10), Remove("a"), Write("a", 0, 10)]);
+    world.roll_back(1).unwrap();
+    assert_eq!(identity(&world).unwrap(), before);
+}
+
+#[test]
+fn a_file_that_comes_back_as_a_copy_is_marked() {
+    let (mut world, _) = model(false);
+    world.run(&[UseAsScratch("a")]);
+    world.roll_back(1).unwrap();
+    let (undo, path) = (world.undo(), world.path("a"));
+    let inode = fs::metadata(&path).unwrap().ino();
+    assert!(crate::was_remade(undo.directory().as_os_str().as_bytes(), path.as_os_str().as_bytes(), inode));
+}
+
+#[test]
+fn keeping_old_bytes_drops_no_lock() {
+    let (world, _) = model(false);
+    let file = OpenOptions::new().write(true).open(world.path("a")).unwrap();
+    rustix::fs::fcntl_lock(&file, rustix::fs::FlockOperation::NonBlockingLockExclusive).unwrap();
+    world.write(&mut world.keeper(), Some(&file), 0, 10).unwrap();
+    let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", std::os::fd::AsRawFd::as_raw_fd(&file)));
+    assert!(about.unwrap().contains("POSIX"));
+}
+
+#[test]
+fn what_is_in_the_way_is_set_aside_and_other_files_are_left_alone() {
+    let (mut world, _) = model(false);
+    world.run(&[MakeDirectory("e"), Append("a", 10)]);
+    fs::write(world.path("e/notes"), "mine").unwrap();
+    fs::write(world.path("plot"), "mine").unwrap();
+    let later = fs::read(world.path("a")).unwrap();
+    let aside = world.roll_back(1).unwrap().set_aside_in.unwrap();
+    assert_eq!(fs::read(aside.join("e/notes")).unwrap(), b"mine");
+    assert_eq!(fs::read(aside.join("a")).unwrap(), later);
+    assert_eq!(fs::read(world.path("plot")).unwrap(), b"mine");
+}
+
+#[test]
+fn output_that_was_moved_away_is_named_and_not_touched() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("a", 10), Write("c", 0, 10)]);
+    fs::rename(world.path("a"), world.path("saved")).unwrap();
+    fs::remove_file(world.path("c")).unwrap();
+    assert_eq!(world.roll_back(1).unwrap().gone, [world.path("a")].into());
+    assert_eq!(fs::metadata(world.path("saved")).unwrap().len(), 110);
+}
+
+fn assert_refused(world: &mut World, naming: &str) {
+    let before = world.listing();
+    let error = world.roll_back(1).unwrap_err().to_string();
+    assert!(error.contains(naming), "{error}");
+    assert_eq!(world.listing(), before);
+}
+
+#[test]
+fn a_file_that_another_has_replaced_or_cut_short_is_refused() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("a", 10), Append("b", 10)]);
+    fs::rename(world.path("b"), world.path("saved")).unwrap();
+    fs::copy(world.path("saved"), world.path("b")).unwrap();
+    assert_refused(&mut world, "/b was changed by the job after the archive, and has since been replaced");
+    fs::rename(world.path("saved"), world.path("b")).unwrap();
+    fs::write(world.path("a"), "short").unwrap();
+    assert_refused(&mut world, "/a was changed by the job after the archive, and has since been cut short");
+}
+
+#[test]
+fn any_record_that_is_damaged_or_missing_is_refused() {
+    let (mut world, listing) = model(false);
+    world.run(&[Write("b", 0, 10), Move("b", "c"), UseAsScratch("a")]);
+    for record in world.records(1) {
+        let whole = fs::read(&record).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &whole[..whole.len() - 1], &[]] {
+            fs::write(&record, damaged).unwrap();
+            assert_refused(&mut world, "damaged or missing");
+        }
+        fs::remove_file(&record).unwrap();
+        assert_refused(&mut world, "damaged or missing");
+        fs::write(&record, whole).unwrap();
+    }
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), listing);
+}
+
+#[test]
+fn a_deleted_file_whose_link_is_lost_is_refused_by_name() {
+    let (mut world, _) = model(false);
+    let inode = fs::metadata(world.path("a")).unwrap().ino();
+    world.run(&[Remove("a")]);
+    fs::remove_file(as_path(&world.undo().shelf(1).link_to(crate::record::FileId { volume: 0, inode })))
+        .unwrap();
+    assert_refused(&mut world, "/a cannot be put back");
+}
+
+#[test]
+fn files_go_neither_forward_nor_beyond_what_is_kept() {
+    let (mut world, _) = model(false);
+    for _ in 0..3 {
+        world.run(&[Append("a", 10)]);
+        world.pass_cut();
+    }
+    world.undo().forget_before(2).unwrap();
+    assert!(matches!(world.roll_back(1), Err(Error::Forgotten(1))));
+    assert!(crashing_after(Some(2), || world.roll_back(2)).is_err());
+    assert!(matches!(world.roll_back(3), Err(Error::Passed { wanted: 3, reached: 2 })));
+}
+
+#[test]
+fn what_cannot_be_taken_back_is_said() {
+    let (mut world, _) = model(false);
+    world.keeper().before_unseen("the job ran busybox".into()).unwrap();
+    assert!(
+        world.roll_back(1).unwrap().lines()[0].contains("the job ran busybox. That has NOT been taken back")
+    );
+}

@@ -1,0 +1,175 @@
+//! Whatever is changed, by however many ranks, and wherever they or the roll-back crash, the files come back.
+
+use super::Change::*;
+use super::*;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// By this rank, which may crash after so many steps.
+    Change(usize, Change, Option<u32>),
+    Cut,
+    /// To one of the cuts so far. Attempts crash after these many steps, until one does not.
+    Resume(Index, Vec<u32>),
+    ForgetOldest,
+}
+
+fn change() -> impl Strategy<Value = Change> {
+    let name = || select(&["a", "b", "c", "d", "e", "d/a", "d/b", "d/e", "d/e/a", "e/a", "e/e", "e/e/a"][..]);
+    let offset = || select(&[0, 5, 100, BLOCK - 5, BLOCK, 2 * BLOCK + 50, 2 * BLOCK + 200][..]);
+    prop_oneof![
+        3 => (name(), offset(), 1..200usize).prop_map(|(name, start, len)| Write(name, start, len)),
+        2 => (name(), 1..200usize).prop_map(|(name, len)| Append(name, len)),
+        2 => (name(), offset()).prop_map(|(name, len)| Resize(name, len)),
+        1 => (name(), select(&[0o700, 0o750][..])).prop_map(|(name, mode)| Protect(name, mode)),
+        3 => name().prop_map(Remove),
+        8 => (name(), name()).prop_map(|(from, to)| Move(from, to)),
+        2 => name().prop_map(MakeDirectory),
+        1 => (name(), name()).prop_map(|(from, to)| HardLink(from, to)),
+        1 => (name(), name()).prop_map(|(target, name)| SoftLink(target, name)),
+        1 => name().prop_map(UseAsScratch),
+        1 => name().prop_map(Hold),
+        2 => (offset(), 1..200usize).prop_map(|(start, len)| WriteHeld(start, len)),
+    ]
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    prop_oneof![
+        30 => (0..3usize, change(), prop::option::weighted(0.2, 0..16u32))
+            .prop_map(|(rank, change, steps)| Event::Change(rank, change, steps)),
+        5 => Just(Event::Cut),
+        3 => (any::<Index>(), prop::collection::vec(0..40u32, 0..3))
+            .prop_map(|(cut, crashes)| Event::Resume(cut, crashes)),
+        1 => Just(Event::ForgetOldest),
+    ]
+}
+
+fn play(is_apart: bool, events: Vec<Event>) {
+    let (mut world, first) = model(is_apart);
+    let mut archives = vec![(1, first)];
+    let mut ranks: [Option<Keeper>; 3] = Default::default();
+    let resume = |world: &mut World, (cut, listing): &(u64, Listing), crashes: &[u32]| {
+        for &steps in crashes {
+            let _ = crashing_after(Some(steps), || world.roll_back(*cut));
+        }
+        let report = world.roll_back(*cut).unwrap();
+        assert_eq!(&world.listing(), listing);
+        assert!(report.gone.is_empty() && report.unseen.is_empty(), "{report:?}");
+    };
+    for event in events {
+        match event {
+            Event::Change(rank, change, steps) => {
+                let mut keeper = ranks[rank].take().unwrap_or_else(|| world.keeper());
+                match crashing_after(steps, || world.make(&mut keeper, &change)) {
+                    Ok(()) => ranks[rank] = Some(keeper),
+                    Err(errno) => assert_eq!(errno, Errno::CANCELED),
+                }
+            }
+            Event::Cut => {
+                let listing = world.pass_cut();
+                archives.push((world.cut, listing));
+                ranks = Default::default();
+            }
+            Event::Resume(index, crashes) => {
+                archives.truncate(index.index(archives.len()) + 1);
+                resume(&mut world, archives.last().unwrap(), &crashes);
+                ranks = Default::default();
+            }
+            Event::ForgetOldest if archives.len() > 1 => {
+                archives.remove(0);
+                world.undo().forget_before(archives[0].0).unwrap();
+            }
+            Event::ForgetOldest => {}
+        }
+    }
+    archives.iter().rev().step_by(2).for_each(|archive| resume(&mut world, archive, &[]));
+}
+
+proptest! {
+    #[test]
+    fn any_history_can_be_taken_back(events in prop::collection::vec(event(), 0..60)) {
+        play(false, events);
+    }
+}
+
+proptest! {
+    // These sync a real disk.
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 16, ..Default::default() })]
+
+    #[test]
+    fn any_history_can_be_taken_back_from_another_file_system(events in prop::collection::vec(event(), 0..60)) {
+        play(true, events);
+    }
+}
+
+const ROTATION: [Change; 9] = [
+    Append("a", 20),
+    Write("b", BLOCK - 5, 10),
+    Write("c", 0, 50),
+    Move("b", "d/b"),
+    Resize("d/b", 10),
+    Move("c", "b"),
+    UseAsScratch("d/e/a"),
+    Move("d", "e"),
+    MakeDirectory("d"),
+];
+
+#[test]
+fn a_rank_may_crash_at_every_step() {
+    for steps in 0.. {
+        let (mut world, listing) = model(false);
+        let mut keeper = world.keeper();
+        let ran =
+            crashing_after(Some(steps), || ROTATION.iter().try_for_each(|it| world.make(&mut keeper, it)));
+        world.roll_back(1).unwrap();
+        assert_eq!(world.listing(), listing, "after {steps} steps");
+        if ran.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_roll_back_may_crash_at_every_step() {
+    for steps in 0.. {
+        let (mut world, listing) = model(false);
+        world.run(&ROTATION[..4]);
+        world.pass_cut();
+        world.run(&ROTATION[4..]);
+        let rolled = crashing_after(Some(steps), || world.roll_back(1));
+        world.roll_back(1).unwrap();
+        assert_eq!(world.listing(), listing, "after {steps} steps");
+        if rolled.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn ranks_may_race_for_the_same_bytes_and_names() {
+    for _ in 0..20 {
+        let (mut world, listing) = model(false);
+        let start = std::sync::Barrier::new(4);
+        std::thread::scope(|scope| {
+            for rank in 0..4 {
+                let (mut keeper, start) = (world.keeper(), &start);
+                let [a, b, c] = ["a", "b", "c"].map(|name| world.path(name));
+                let file = OpenOptions::new().write(true).open(&b).unwrap();
+                scope.spawn(move || {
+                    start.wait();
+                    keeper.before_writing(file.as_fd(), 0..10).unwrap();
+                    file.write_all_at(&[rank; 10], 0).unwrap();
+                    for (from, to) in [(&a, &c), (&b, &a), (&c, &b)] {
+                        keeper.before_moving(at(from), at(to)).unwrap();
+                        let _ = fs::rename(from, to);
+                    }
+                    keeper.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
+                    file.set_len(rank.into()).unwrap();
+                });
+            }
+        });
+        world.roll_back(1).unwrap();
+        assert_eq!(world.listing(), listing);
+    }
+}

@@ -1,0 +1,228 @@
+//! Real files are changed as a program would, and put back. The model is a listing that was taken at the cut.
+
+mod care;
+mod crashes;
+
+use crate::record::BLOCK;
+use crate::shelf::as_path;
+use crate::{At, Error, Keeper, Report, Undo};
+use rustix::fs::CWD;
+use rustix::io::{Errno, Result};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io::Write;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use tempfile::TempDir;
+
+thread_local! {
+    /// How many more steps this thread takes before it crashes.
+    static STEPS_LEFT: Cell<Option<u32>> = const { Cell::new(None) };
+}
+
+pub fn crash_if_due() -> Result<()> {
+    match STEPS_LEFT.get() {
+        Some(0) => return Err(Errno::CANCELED),
+        left => STEPS_LEFT.set(left.map(|left| left - 1)),
+    }
+    Ok(())
+}
+
+fn crashing_after<T>(steps: Option<u32>, work: impl FnOnce() -> T) -> T {
+    STEPS_LEFT.set(steps);
+    let result = work();
+    STEPS_LEFT.set(None);
+    result
+}
+
+type Name = &'static str;
+
+#[derive(Clone, Debug)]
+enum Change {
+    /// Creates the file if need be, like the next two.
+    Write(Name, u64, usize),
+    Append(Name, usize),
+    Resize(Name, u64),
+    Protect(Name, u32),
+    Remove(Name),
+    Move(Name, Name),
+    MakeDirectory(Name),
+    HardLink(Name, Name),
+    SoftLink(Name, Name),
+    /// Deletes it, and goes on writing to it unseen.
+    UseAsScratch(Name),
+    /// Opens it for `WriteHeld`, which follows it wherever it goes.
+    Hold(Name),
+    WriteHeld(u64, usize),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Entry {
+    File { len: u64, digest: u64, mode: u32 },
+    Directory { mode: u32 },
+    Link(PathBuf),
+}
+
+type Listing = BTreeMap<PathBuf, Entry>;
+
+struct World {
+    job: TempDir,
+    files: TempDir,
+    cut: u64,
+    held: Option<File>,
+    /// Each write has bytes of its own.
+    writes: Cell<u8>,
+}
+
+impl World {
+    /// With `is_apart`, the files and the job are on different file systems if this computer has two.
+    fn new(is_apart: bool) -> World {
+        let in_memory = || TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        let files = if is_apart { TempDir::new().unwrap() } else { in_memory() };
+        World { job: in_memory(), files, cut: 0, held: None, writes: Cell::new(0) }
+    }
+
+    fn undo(&self) -> Undo {
+        Undo::in_job(self.job.path())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.files.path().canonicalize().unwrap().join(name)
+    }
+
+    fn keeper(&self) -> Keeper {
+        Keeper::new(self.undo().directory().as_os_str().as_bytes(), self.cut, false)
+    }
+
+    fn pass_cut(&mut self) -> Listing {
+        self.cut += 1;
+        self.listing()
+    }
+
+    fn run(&mut self, changes: &[Change]) {
+        let mut keeper = self.keeper();
+        changes.iter().for_each(|change| self.make(&mut keeper, change).unwrap());
+    }
+
+    fn roll_back(&mut self, cut: u64) -> std::result::Result<Report, Error> {
+        (self.cut, self.held) = (cut, None);
+        self.undo().roll_back(cut)
+    }
+
+    fn bytes(&self, len: usize) -> Vec<u8> {
+        self.writes.set(self.writes.get().wrapping_add(1));
+        vec![self.writes.get(); len]
+    }
+
+    fn open(&self, keeper: &mut Keeper, name: Name, appends: bool) -> Result<Option<File>> {
+        keeper.before_creating(at(&self.path(name)))?;
+        Ok(OpenOptions::new().write(true).append(appends).create(true).open(self.path(name)).ok())
+    }
+
+    fn write(&self, keeper: &mut Keeper, file: Option<&File>, start: u64, len: usize) -> Result<()> {
+        let Some(file) = file else { return Ok(()) };
+        keeper.before_writing(file.as_fd(), start..start + len as u64)?;
+        file.write_all_at(&self.bytes(len), start).unwrap();
+        Ok(())
+    }
+
+    /// A change that the system refuses is as good a test as any. An error is the keeper's.
+    fn make(&mut self, keeper: &mut Keeper, change: &Change) -> Result<()> {
+        match *change {
+            Change::Write(name, start, len) => {
+                let file = self.open(keeper, name, false)?;
+                self.write(keeper, file.as_ref(), start, len)?;
+            }
+            Change::WriteHeld(start, len) => self.write(keeper, self.held.as_ref(), start, len)?,
+            Change::Hold(name) => self.held = self.open(keeper, name, false)?,
+            Change::Append(name, len) => {
+                let Some(mut file) = self.open(keeper, name, true)? else { return Ok(()) };
+                keeper.before_writing(file.as_fd(), 0..0)?;
+                file.write_all(&self.bytes(len)).unwrap();
+            }
+            Change::Resize(name, len) => {
+                let Some(file) = self.open(keeper, name, false)? else { return Ok(()) };
+                keeper.before_writing_at(at(&self.path(name)), len..u64::MAX)?;
+                file.set_len(len).unwrap();
+            }
+            Change::Protect(name, mode) => {
+                keeper.before_writing_at(at(&self.path(name)), 0..0)?;
+                let _ = fs::set_permissions(self.path(name), Permissions::from_mode(mode));
+            }
+            Change::Remove(name) => {
+                keeper.before_removing(at(&self.path(name)))?;
+                let _ = fs::remove_file(self.path(name)).or_else(|_| fs::remove_dir(self.path(name)));
+            }
+            Change::Move(from, to) => {
+                keeper.before_moving(at(&self.path(from)), at(&self.path(to)))?;
+                let _ = fs::rename(self.path(from), self.path(to));
+            }
+            Change::MakeDirectory(name) => {
+                keeper.before_making(at(&self.path(name)))?;
+                let _ = fs::create_dir(self.path(name));
+            }
+            Change::HardLink(from, to) => {
+                keeper.before_linking(at(&self.path(from)))?;
+                keeper.before_making(at(&self.path(to)))?;
+                let _ = fs::hard_link(self.path(from), self.path(to));
+            }
+            Change::SoftLink(target, name) => {
+                keeper.before_making(at(&self.path(name)))?;
+                let _ = symlink(target, self.path(name));
+            }
+            Change::UseAsScratch(name) => {
+                let Some(file) = self.open(keeper, name, false)? else { return Ok(()) };
+                keeper.before_losing_sight(file.as_fd())?;
+                self.make(keeper, &Change::Remove(name))?;
+                if file.metadata().unwrap().nlink() == 0 {
+                    file.write_all_at(&self.bytes(10), 0).unwrap();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn listing(&self) -> Listing {
+        let (mut listing, mut directories) = (Listing::new(), vec![self.path("")]);
+        while let Some(directory) = directories.pop() {
+            for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+                let found = fs::symlink_metadata(&path).unwrap();
+                let mode = found.mode() & 0o7777;
+                let entry = if found.is_dir() {
+                    directories.push(path.clone());
+                    Entry::Directory { mode }
+                } else if found.is_symlink() {
+                    Entry::Link(fs::read_link(&path).unwrap())
+                } else {
+                    let digest = xxhash_rust::xxh3::xxh3_64(&fs::read(&path).unwrap());
+                    Entry::File { len: found.len(), digest, mode }
+                };
+                listing.insert(path.strip_prefix(self.path("")).unwrap().into(), entry);
+            }
+        }
+        listing
+    }
+
+    fn records(&self, cut: u64) -> Vec<PathBuf> {
+        let shelf = self.undo().shelf(cut);
+        shelf.keys().unwrap().into_iter().map(|key| as_path(&shelf.path_of(key)).into()).collect()
+    }
+}
+
+fn at(path: &Path) -> At<'_> {
+    At(CWD, path.as_os_str().as_bytes())
+}
+
+/// A model's files, at the first cut.
+fn model(is_apart: bool) -> (World, Listing) {
+    let mut world = World::new(is_apart);
+    fs::create_dir_all(world.path("d/e")).unwrap();
+    for (name, len) in [("a", 100), ("b", 2 * BLOCK as usize + 100), ("d/a", 0), ("d/e/a", 10)] {
+        fs::write(world.path(name), world.bytes(len)).unwrap();
+    }
+    let listing = world.pass_cut();
+    (world, listing)
+}
