@@ -241,10 +241,11 @@ impl World for Surroundings<'_> {
         let site = &mut *self.site;
         let fetched = site.fetched.remove(&life.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
-        let input = site.job.input();
+        let (input, undo) = (site.job.input(), regrow_undo::Undo::in_job(site.job.path()));
         let premises = Premises {
             input: &input,
             claims: &site.job.claims(),
+            undo: undo.directory(),
             job: site.job.description(),
             machine: &site.name,
             store: &site.store,

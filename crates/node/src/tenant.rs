@@ -58,6 +58,7 @@ pub struct Premises<'a> {
     /// What rank 0 reads as its stdin, if that file exists.
     pub input: &'a Path,
     pub claims: &'a Path,
+    pub undo: &'a Path,
     pub launcher: &'a Launcher,
     pub registry: &'a Registry,
     pub now: Time,
@@ -121,7 +122,6 @@ impl Tenant {
             timing: job.receipts,
             clock_slack: job.clock_slack,
             machine: premises.machine.to_owned(),
-            spans_hosts: job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
             daemon: std::process::id(),
             page_size,
@@ -136,7 +136,10 @@ impl Tenant {
         let mut receipts_file = private_memory("regrow-receipts")?;
         receipts_file.write_all(receipts)?;
         let board = Board(private_memory("regrow-board")?);
-        board.set_paths(premises.claims, &premises.launcher.executable);
+        board.set_paths(premises.claims, premises.undo, &premises.launcher.executable);
+        board.set_spans_hosts(
+            job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
+        );
         board.set_turn(match (life.incarnation, receipts) {
             (0, _) => Turn::First,
             (_, []) => Turn::InDoubt,

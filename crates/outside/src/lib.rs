@@ -11,6 +11,7 @@
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `files`, `children` | know what each call means |
 //! | `script` | watches the processes around the rank, which replay runs again |
+//! | `undoing` | keeps what is needed to put files back as they were at an archive |
 //!
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
@@ -27,6 +28,7 @@ mod session;
 mod syscall;
 mod threads;
 mod time;
+mod undoing;
 
 pub use canary::main_stack;
 pub use children::is_starting_child;
@@ -45,6 +47,7 @@ static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
 pub fn divert_system_calls() {
     DIVERTED.get_or_init(patch::install);
     script::watch();
+    undoing::others::watch();
 }
 
 /// All that a rank remembers about the world outside. It is plain memory, so checkpoints contain it.
@@ -53,6 +56,7 @@ pub struct Outside {
     files: files::Files,
     children: children::Children,
     script: script::Script,
+    keeper: Option<regrow_undo::Keeper>,
     /// The files that the rank writes in place of `tee`.
     logs: Vec<RawFd>,
     /// What the user has been told already.
@@ -60,14 +64,14 @@ pub struct Outside {
 }
 
 impl Outside {
-    /// The job's clock showed zero at `created`, since 1970. `spans_hosts` says whether a rank might
-    /// come back on a machine with other disks. `place` is this rank, and the number of ranks.
-    pub fn new(created: Option<Duration>, place: (u32, u32), spans_hosts: bool) -> Outside {
+    /// The job's clock showed zero at `created`, since 1970. `place` is this rank, and the number of ranks.
+    pub fn new(created: Option<Duration>, place: (u32, u32)) -> Outside {
         Outside {
             clocks: time::Clocks::new(created),
-            files: files::Files::new(place, spans_hosts),
+            files: files::Files::new(place),
             children: children::Children::default(),
             script: script::Script::None,
+            keeper: None,
             logs: Vec::new(),
             warned: Vec::new(),
         }
@@ -109,7 +113,7 @@ impl Session<'_> {
                 "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
             ));
         }
-        self.outside.files.claims.begin();
+        self.join_run();
         self.learn_identity();
         self.set_clocks();
         self.adopt_inherited_files();
@@ -141,6 +145,7 @@ impl Session<'_> {
         time::thaw(is_restored);
         if is_restored {
             self.outside.files.detach();
+            self.join_run();
         }
     }
 }

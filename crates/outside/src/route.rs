@@ -9,7 +9,7 @@ use crate::children::{Start, pipes};
 use crate::files::{self, Place};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
-use crate::{children, identity, script, time};
+use crate::{children, identity, script, time, undoing};
 use libc::*;
 
 /// Greater than the number of any call that concerns us.
@@ -55,6 +55,11 @@ impl Kind {
         let Kind::Path { at, path } = self else { return None };
         Some(Place { directory: at.map_or(AT_FDCWD, |at| call.int(at)), argument: path })
     }
+}
+
+/// Where the call's path is, if it has one.
+pub fn place_of(call: Syscall) -> Option<Place> {
+    kind(call.number)?.place(call)
 }
 
 pub enum Routed {
@@ -118,6 +123,7 @@ pub fn route(call: Syscall) -> Routed {
         // Even a rank may yet turn out to have been waiting for the real one.
         Kind::Wait if script::is_watched() => script::route(call, None),
         _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
+        _ if undoing::others::is_child() => undoing::others::route(call),
         Kind::Start if threads::is_rank() => match children::start(call) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),

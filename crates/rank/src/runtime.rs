@@ -126,11 +126,7 @@ impl Runtime {
             engine: Engine::new(link.place().1, UNMATCHED_LIMIT).with_timing(timing),
             clock_slack: setup.as_ref().map_or(Duration::ZERO, |setup| setup.clock_slack),
             checkpointer: Checkpointer::new(),
-            outside: Outside::new(
-                setup.as_ref().map(|it| it.created),
-                link.place(),
-                setup.as_ref().is_some_and(|it| it.spans_hosts),
-            ),
+            outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),
             has_joined: false,
             link,

@@ -14,8 +14,8 @@ const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
 static AT_START_UP: extern "C" fn() = {
     extern "C" fn start() {
         let Link::Daemon(daemon) = Link::open() else {
-            // A script has started it with every other descriptor closed.
-            if regrow_shm::Board::inherited().is_some() {
+            // A script has started it with every other descriptor closed, or a rank has that has passed a cut.
+            if regrow_shm::Board::inherited().or_else(regrow_shm::Board::lent).is_some() {
                 regrow_outside::divert_system_calls();
             }
             return;

@@ -1,15 +1,19 @@
 //! A small memfd through which a rank, its daemon and the script that starts it tell each other things.
 //!
 //! ```text
-//! | turn | has changed files | first process | rank's process | child's status | claims | regrow | complaint |
-//! 0      4                   8               12               16               20       4116     8212
+//! | turn | has changed files | first process | rank's process | child's status | spans hosts | cut |
+//! 0      4                   8               12               16               20            24    32
+//!
+//! | claims | undo | regrow | complaint |
+//! 32       4128   8224     12320
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
 //! mapping it, a word at a time.
 
 use crate::fd;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::ffi::CStr;
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::path::Path;
 
 const TURN: u64 = 0;
@@ -17,8 +21,11 @@ const HAS_CHANGED_FILES: u64 = 4;
 const FIRST_PROCESS: u64 = 8;
 const RANK_PROCESS: u64 = 12;
 const CHILD_STATUS: u64 = 16;
-const CLAIMS: u64 = 20;
-const REGROW: u64 = CLAIMS + LONGEST_PATH as u64;
+const SPANS_HOSTS: u64 = 20;
+const CUT: u64 = 24;
+const CLAIMS: u64 = 32;
+const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
+const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 const COMPLAINT: u64 = REGROW + LONGEST_PATH as u64;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
@@ -37,13 +44,21 @@ pub struct Board<F>(pub F);
 impl Board<BorrowedFd<'static>> {
     /// `None` in a process that no daemon started, or that has not been handed the board.
     pub fn inherited() -> Option<Self> {
-        let mut name = [0; 32];
         const _: () = assert!(fd::BOARD == 1004);
-        let len = rustix::fs::readlinkat_raw(rustix::fs::CWD, c"/proc/self/fd/1004", &mut name[..]).ok()?;
+        Board::at(fd::BOARD, c"/proc/self/fd/1004")
+    }
+
+    /// `None` except in a child of a rank that has passed a cut.
+    pub fn lent() -> Option<Self> {
+        const _: () = assert!(fd::LENT_BOARD == 1009);
+        Board::at(fd::LENT_BOARD, c"/proc/self/fd/1009")
+    }
+
+    fn at(fd: RawFd, path: &CStr) -> Option<Self> {
+        let mut name = [0; 32];
+        let len = rustix::fs::readlinkat_raw(rustix::fs::CWD, path, &mut name[..]).ok()?;
         // SAFETY: the descriptor is open, as its name shows, and the program is not allowed to close it.
-        name[..len]
-            .starts_with(b"/memfd:regrow-board")
-            .then(|| Board(unsafe { BorrowedFd::borrow_raw(fd::BOARD) }))
+        name[..len].starts_with(b"/memfd:regrow-board").then(|| Board(unsafe { BorrowedFd::borrow_raw(fd) }))
     }
 }
 
@@ -95,6 +110,31 @@ impl<F: AsFd> Board<F> {
         self.set_word(CHILD_STATUS, status as u32);
     }
 
+    /// Whether a rank might come back on a machine with other disks.
+    pub fn spans_hosts(&self) -> bool {
+        self.word(SPANS_HOSTS) != 0
+    }
+
+    pub fn set_spans_hosts(&self, spans_hosts: bool) {
+        self.set_word(SPANS_HOSTS, spans_hosts.into());
+    }
+
+    /// The cut that the job had passed when the rank last started a child, or left to its script. Zero if none.
+    pub fn cut(&self) -> u64 {
+        let mut cut = [0; 8];
+        let _ = rustix::io::pread(&self.0, &mut cut[..], CUT);
+        u64::from_ne_bytes(cut)
+    }
+
+    pub fn set_cut(&self, cut: u64) {
+        let _ = rustix::io::pwrite(&self.0, &cut.to_ne_bytes(), CUT);
+    }
+
+    /// The directory that keeps what files held at each cut.
+    pub fn undo(&self) -> Vec<u8> {
+        self.path(UNDO)
+    }
+
     /// The directory in which ranks write down their changes to files.
     pub fn claims(&self) -> Vec<u8> {
         self.path(CLAIMS)
@@ -105,8 +145,8 @@ impl<F: AsFd> Board<F> {
         self.path(REGROW)
     }
 
-    pub fn set_paths(&self, claims: &Path, regrow: &Path) {
-        for (at, path) in [(CLAIMS, claims), (REGROW, regrow)] {
+    pub fn set_paths(&self, claims: &Path, undo: &Path, regrow: &Path) {
+        for (at, path) in [(CLAIMS, claims), (UNDO, undo), (REGROW, regrow)] {
             let bytes = path.as_os_str().as_encoded_bytes();
             let _ = rustix::io::pwrite(&self.0, &bytes[..bytes.len().min(LONGEST_PATH)], at);
         }

@@ -15,7 +15,6 @@ pub fn setup() -> Setup {
         protected: true,
         timing: Default::default(),
         clock_slack: Default::default(),
-        spans_hosts: false,
         daemon: 0,
         machine: String::new(),
         created: Duration::ZERO,

@@ -48,8 +48,6 @@ pub struct Setup {
     /// How far `MPI_Wtime` may be from the true time.
     pub clock_slack: std::time::Duration,
     pub machine: String,
-    /// Whether the job's machines are different computers, with different disks.
-    pub spans_hosts: bool,
     /// When the job was created, since 1970.
     pub created: std::time::Duration,
     /// The daemon's process.

@@ -51,6 +51,8 @@ pub mod fd {
     pub const CHECKPOINT: RawFd = 1007;
     /// Where a process of the script that started the rank leaves its own image.
     pub const IMAGE: RawFd = 1008;
+    /// The board again, as a rank's children have it once the job has passed a cut.
+    pub const LENT_BOARD: RawFd = 1009;
     /// A lower limit on open files would leave no room for these.
     pub const LEAST_LIMIT: u64 = 1024;
 }

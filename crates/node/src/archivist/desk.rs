@@ -7,6 +7,7 @@ use regrow_job::{Index, JobDir};
 use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Destination, Life, ORIGIN, Rank};
+use regrow_undo::Undo;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
@@ -50,12 +51,18 @@ impl Desk {
                 Chore::Discard { archive, all: false } => parts
                     .extract_if(.., |&mut (of, _)| of == archive)
                     .try_for_each(|(_, rank)| self.job.own_archive(archive).remove_part(rank)),
-                Chore::Prune(kept) => self.job.prune_archives(&kept),
+                Chore::Prune(kept) => self.prune(&kept),
             };
             if let Err(cause) = cleared {
                 tracing::warn!("cannot delete an archive from {}: {cause}", self.job.path().display());
             }
         }
+    }
+
+    fn prune(&self, kept: &[Archived]) -> io::Result<()> {
+        self.job.prune_archives(kept)?;
+        let oldest = kept.iter().map(|archived| archived.number).min().unwrap_or(0);
+        Undo::in_job(self.job.path()).forget_before(oldest).map_err(io::Error::other)
     }
 
     pub fn load(&self, life: Life) {

@@ -41,8 +41,9 @@ impl Session<'_> {
                 ));
             }
             let diverted = printing::divert();
-            session.recorder.await_lease();
+            let loan = session.await_lease_for_child();
             let status = run();
+            drop(loan);
             printed = Some(diverted.map(|diverted| diverted.map(Diverted::end)));
             status
         });

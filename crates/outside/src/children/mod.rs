@@ -18,6 +18,7 @@ use crate::files::Lent;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
+use crate::undoing::others::Loan;
 use libc::*;
 use printing::Diverted;
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 pub struct Children {
     unreaped: BTreeMap<i32, Child>,
     starting: ([Option<Diverted>; 2], Lent),
+    loan: Option<Loan>,
 }
 
 struct Child {
@@ -87,6 +89,7 @@ pub fn is_starting_child() -> bool {
 pub fn started(result: Returned) {
     threads::enter(Patience::Endless, |session| {
         let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
+        session.outside.children.loan = None;
         let printed = diverted.map(|diverted| diverted.map(Diverted::end));
         session.remember(Question::about(START, 1), |_| result);
         session.adopt_child(result, Child { printed: Some(printed), lent });
@@ -146,7 +149,7 @@ impl Session<'_> {
         if !unseen.in_doubt {
             pipes::hand_over(false).unwrap_or_else(|| self.halt_for_child());
             self.outside.children.starting = (printing::divert(), self.lend_files());
-            self.recorder.await_lease();
+            self.outside.children.loan = self.await_lease_for_child();
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }
@@ -173,7 +176,7 @@ impl Session<'_> {
                     .into(),
             );
         }
-        self.recorder.await_lease();
+        self.outside.children.loan = self.await_lease_for_child();
     }
 
     fn adopt_child(&mut self, result: Returned, child: Child) {

@@ -44,7 +44,7 @@ impl Session<'_> {
                 (found.len as i64, found.start + found.len as u64)
             } else {
                 session.claim(change(intent.before.0, bytes.len()), Stage::Begun);
-                session.recorder.await_lease();
+                session.await_lease_to_write(fd, 0..0);
                 let written = rustix::io::write(borrow(fd), &bytes[found.len..]);
                 (returned(written.map(|len| found.len + len)), rustix::fs::tell(borrow(fd)).unwrap_or(0))
             };

@@ -7,6 +7,7 @@ use super::table::{Birth, Found, Kind, State, examine, inode_of};
 use super::{parent, show};
 use crate::Session;
 use crate::syscall::{Syscall, borrow};
+use crate::undoing::was_remade;
 use rustix::fs::{CWD, Dir, Mode, OFlags, SeekFrom};
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -17,6 +18,11 @@ const MOST_REMEMBERED: usize = 1 << 16;
 
 /// A digest of this kernel's boot id, or zero if that has to be read again.
 static HOST: AtomicU32 = AtomicU32::new(0);
+
+/// This process has just been restored.
+pub fn forget_host() {
+    HOST.store(0, Relaxed);
+}
 
 fn this_host() -> u32 {
     if HOST.load(Relaxed) == 0 {
@@ -30,20 +36,11 @@ fn this_host() -> u32 {
 
 /// This host, if `file` is on a file system that only this host has.
 pub fn own_host(file: BorrowedFd) -> Option<u32> {
-    const ZFS: i64 = 0x2fc1_2fc1;
-    let own = [
-        libc::EXT4_SUPER_MAGIC,
-        libc::XFS_SUPER_MAGIC,
-        libc::BTRFS_SUPER_MAGIC,
-        libc::F2FS_SUPER_MAGIC,
-        libc::TMPFS_MAGIC,
-        libc::OVERLAYFS_SUPER_MAGIC,
-        ZFS,
-    ];
-    rustix::fs::fstatfs(file).is_ok_and(|system| own.contains(&system.f_type)).then(this_host)
+    regrow_undo::is_on_own_disk(file).then(this_host)
 }
 
 /// The files that the rank has written to disks that other machines cannot see.
+#[derive(Default)]
 pub struct OwnDisk {
     spans_hosts: bool,
     /// Each with the host that has it.
@@ -53,8 +50,11 @@ pub struct OwnDisk {
 }
 
 impl OwnDisk {
-    pub fn new(spans_hosts: bool) -> OwnDisk {
-        OwnDisk { spans_hosts, written: BTreeMap::new(), left: BTreeMap::new() }
+    /// A run of the job begins. `host_now` says which host has a file, if it is still within reach.
+    pub fn resume(&mut self, spans_hosts: bool, host_now: impl Fn(&[u8]) -> Option<Option<u32>>) {
+        self.spans_hosts = spans_hosts;
+        self.written
+            .retain(|path, host| host_now(path).unwrap_or(Some(*host)).map(|now| *host = now).is_some());
     }
 
     pub fn forget(&mut self, path: &[u8]) {
@@ -85,7 +85,6 @@ impl Session<'_> {
     #[cold]
     fn attach_all(&mut self) {
         self.require_children();
-        HOST.store(0, Relaxed);
         self.enter_directory_again();
         self.report_left_behind();
         for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
@@ -122,7 +121,7 @@ impl Session<'_> {
             self.require(Some(fd));
             let mut rest = &bytes[..];
             while !rest.is_empty() {
-                self.recorder.await_lease();
+                self.await_lease_to_write(fd, start..start + rest.len() as u64);
                 let len = rustix::io::pwrite(borrow(fd), rest, start).unwrap_or_else(|errno| {
                     let path = show(&self.outside.files.table[fd].found.path);
                     self.recorder.halt(format!("what it wrote to {path} cannot be written again: {errno}"))
@@ -212,7 +211,8 @@ fn find(found: &Found, is_writable: bool) -> Result<OwnedFd, String> {
         return Err("it was on the lost machine's own disk".into());
     }
     let status = examine(CWD, &found.path);
-    if !has_moved && status.as_ref().is_ok_and(|status| Birth::of(status) == found.birth) {
+    let is_same = |status| Birth::of(status) == found.birth || was_remade(&found.path, inode_of(status).1);
+    if !has_moved && status.as_ref().is_ok_and(is_same) {
         return open(&found.path);
     }
     let directory = parent(&found.path);

@@ -69,8 +69,8 @@ pub struct Claims {
 }
 
 impl Claims {
-    pub fn new((rank, ranks): (u32, u32), spans_hosts: bool) -> Claims {
-        Claims { rank, ranks, spans_hosts }
+    pub fn new((rank, ranks): (u32, u32)) -> Claims {
+        Claims { rank, ranks, spans_hosts: false }
     }
 
     fn path(&self, rank: u32, suffix: &str) -> Vec<u8> {
@@ -88,8 +88,9 @@ impl Claims {
     }
 
     /// Lets others see that they share the directory with this rank, even if it never claims anything.
-    pub fn begin(&self) {
-        if self.spans_hosts {
+    pub fn begin(&mut self, spans_hosts: bool) {
+        self.spans_hosts = spans_hosts;
+        if spans_hosts {
             let _ = self.open();
         }
     }

@@ -166,7 +166,7 @@ impl Session<'_> {
                 result
             }
             _ => {
-                let result = self.change(asked, |_| call.execute());
+                let result = self.change(call, asked);
                 if call.number == SYS_ftruncate && result == 0 {
                     self.resized(fd, call.args[1] as u64);
                 }

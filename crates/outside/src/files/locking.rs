@@ -39,7 +39,7 @@ impl Session<'_> {
             }
             None => (call.int(1) & LOCK_UN != 0, call.int(1) & LOCK_NB == 0),
         };
-        let result = self.change(asked, |_| call.execute());
+        let result = self.change(call, asked);
         if result == 0 {
             let file = &mut self.outside.files.table[call.int(0)];
             file.locks.retain(|lock| !lock.is_within(range));

@@ -35,7 +35,7 @@ impl Session<'_> {
                          halt if this rank fails before a checkpoint without that mapping"
                     )
                 });
-                self.recorder.await_lease();
+                self.await_lease_for(call);
             }
             return call.execute();
         }

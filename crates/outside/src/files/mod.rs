@@ -1,4 +1,4 @@
-//! Files. They are never rolled back, since other ranks share them. Replay leaves them alone instead.
+//! Files. They are never rolled back for one rank, since others share them. Replay leaves them alone instead.
 //!
 //! | A call that | Live | In replay |
 //! |---|---|---|
@@ -25,6 +25,7 @@ mod opening;
 mod paths;
 mod racing;
 mod reading;
+mod resuming;
 mod scratch;
 mod syncing;
 mod table;
@@ -36,7 +37,7 @@ pub use descriptors::{
 pub use lending::{Lent, sync_working_directory};
 pub use naming::path_of;
 pub use opening::flags_of;
-pub use paths::{Place, on_path};
+pub use paths::{Place, is_a_file, on_path};
 
 use crate::syscall::Returned;
 use std::os::fd::RawFd;
@@ -53,20 +54,22 @@ pub struct Files {
     is_detached: bool,
     pub directory: directory::Directory,
     put_off: syncing::PutOff,
-    pub claims: claims::Claims,
+    claims: claims::Claims,
+    run: resuming::Run,
     own_disk: attaching::OwnDisk,
 }
 
 impl Files {
-    pub fn new(place: (u32, u32), spans_hosts: bool) -> Files {
+    pub fn new(place: (u32, u32)) -> Files {
         Files {
             table: Table::default(),
             unsettled: Unsettled::default(),
             is_detached: false,
             directory: directory::Directory::default(),
             put_off: syncing::PutOff::default(),
-            claims: claims::Claims::new(place, spans_hosts),
-            own_disk: attaching::OwnDisk::new(spans_hosts),
+            claims: claims::Claims::new(place),
+            run: resuming::Run::default(),
+            own_disk: attaching::OwnDisk::default(),
         }
     }
 
@@ -88,6 +91,7 @@ impl Files {
     pub fn detach(&mut self) {
         self.is_detached = true;
         self.directory.detach();
+        attaching::forget_host();
         for file in self.table.files().filter(|file| file.state != State::Scratch) {
             file.state = State::Detached;
         }

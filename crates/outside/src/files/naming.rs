@@ -82,7 +82,7 @@ impl Session<'_> {
             SYS_renameat | SYS_renameat2 => {
                 self.rename(call, [place, Place { directory: call.int(2), argument: 3 }], asked)
             }
-            _ => self.change(asked, |_| call.execute()),
+            _ => self.change(call, asked),
         }
     }
 
@@ -141,7 +141,7 @@ impl Session<'_> {
     fn make_once(&mut self, call: Syscall, asked: Asked, names: Names, in_doubt: bool) -> Returned {
         self.remember(asked.question, |session| {
             session.require(asked.fd);
-            session.change_names(names, in_doubt, |is_made| if is_made { 0 } else { call.execute() })
+            session.change_names(call, names, in_doubt, |is_made| if is_made { 0 } else { call.execute() })
         })
     }
 

@@ -49,14 +49,17 @@ impl Session<'_> {
             session.require(asked.fd);
             session.refuse_if_left_behind(call, place, flags);
             let result = match &exclusive {
-                Some(Intent { before, in_doubt }) => {
-                    session.change_names(Names { removed: None, made: Some(before) }, *in_doubt, |is_made| {
+                Some(Intent { before, in_doubt }) => session.change_names(
+                    call,
+                    Names { removed: None, made: Some(before) },
+                    *in_doubt,
+                    |is_made| {
                         let flags = if is_made { flags & !O_EXCL } else { flags };
                         call.with(place.argument + 1, flags as usize).execute()
-                    })
-                }
+                    },
+                ),
                 None if changes_now => {
-                    session.recorder.await_lease();
+                    session.await_lease_for(call);
                     call.execute()
                 }
                 None => call.execute(),

@@ -5,7 +5,7 @@ use super::naming::Name;
 use super::table::{Birth, examine};
 use super::{parent, show};
 use crate::Session;
-use crate::syscall::Returned;
+use crate::syscall::{Returned, Syscall};
 use rustix::fs::{CWD, Mode, OFlags};
 use std::os::fd::AsFd;
 
@@ -29,12 +29,15 @@ impl Session<'_> {
     /// Live. `make` is told whether an earlier incarnation has made the change already.
     pub(super) fn change_names(
         &mut self,
+        call: Syscall,
         names: Names,
         in_doubt: bool,
         make: impl FnOnce(bool) -> Returned,
     ) -> Returned {
         let [removed, made] = [names.removed, names.made].map(|name| name.map(|it| claims::key(&it.path)));
         let is_made = in_doubt && self.was_made(names);
+        // This may take long, and others who are in doubt wait only briefly for a claim's outcome.
+        self.await_lease_for(call);
         self.claim(Change::Name { removed, made }, Stage::Begun);
         self.recorder.await_lease();
         let result = make(is_made);

@@ -13,7 +13,7 @@ use super::show;
 use super::table::{State, is_listed};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, borrow, failure, returned};
+use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
 use std::os::fd::RawFd;
 
@@ -68,7 +68,7 @@ impl Session<'_> {
             Recalled::Live => {
                 self.attach();
                 self.require(Some(fd));
-                self.recorder.await_lease();
+                self.await_lease_to_write(fd, start..start + bytes.len() as u64);
                 let result = write();
                 if result == bytes.len() as i64 {
                     self.recorder.pass();
@@ -155,12 +155,12 @@ impl Session<'_> {
     }
 
     /// A change that does no harm if it is made twice in a row.
-    pub(super) fn change(&mut self, asked: Asked, make: impl FnOnce(&mut Self) -> Returned) -> Returned {
+    pub(super) fn change(&mut self, call: Syscall, asked: Asked) -> Returned {
         self.settle();
         self.remember(asked.question, |session| {
             session.require(asked.fd);
-            session.recorder.await_lease();
-            make(session)
+            session.await_lease_for(call);
+            call.execute()
         })
     }
 }

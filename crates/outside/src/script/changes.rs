@@ -3,7 +3,7 @@
 //! Much that scripts do changes nothing the second time: `mkdir -p`, `ln -s`, or copying an input again.
 
 use super::{board, halt, turn};
-use crate::files::{Place, flags_of, path_of};
+use crate::files::{Place, flags_of, is_a_file, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::Turn;
@@ -36,12 +36,6 @@ pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
 
 fn is_shared_and_writable(mmap: Syscall) -> bool {
     mmap.int(2) & PROT_WRITE != 0 && mmap.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED
-}
-
-/// Python's caches are no part of any result.
-fn is_a_file(path: &[u8]) -> bool {
-    let is_device = path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/");
-    !(is_device || path.starts_with(b"/proc/") || path.windows(11).any(|part| part == b"__pycache__"))
 }
 
 fn named_file(fd: RawFd) -> Option<Stat> {
@@ -121,9 +115,9 @@ fn check_write(call: Syscall) {
 }
 
 /// A program is watched only if it loads this library.
-fn check_program(call: Syscall) {
+pub fn cannot_be_watched(call: Syscall) -> bool {
     let path = call.path(0);
-    let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return };
+    let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return false };
     let mut head = [0; 4096];
     let len = rustix::io::read(file, &mut head[..]).unwrap_or(0);
     let is_static = head.starts_with(b"\x7fELF") && !head[..len].windows(8).any(|part| part == b"ld-linux");
@@ -137,11 +131,15 @@ fn check_program(call: Syscall) {
     };
     let is_preloaded = call.args[2] != 0 && variables.into_iter().any(preloads);
     // Python finds libraries with `ldconfig -p`.
-    if (is_static || !is_preloaded) && !path.ends_with(b"bin/ldconfig") {
+    (is_static || !is_preloaded) && !path.ends_with(b"bin/ldconfig")
+}
+
+fn check_program(call: Syscall) {
+    if cannot_be_watched(call) {
         halt(&format!(
             "the script that starts it had to run again, and would have run {}, whose effects on files \
              cannot be seen. Run that before or after `regrow run` instead",
-            String::from_utf8_lossy(path)
+            String::from_utf8_lossy(call.path(0))
         ));
     }
 }

@@ -89,7 +89,7 @@ impl Session<'_> {
             return;
         }
         let in_doubt = self.intend(Question::about(libc::SYS_exit_group, 0), |_| ()).in_doubt;
-        self.recorder.await_lease();
+        self.await_lease_for_others();
         board().set_turn(if in_doubt { Turn::InDoubt } else { Turn::First });
         if let Script::Lost(images) = &self.outside.script {
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));

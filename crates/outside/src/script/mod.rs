@@ -15,6 +15,7 @@ mod keeping;
 mod tee;
 mod waiting;
 
+pub use changes::cannot_be_watched;
 pub use keeping::Script;
 pub use tee::take_over_from_tee;
 
@@ -63,19 +64,24 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
-        _ => changes::check(call, place),
+        _ => changes::check(call, place).or_else(|| crate::undoing::others::keep_for(&board(), call)),
     }
 }
 
 fn halt(reason: &str) -> ! {
-    board().complain(reason);
-    end_incarnation()
+    halt_by(&board(), reason)
+}
+
+/// Halts the job from a process that is not the rank.
+pub fn halt_by(board: &Board<BorrowedFd>, reason: &str) -> ! {
+    board.complain(reason);
+    end_incarnation(board)
 }
 
 /// The daemon ends all the others when it sees the first process go.
-fn end_incarnation() -> ! {
+fn end_incarnation(board: &Board<BorrowedFd>) -> ! {
     loop {
-        if let Some(first) = board().first_process().and_then(|pid| Pid::from_raw(pid as i32)) {
+        if let Some(first) = board.first_process().and_then(|pid| Pid::from_raw(pid as i32)) {
             let _ = rustix::process::kill_process(first, Signal::KILL);
             let _ = rustix::process::kill_process(rustix::process::getpid(), Signal::KILL);
         }

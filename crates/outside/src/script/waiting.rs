@@ -43,7 +43,7 @@ pub fn wait(call: Syscall) -> Returned {
     }
     if board().rank_process() == Some(result as u32) && WIFSIGNALED(status) {
         // The rank will be restarted, so what follows it in the script is not due yet.
-        end_incarnation();
+        end_incarnation(&board());
     }
     TURN.store(board().turn() as u8, Relaxed);
     call.output(1, status);

@@ -21,7 +21,6 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             protected: true,
             timing: Default::default(),
             clock_slack: Default::default(),
-            spans_hosts: false,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

@@ -1,0 +1,102 @@
+//! What each system call is about to do to files, in the keeper's terms.
+
+use crate::files::{Place, flags_of, parts};
+use crate::syscall::{Syscall, borrow};
+use libc::*;
+use regrow_undo::{At, Keeper};
+use rustix::fs::{CWD, OFlags};
+use rustix::io::Result;
+use std::ops::Range;
+use std::os::fd::RawFd;
+
+/// For a change to a file's length, mode or time alone.
+const NO_BYTES: Range<u64> = 0..0;
+
+pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
+    if let Some(place) = crate::route::place_of(call) {
+        return keep_for_path(keeper, call, place);
+    }
+    let argument = |index: usize| call.args[index] as u64;
+    let total = || parts(call).map(|part| part.len() as u64).sum();
+    let (index, range) = match call.number {
+        SYS_write => (0, written(call.int(0), None, argument(2))),
+        SYS_pwrite64 => (0, written(call.int(0), Some(argument(3)), argument(2))),
+        SYS_writev => (0, written(call.int(0), None, total())),
+        SYS_pwritev | SYS_pwritev2 => {
+            (0, written(call.int(0), Some(argument(3)).filter(|&at| at != u64::MAX), total()))
+        }
+        SYS_sendfile => (0, written(call.int(0), None, argument(3))),
+        SYS_copy_file_range | SYS_splice => (2, written(call.int(2), call.input(3), argument(4))),
+        SYS_ftruncate => (0, argument(1)..u64::MAX),
+        SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => (0, NO_BYTES),
+        SYS_fallocate if call.int(1) & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE) != 0 => {
+            (0, argument(2)..argument(2).saturating_add(argument(3)))
+        }
+        SYS_fallocate => (0, argument(2)..u64::MAX),
+        SYS_ioctl if matches!(argument(1), FICLONE | FICLONERANGE) => (0, 0..u64::MAX),
+        SYS_fchmod => (0, NO_BYTES),
+        // What is stored there passes no system call, so all of it is kept now.
+        SYS_mmap if call.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED && is_writable(call.int(4)) => {
+            (4, argument(5)..argument(5).saturating_add(argument(1)))
+        }
+        _ => return Ok(()),
+    };
+    if call.int(index) < 0 { Ok(()) } else { keeper.before_writing(borrow(call.int(index)), range) }
+}
+
+fn flags(fd: RawFd) -> OFlags {
+    (fd >= 0).then(|| rustix::fs::fcntl_getfl(borrow(fd)).ok()).flatten().unwrap_or(OFlags::empty())
+}
+
+fn is_writable(fd: RawFd) -> bool {
+    flags(fd).intersects(OFlags::ACCMODE)
+}
+
+fn written(fd: RawFd, at: Option<u64>, len: u64) -> Range<u64> {
+    if fd < 0 || flags(fd).contains(OFlags::APPEND) {
+        return NO_BYTES;
+    }
+    let start = at.unwrap_or_else(|| rustix::fs::tell(borrow(fd)).unwrap_or(0));
+    start..start.saturating_add(len)
+}
+
+fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()> {
+    let at =
+        |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
+    let path = at(place.directory, place.argument);
+    if !crate::files::is_a_file(path.1) {
+        return Ok(());
+    }
+    if let Some(flags) = flags_of(call, place) {
+        if flags & O_CREAT != 0 {
+            keeper.before_creating(path)?;
+        }
+        return if flags & O_TRUNC != 0 { keeper.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };
+    }
+    match call.number {
+        SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => {
+            keeper.before_making(path)
+        }
+        SYS_link | SYS_linkat => {
+            keeper.before_linking(if call.number == SYS_link {
+                at(AT_FDCWD, 0)
+            } else {
+                at(call.int(0), 1)
+            })?;
+            keeper.before_making(path)
+        }
+        SYS_unlink | SYS_unlinkat | SYS_rmdir => keeper.before_removing(path),
+        SYS_rename => keeper.before_moving(path, at(AT_FDCWD, 1)),
+        SYS_renameat2 if call.args[4] as u32 & RENAME_EXCHANGE != 0 => {
+            keeper.before_moving(path, at(call.int(2), 3))?;
+            keeper.before_moving(at(call.int(2), 3), path)
+        }
+        SYS_renameat | SYS_renameat2 => keeper.before_moving(path, at(call.int(2), 3)),
+        SYS_truncate => keeper.before_writing_at(path, call.args[1] as u64..u64::MAX),
+        SYS_utimensat if path.1.is_empty() => keeper.before_writing(path.0, NO_BYTES),
+        SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_utime | SYS_utimes | SYS_utimensat => {
+            keeper.before_writing_at(path, NO_BYTES)
+        }
+        _ => Ok(()),
+    }
+}
