@@ -30,6 +30,7 @@ pub struct Original {
     /// Tells it from a later file with the same inode number, where the file system says.
     pub birth: Option<Time>,
     pub path: Vec<u8>,
+    pub has_other_names: bool,
     pub len: u64,
     pub mode: u32,
     pub modified: Time,

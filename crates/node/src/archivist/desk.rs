@@ -61,6 +61,9 @@ impl Desk {
 
     fn prune(&self, kept: &[Archived]) -> io::Result<()> {
         self.job.prune_archives(kept)?;
+        if self.job.is_superseded()? {
+            return Ok(());
+        }
         let oldest = kept.iter().map(|archived| archived.number).min().unwrap_or(0);
         Undo::in_job(self.job.path()).forget_before(oldest).map_err(io::Error::other)
     }

@@ -5,7 +5,7 @@ use super::{Keeper, apart};
 use crate::record::{BLOCK, FileId, Original, Record, Subject, Was};
 use crate::shelf::{Shelf, cuts};
 use crate::step;
-use rustix::fs::{self, AtFlags, CWD, FileType};
+use rustix::fs::{self, AtFlags, CWD, FileType, Statx};
 use rustix::io::{Errno, Result};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -25,10 +25,13 @@ impl Keeper {
         at.open().map_or(Ok(()), |file| self.before_writing(file.as_fd(), range))
     }
 
-    /// The file is about to lose its name, and then be written unseen. So no hard link can stand for what it held.
+    /// The file is about to lose a name. If that is its last it will be written unseen, so no hard link can keep it.
     pub fn before_losing_sight(&mut self, file: BorrowedFd) -> Result<()> {
         self.durably(|keeper| {
-            let Some(id) = keeper.copy(file)? else { return Ok(()) };
+            let Some(id) = keeper.keep_range(file, 0..0)? else { return Ok(()) };
+            if keeper.has_other_names(&examine(At(file, b""))?, id)? || keeper.copy(file)?.is_none() {
+                return Ok(());
+            }
             keeper.sync()?;
             for cut in cuts(&keeper.directory)? {
                 step()?;
@@ -112,6 +115,7 @@ impl Keeper {
                     id,
                     birth: birth_of(&status).filter(|_| volume.keeps_births),
                     path,
+                    has_other_names: self.has_other_names(&status, id)?,
                     len: status.stx_size,
                     mode: u32::from(status.stx_mode) & 0o7777,
                     modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
@@ -121,6 +125,13 @@ impl Keeper {
         };
         let Record::File(original) = record else { return Err(Errno::BADMSG) };
         Ok(Some(original))
+    }
+
+    /// Whether it has more than one, apart from the links that keep it.
+    fn has_other_names(&self, status: &Statx, id: FileId) -> Result<bool> {
+        let keeps = |&cut: &u64| fs::stat(Shelf::new(&self.directory, cut).link_to(id)).is_ok();
+        let links = status.stx_nlink as usize;
+        Ok(links > 1 && links > 1 + cuts(&self.directory)?.into_iter().filter(keeps).count())
     }
 
     /// The file is about to be given a second name, under which it must not be taken for a new one.

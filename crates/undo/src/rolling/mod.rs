@@ -29,19 +29,31 @@ struct Rolling<'a> {
 }
 
 impl Undo {
-    /// Puts the files back to how they were at `cut`. No process of the job may be running.
-    /// Afterwards no later cut can be gone back to.
-    pub fn roll_back(&self, cut: u64) -> Result<Report, Error> {
+    /// Refuses as [`Undo::roll_back`] would, and changes nothing.
+    pub fn check(&self, cut: u64) -> Result<(), Error> {
+        self.past_at(cut).map(drop)
+    }
+
+    /// `None` if nothing has been changed since.
+    fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
         if self.bound(OLDEST)?.is_some_and(|oldest| cut < oldest) {
             return Err(Error::Forgotten(cut));
         }
         if let Some(reached) = self.bound(NEWEST)?.filter(|&newest| newest < cut) {
             return Err(Error::Passed { wanted: cut, reached });
         }
+        if self.cuts()?.last().is_none_or(|&last| last < cut) {
+            return Ok(None);
+        }
+        let past = past::Past::read(self, cut)?;
+        past.check_files().map(|()| Some(past))
+    }
+
+    /// Puts the files back to how they were at `cut`. No process of the job may be running.
+    /// Afterwards no later cut can be gone back to.
+    pub fn roll_back(&self, cut: u64) -> Result<Report, Error> {
         let mut report = Report::default();
-        if self.cuts()?.last().is_some_and(|&last| last >= cut) {
-            let past = past::Past::read(self, cut)?;
-            past.check_files()?;
+        if let Some(past) = self.past_at(cut)? {
             self.set_bound(NEWEST, cut)?;
             report = Rolling::run(self, &past)?;
             past.forget_later()?;

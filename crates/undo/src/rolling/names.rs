@@ -90,6 +90,12 @@ impl<'a> Rolling<'a> {
                     (None, _) => {
                         self.remake(file, path)?;
                         remade.insert(*id, path);
+                        self.report.unseen.extend(file.original.has_other_names.then(|| {
+                            let path = path.display();
+                            format!(
+                                "the job parted {path} from its other hard links, and may have changed those"
+                            )
+                        }));
                     }
                 }
                 self.mark_as_remade(path)

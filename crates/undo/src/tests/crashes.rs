@@ -45,7 +45,7 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
-fn play(is_apart: bool, events: Vec<Event>) {
+fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     let (mut world, first) = model(is_apart);
     let mut archives = vec![(1, first)];
     let mut ranks: [Option<Keeper>; 3] = Default::default();
@@ -54,8 +54,13 @@ fn play(is_apart: bool, events: Vec<Event>) {
             let _ = crashing_after(Some(steps), || world.roll_back(*cut));
         }
         let report = world.roll_back(*cut).unwrap();
+        // From another file system a file can only be copied, and its other names cannot be found.
+        if is_apart && report.unseen.iter().any(|what| what.contains("other hard links")) {
+            return None;
+        }
         assert_eq!(&world.listing(), listing);
         assert!(report.gone.is_empty() && report.unseen.is_empty(), "{report:?}");
+        Some(())
     };
     for event in events {
         match event {
@@ -73,7 +78,7 @@ fn play(is_apart: bool, events: Vec<Event>) {
             }
             Event::Resume(index, crashes) => {
                 archives.truncate(index.index(archives.len()) + 1);
-                resume(&mut world, archives.last().unwrap(), &crashes);
+                resume(&mut world, archives.last().unwrap(), &crashes)?;
                 ranks = Default::default();
             }
             Event::ForgetOldest if archives.len() > 1 => {
@@ -83,7 +88,7 @@ fn play(is_apart: bool, events: Vec<Event>) {
             Event::ForgetOldest => {}
         }
     }
-    archives.iter().rev().step_by(2).for_each(|archive| resume(&mut world, archive, &[]));
+    archives.iter().rev().step_by(2).try_for_each(|archive| resume(&mut world, archive, &[]))
 }
 
 proptest! {
