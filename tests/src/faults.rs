@@ -64,6 +64,13 @@ impl Job {
         self
     }
 
+    /// Does nothing if it has been killed meanwhile.
+    pub fn resume_rank(&mut self, rank: usize) -> &mut Job {
+        let status = self.wait_to_see("a status", |_| true);
+        status.ranks[rank].pid.and_then(Process::find).map(|process| process.signal(Signal::CONT));
+        self
+    }
+
     /// Loses the disk of a machine that has crashed.
     pub fn wipe_store(&mut self, name: &str) -> &mut Job {
         std::fs::remove_dir_all(self.workspace.directory.join("store").join(name)).unwrap();

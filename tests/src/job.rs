@@ -218,7 +218,7 @@ impl Job {
         self.console.as_mut().is_some_and(|console| console.try_wait().unwrap().is_some())
     }
 
-    pub(crate) fn wait<T>(&mut self, what: &str, mut attempt: impl FnMut(&mut Job) -> Option<T>) -> T {
+    pub fn wait<T>(&mut self, what: &str, mut attempt: impl FnMut(&mut Job) -> Option<T>) -> T {
         let deadline = Instant::now() + patience();
         loop {
             let ended = self.has_ended();

@@ -1,7 +1,7 @@
 //! The command line of `regrow`.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{ArgAction, Args, Parser, value_parser};
+use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
 use regrow_protocol::rank::Timing;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -37,6 +37,48 @@ pub enum Command {
     Events(Question),
     /// Print a job's machines as targets for Prometheus's `file_sd_configs`
     Targets { job: PathBuf },
+    /// Move ranks and duties off machines, and return when those can be switched off
+    Drain(DrainArgs),
+    /// Make ranks, machines or racks fail, to rehearse a recovery
+    Kill(KillArgs),
+}
+
+#[derive(Debug, Args)]
+pub struct DrainArgs {
+    /// The job directory
+    pub job: PathBuf,
+    /// A machine, by its name in `regrow status`
+    #[arg(value_name = "MACHINE", required_unless_present = "racks")]
+    pub machines: Vec<String>,
+    /// Every machine of this rack
+    #[arg(long = "rack", value_name = "RACK", value_delimiter = ',')]
+    pub racks: Vec<String>,
+    /// Go ahead even if fewer than three racks are left, so that the loss of a whole one would halt the job
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Debug, Args)]
+#[command(group = ArgGroup::new("victims").required(true).multiple(true))]
+pub struct KillArgs {
+    /// The job directory
+    pub job: PathBuf,
+    /// Send this rank SIGKILL
+    #[arg(long = "rank", value_name = "RANK", value_delimiter = ',', group = "victims",
+          conflicts_with_all = ["machines", "racks", "silent"])]
+    pub ranks: Vec<u32>,
+    /// Crash this machine's daemon, with all of its ranks
+    #[arg(long = "machine", value_name = "MACHINE", value_delimiter = ',', group = "victims")]
+    pub machines: Vec<String>,
+    /// Crash every machine of this rack at once
+    #[arg(long = "rack", value_name = "RACK", value_delimiter = ',', group = "victims")]
+    pub racks: Vec<String>,
+    /// Close no connection, as in a power cut, so that only the failure timeout gives it away
+    #[arg(long)]
+    pub silent: bool,
+    /// Do it even if the job may halt
+    #[arg(long)]
+    pub force: bool,
 }
 
 #[derive(Debug, Args)]

@@ -7,16 +7,19 @@ mod client;
 mod compiler;
 mod console;
 mod daemons;
+mod drain;
 mod events;
 mod hosts;
 mod init;
 mod input;
 mod installation;
 mod join;
+mod kill;
 mod machines;
 mod mpiexec;
 mod news;
 mod node;
+mod orders;
 mod program;
 mod report;
 mod run;
@@ -64,6 +67,8 @@ fn dispatch() -> Result<i32> {
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
             Command::Status(question) => status::status(&question),
             Command::Targets { job } => targets::targets(&job),
+            Command::Drain(args) => drain::drain(&args),
+            Command::Kill(args) => kill::kill(&args),
             Command::Events(question) => events::events(&question),
         },
     }

@@ -107,8 +107,10 @@ fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<Machine
     for (id, machine) in lost.into_iter().chain(live) {
         let is_silent = survey.end.is_none() && !survey.answered.contains_key(id);
         let state = match is_silent || view.suspects.contains(id) {
+            _ if view.roster.is_drained(*id) => "drained",
             _ if machine.lost => "lost",
             true => "suspect",
+            false if view.roster.is_draining(*id) => "draining",
             false => "up",
         };
         let (name, rack) = (machine.name.as_str(), machine.rack.as_str());

@@ -70,6 +70,10 @@ fn summary(alike: &[&Event]) -> String {
         }
         What::MachineJoined { .. } => format!("{number} joined ({})", names(machines)),
         What::RankRestarted { .. } => restarts(alike.iter().copied()),
+        What::RankMoved { .. } => moves(alike.iter().copied()),
+        What::MachineDrained { .. } => {
+            format!("{number} are drained, and have left the job ({})", names(machines))
+        }
         What::RankRestored { .. } => format!("{ranks} are restored, and replay"),
         What::RankCaughtUp { .. } => format!("{ranks} have caught up"),
         _ => line(&alike[alike.len() - 1].what),
@@ -94,6 +98,16 @@ pub fn restarts<'a>(events: impl Iterator<Item = &'a Event>) -> String {
     format!("restarting {} on {}: {why}", ranks(&restarted), names(machines))
 }
 
+fn moves<'a>(events: impl Iterator<Item = &'a Event>) -> String {
+    let (moved, machines): (BTreeSet<Rank>, _) = events
+        .filter_map(|event| match &event.what {
+            What::RankMoved { rank, machine, .. } => Some((*rank, machine.as_str())),
+            _ => None,
+        })
+        .unzip();
+    format!("{} move to {}", ranks(&moved), names(machines))
+}
+
 pub fn ranks(ranks: &BTreeSet<Rank>) -> String {
     let listed = spans(ranks.iter().copied());
     match (ranks.len(), listed.split(", ").count()) {
@@ -106,7 +120,7 @@ pub fn ranks(ranks: &BTreeSet<Rank>) -> String {
 }
 
 /// Many are shortened to runs, as in "n8 to n39, n512".
-fn names(names: BTreeSet<&str>) -> String {
+pub fn names(names: BTreeSet<&str>) -> String {
     let split = |name: &str| {
         let (stem, digits) = name.split_at(name.trim_end_matches(|c: char| c.is_ascii_digit()).len());
         (stem.to_owned(), digits.parse::<u64>().ok())
@@ -129,6 +143,7 @@ fn names(names: BTreeSet<&str>) -> String {
 fn rank_of(what: &What) -> Option<Rank> {
     match *what {
         What::RankRestarted { rank, .. }
+        | What::RankMoved { rank, .. }
         | What::RankRestored { rank, .. }
         | What::RankCaughtUp { rank, .. } => Some(rank),
         _ => None,
@@ -137,7 +152,9 @@ fn rank_of(what: &What) -> Option<Rank> {
 
 fn machine_of(what: &What) -> Option<&str> {
     match what {
-        What::MachineLost { machine, .. } | What::MachineJoined { machine, .. } => Some(machine),
+        What::MachineLost { machine, .. }
+        | What::MachineJoined { machine, .. }
+        | What::MachineDrained { machine } => Some(machine),
         _ => None,
     }
 }

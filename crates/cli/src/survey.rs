@@ -6,7 +6,7 @@
 use crate::address;
 use crate::client::Client;
 use crate::news::News;
-use crate::report::Result;
+use crate::report::{Result, refusal};
 use regrow_control::{JobState, View};
 use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
 use regrow_protocol::roster::End;
@@ -74,6 +74,25 @@ impl Survey {
             None => JobState::Recovering,
         };
         Ok(survey)
+    }
+
+    /// For a command that can do nothing with a job that has not started, or is over.
+    pub fn require_running(&self, job: &JobDir) -> Result<()> {
+        let (path, state) = (job.path().display(), self.view.state);
+        match &self.end {
+            Some(End { code, .. }) => Err(refusal!(
+                "the job in {path} has ended: it {state} with code {code}. Nothing was done. \
+                 `regrow events` tells its story."
+            )),
+            None if state == JobState::Starting => Err(refusal!(
+                "the job in {path} has not started yet. Nothing was done. Try again once it runs."
+            )),
+            None if self.answered.is_empty() || self.view.roster.ranks.is_empty() => Err(refusal!(
+                "no machine of the job in {path} answers: they are gone, or this one cannot reach them. \
+                 Nothing was done. See `regrow status`."
+            )),
+            None => Ok(()),
+        }
     }
 
     fn ask(

@@ -21,6 +21,8 @@ pub(crate) enum Change {
     Train(VoterId),
     Promote(VoterId),
     Remove(VoterId),
+    /// Asks it to stand for election now.
+    HandOver(VoterId),
 }
 
 pub(crate) struct RaftMessage(Message);
@@ -123,6 +125,12 @@ impl Consensus {
             && progress.is_some_and(|progress| progress.matched > 0)
     }
 
+    /// Whether it answers, and has the whole log, so that it could win an election.
+    pub fn is_level(&self, voter: VoterId) -> bool {
+        let raft = &self.node.raft;
+        raft.prs().get(voter).is_some_and(|it| it.recent_active && it.matched == raft.raft_log.last_index())
+    }
+
     pub fn tick(&mut self) {
         // The crate draws its timeouts from the system's randomness. Pinning this one before each use
         // makes runs repeat, and staggering them avoids split votes.
@@ -173,6 +181,11 @@ impl Consensus {
             Change::Train(voter) => (ConfChangeType::AddLearnerNode, voter),
             Change::Promote(voter) => (ConfChangeType::AddNode, voter),
             Change::Remove(voter) => (ConfChangeType::RemoveNode, voter),
+            Change::HandOver(voter) => {
+                self.node.transfer_leader(voter);
+                // The word has been sent. The crate would now refuse all proposals, even if that voter is dead.
+                return self.node.raft.abort_leader_transfer();
+            }
         };
         let _ = self
             .node

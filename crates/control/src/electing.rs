@@ -24,7 +24,8 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
         return Some(Change::Remove(lost));
     }
 
-    let mut candidates: Vec<(VoterId, &str)> = (ledger.voters().roll())
+    let staying = || ledger.voters().roll().filter(|&(_, machine)| !ledger.roster().is_leaving(machine));
+    let mut candidates: Vec<(VoterId, &str)> = staying()
         .filter(|(voter, machine)| voters.contains(voter) || !ledger.suspects().contains(machine))
         .map(|(voter, machine)| (voter, ledger.roster().machines[&machine].rack.as_str()))
         .collect();
@@ -40,8 +41,16 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
         wanted.iter().find(|voter| !voters.contains(voter) && !learners.contains(voter))
     {
         Some(Change::Train(new))
+    } else if !learners.is_empty() || voters.len() <= ledger.voters().wanted.min(staying().count()) {
+        // A voter that is leaving keeps its vote for as long as those that could take it are suspect.
+        None
+    } else if let Some(&extra) = voters.iter().find(|&voter| !wanted.contains(voter) && *voter != group.id())
+    {
+        Some(Change::Remove(extra))
     } else {
-        let extra = voters.iter().find(|&voter| !wanted.contains(voter) && *voter != group.id());
-        extra.filter(|_| learners.is_empty()).map(|&extra| Change::Remove(extra))
+        // The leader is the one that is leaving, and none removes itself.
+        let is_sound =
+            |voter| ledger.voters().machine(voter).is_some_and(|id| !ledger.suspects().contains(&id));
+        wanted.into_iter().find(|&voter| is_sound(voter) && group.is_level(voter)).map(Change::HandOver)
     }
 }

@@ -1,5 +1,6 @@
 //! The job's history, as `regrow events` shows it.
 
+use crate::rules::{list, name_ranks};
 use regrow_protocol::roster::{Archived, End};
 use regrow_protocol::{Incarnation, Rank};
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,28 @@ pub enum What {
     RedundancyRestored {
         can_lose: u32,
     },
+    DrainBegun {
+        machines: Vec<String>,
+    },
+    /// A restart that was planned, from a checkpoint that leaves nothing to replay.
+    RankMoved {
+        rank: Rank,
+        incarnation: Incarnation,
+        machine: String,
+    },
+    MachineDrained {
+        machine: String,
+    },
+    DrainCalledOff {
+        machines: Vec<String>,
+        reason: String,
+    },
+    /// The user has ordered these machines, or these ranks, to fail.
+    Rehearsal {
+        machines: Vec<String>,
+        ranks: Vec<Rank>,
+        silent: bool,
+    },
     Ended(End),
     Archived(Archived),
     ArchiveGivenUp {
@@ -121,6 +144,27 @@ impl fmt::Display for What {
             What::Stopping => write!(f, "asked to stop: writing an archive"),
             What::Resumed { ranks, machines, from } => {
                 write!(f, "resumed {ranks} ranks on {machines} machines, from archive {}", from.number)
+            }
+            What::DrainBegun { machines } => write!(f, "draining {}", list(machines.iter())),
+            What::RankMoved { rank, incarnation, machine } => {
+                write!(f, "rank {rank} moves to {machine} as incarnation {incarnation}")
+            }
+            What::MachineDrained { machine } => {
+                write!(f, "machine {machine} is drained, and has left the job")
+            }
+            What::DrainCalledOff { machines, reason } => {
+                write!(f, "the drain of {} is called off: {reason}", list(machines.iter()))
+            }
+            What::Rehearsal { machines, ranks, .. } if machines.is_empty() => {
+                write!(f, "rehearsal: killing {}", name_ranks(ranks))
+            }
+            What::Rehearsal { machines, silent, .. } => {
+                write!(
+                    f,
+                    "rehearsal: {} {}",
+                    if *silent { "silencing" } else { "killing" },
+                    list(machines.iter())
+                )
             }
             What::Ended(End { halted: true, report, .. }) => write!(f, "halted: {report}"),
             What::Ended(End { code, report, .. }) if report.is_empty() => {

@@ -64,8 +64,10 @@ pub(crate) enum Body {
     Present(VoterId),
     /// Answers a `Hello` from a machine that is in the job or being admitted, so that it does not found a second job.
     UnderWay,
-    /// The receiver is lost.
-    Dismissed,
+    /// The receiver is lost. It may not have heard of its drain.
+    Dismissed {
+        is_drained: bool,
+    },
 
     Swim(Vec<u8>),
     /// Asks for a `Pong` with the same `asked`, which numbers the pings of the machine that wants to know.

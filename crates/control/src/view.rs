@@ -50,7 +50,7 @@ impl fmt::Display for JobState {
     }
 }
 
-/// This machine's own place in the job. The last three are final.
+/// This machine's own place in the job. All but the first two are final.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Standing {
     #[default]
@@ -62,4 +62,6 @@ pub enum Standing {
     CutOff(End),
     /// `roster.end` is decided, and no machine still needs this one in order to hear of it.
     MayLeave,
+    /// It is out of the job, and the user has ordered it drained. It must end its ranks, and not return.
+    Drained,
 }

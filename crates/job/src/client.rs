@@ -76,6 +76,8 @@ pub struct RankReport {
     pub pauses: Pauses,
     /// How far it is through the receipts that it inherited. It means nothing once the rank has caught up.
     pub replayed_percent: u8,
+    /// Why its latest checkpoint could not be restored on another machine.
+    pub rooted: Option<String>,
 }
 
 impl Request {

@@ -389,6 +389,7 @@ pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
             payload_bytes: tenant.payload_bytes,
             pauses: tenant.pauses,
             replayed_percent: tenant.replayed_percent(),
+            rooted: tenant.rooted.clone(),
         })
     };
     machine.statuses().filter_map(report).collect()

@@ -28,6 +28,7 @@ mod member;
 mod metrics;
 mod platform;
 mod process;
+mod rehearsal;
 mod script;
 mod site;
 mod start;

@@ -1,8 +1,9 @@
-//! A daemon's life: it serves until the job ends, it is given up for lost, or it is told to go.
+//! A daemon's life: it serves until the job ends, it is given up for lost or drained, or it is told to go.
 
 use crate::archivist::Fence;
 use crate::courier::{Courier, costs, reports};
 use crate::heap::Holes;
+use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
 use crate::tenant::Tenant;
 use regrow_control::Standing;
@@ -36,6 +37,7 @@ enum Parting {
     Lost,
     /// The job has been resumed on other daemons.
     Superseded,
+    Drained,
     Signalled(i32),
 }
 
@@ -61,6 +63,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
         Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => Some(128 + number),
+        Parting::Drained => {
+            tracing::info!("this machine has been drained, and leaves the job");
+            Some(0)
+        }
         Parting::Lost if !job.is_superseded().unwrap_or(false) => {
             leave_contacts(&courier);
             None
@@ -78,10 +84,13 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
 
 fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
     let (mut looked, mut holes) = (Instant::now(), Holes::default());
+    let mut rehearsal = Rehearsal::default();
     loop {
         courier.run_for_a_tick()?;
         holes.tend(&courier.view.roster, courier.site.clock.now());
+        rehearsal.tick(&courier.site, &courier.view);
         match (&courier.view.standing, &courier.view.roster.end, signal.load(Ordering::Relaxed)) {
+            (Standing::Drained, ..) => return Ok(Parting::Drained),
             (Standing::Lost, Some(end), _) => return Ok(Parting::Missed(end.clone())),
             (_, Some(end), _) => return Ok(Parting::Ended(end.clone())),
             (_, None, number @ 1..) => return Ok(Parting::Signalled(number as i32)),

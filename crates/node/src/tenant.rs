@@ -73,6 +73,8 @@ pub struct Tenant {
     pub pauses: Pauses,
     pub gauges: Gauges,
     pub unsaved: Unsaved,
+    /// Why its latest capture could not be restored on another machine.
+    pub rooted: Option<String>,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
     pub staging: Arc<LargeFile>,
@@ -168,6 +170,7 @@ impl Tenant {
             pauses: Pauses::default(),
             gauges: Gauges::new(life.incarnation > 0, premises.now),
             unsaved: Unsaved::default(),
+            rooted: None,
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
             pinned: checkpoint.map(Fetched::pin),
@@ -203,6 +206,10 @@ impl Tenant {
     /// Ends the process, without that counting as a crash.
     pub fn evict(&mut self) {
         self.phase = Phase::Accounted;
+        self.kill();
+    }
+
+    pub fn kill(&self) {
         self.process.iter().for_each(Process::kill);
     }
 
@@ -341,8 +348,12 @@ impl Tenant {
                 news.events.push(RankEvent::Report(report));
             }
             Record::Stamp(written) => self.unsaved.stamp(written),
-            Record::Paused => self.flaw = None,
+            Record::Paused => (self.flaw, self.rooted) = (None, None),
             Record::Flawed(flaw) => self.flaw = Some(flaw),
+            Record::Rooted(reason) => {
+                self.rooted = Some(reason.clone());
+                news.events.push(RankEvent::Rooted(reason));
+            }
             Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }
                 if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>

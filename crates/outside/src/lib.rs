@@ -103,6 +103,11 @@ impl Outside {
             _ => None,
         }
     }
+
+    /// Likewise, what only its files stand in the way of, if it is to go on elsewhere.
+    pub fn roots(&self) -> Option<String> {
+        self.files.roots()
+    }
 }
 
 impl Session<'_> {

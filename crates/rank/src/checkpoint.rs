@@ -53,11 +53,15 @@ impl Checkpointer {
             leaves_out_children: false,
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };
-        let began = clock();
+        let (began, roots) = (clock(), outside.roots());
         crate::heap::release_unused();
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
-                if let Some(flaw) = outside.flaw().or_else(|| flaw_of(&unrestorable)) {
+                let flaw = outside.flaw().or_else(|| flaw_of(&unrestorable));
+                if let Some(reason) = flaw.clone().or(roots) {
+                    daemon.tell(&Record::Rooted(reason));
+                }
+                if let Some(flaw) = flaw {
                     daemon.tell(&Record::Flawed(flaw));
                 }
                 daemon.finish_capture(capture, len);

@@ -22,7 +22,7 @@ pub enum Record {
     Exiting,
     /// A capture is complete, and no thread runs. All output so far belongs to it.
     Paused,
-    /// Follows `Paused`, with nothing but `Flawed` and `Taken` in between. Together they are a `Capture`.
+    /// Follows `Paused`, with nothing but `Rooted`, `Flawed` and `Taken` in between. Together they are a `Capture`.
     Captured {
         unreplayed: u64,
         deliveries: u64,
@@ -47,6 +47,8 @@ pub enum Record {
     Taken(Vec<(Rank, Mark)>),
     /// Why the capture that is being finished could not be restored. This completes a sentence about the rank.
     Flawed(String),
+    /// The same, or else why it could not be restored on another machine.
+    Rooted(String),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

@@ -87,6 +87,9 @@ pub struct Focus {
     /// Make every run a short one that lives by its forecasts, with zombies and ranks that recover together
     #[arg(long, conflicts_with = "marathon")]
     pub forecasts: bool,
+    /// Order machines drained before some of the faults, and aim those at the drain
+    #[arg(long, conflicts_with = "forecasts")]
+    pub drains: bool,
 }
 
 impl Scenario {
@@ -175,6 +178,10 @@ impl Scenario {
         scenario.faults = if is_marathon { faults::succession(dice) } else { faults::assortment(dice) };
         if !is_marathon {
             scenario.draw_misfortune(dice, focus);
+        }
+        if focus.drains {
+            scenario.machines += dice.below(2 * replicas);
+            scenario.faults = faults::amid_drains(&scenario.faults, dice);
         }
         scenario
     }

@@ -262,7 +262,7 @@ impl Sim {
         match member.standing.clone() {
             Standing::Joining | Standing::Member => {}
             _ if self.env.network.is_dead(node) => {}
-            Standing::Lost => self.handle_fault(faults::Event::Dismiss(node)),
+            Standing::Lost | Standing::Drained => self.handle_fault(faults::Event::Dismiss(node)),
             standing => {
                 trace!(self.env, "{:?} leaves: {standing:?}", self.daemons[node].here.id);
                 if let Standing::CutOff(end) = standing {

@@ -157,6 +157,11 @@ impl Story {
         self
     }
 
+    pub fn drain(&mut self, machine: MachineId) -> &mut Story {
+        self.0.drain(&[node(machine)]);
+        self
+    }
+
     pub fn pause(&mut self, machine: MachineId) -> &mut Story {
         self.0.silence(&[node(machine)], None, None);
         self

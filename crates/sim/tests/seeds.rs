@@ -82,6 +82,14 @@ fn every_promise_holds_whatever_is_forecast() {
 }
 
 #[test]
+fn every_promise_holds_while_machines_are_drained() {
+    let summary = run(0..400, |seed| {
+        Scenario::draw_with(seed, Focus { drains: true, real_control: seed % 4 == 0, ..Focus::default() })
+    });
+    assert!(summary.tally["machines drained"] > 100, "{:?}", summary.tally);
+}
+
+#[test]
 fn raft_and_gossip_outlast_long_successions_of_losses() {
     run(0..20, |seed| {
         Scenario::draw_with(seed, Focus { real_control: true, marathon: true, ..Focus::default() })

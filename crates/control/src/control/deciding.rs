@@ -1,7 +1,7 @@
 //! From a proposal to a decision: finding the leader, batching, and running Raft.
 
 use super::Control;
-use crate::consensus::{Consensus, RaftMessage};
+use crate::consensus::{Change, Consensus, RaftMessage};
 use crate::history::Batch;
 use crate::message::{Body, Peer};
 use crate::pulse::Pulse;
@@ -195,9 +195,12 @@ impl Control {
         let review = self.founding.is_none() && is_recorded && std::mem::take(&mut self.agenda.review_voters);
         let change = review.then(|| electing::next_change(&self.history.ledger, group)).flatten();
         if review {
-            self.agenda.is_electing = change.is_some() || !group.learners().is_empty();
+            // No decision tells the leader when a successor has become able to take over.
+            let is_leaving = self.history.ledger.roster().is_leaving(self.config.id);
+            self.agenda.is_electing = change.is_some() || !group.learners().is_empty() || is_leaving;
         }
-        if let Some(change) = change {
+        // Another entry would leave the successor behind, and cost it the election.
+        if let Some(change) = change.filter(|it| commands.is_empty() || !matches!(it, Change::HandOver(_))) {
             group.reconfigure(change);
         }
         if commands.is_empty() {

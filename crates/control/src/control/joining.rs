@@ -101,8 +101,8 @@ impl Control {
             // It was in the roster at its own index, so either it is newer than this roster, or forgotten.
             None => header.index <= self.history.index && !header.ended,
         };
-        if is_lost && !matches!(body, Body::Dismissed) {
-            self.send(header.from, &Body::Dismissed);
+        if is_lost && !matches!(body, Body::Dismissed { .. }) {
+            self.send(header.from, &self.dismissal(header.from.id));
         }
         !is_lost
     }

@@ -1,4 +1,4 @@
-//! The three ways out of a job: it ends, this machine is lost, or it is cut off for too long.
+//! The three ways out of a job: it ends, this machine is lost or drained, or it is cut off for too long.
 
 use super::Control;
 use crate::message::{Body, Header, Peer};
@@ -99,14 +99,18 @@ impl Control {
         }
         for id in lost {
             if let Some(machine) = self.ledger().roster().machines.get(&id) {
-                self.send(Peer { id, address: machine.address }, &Body::Dismissed);
+                self.send(Peer { id, address: machine.address }, &self.dismissal(id));
             }
         }
     }
 
-    pub(super) fn take_dismissal(&mut self) {
+    pub(super) fn dismissal(&self, lost: MachineId) -> Body {
+        Body::Dismissed { is_drained: self.ledger().roster().orders.drains.contains_key(&lost) }
+    }
+
+    pub(super) fn take_dismissal(&mut self, is_drained: bool) {
         if self.ledger().roster().end.is_none() {
-            self.standing = Standing::Lost;
+            self.standing = if is_drained { Standing::Drained } else { Standing::Lost };
         }
     }
 

@@ -125,7 +125,7 @@ impl Control {
             Body::Present(voter) => self.founding.iter_mut().for_each(|founding| founding.hear(voter)),
             // Its header must not make this machine fetch a ledger that it is not in yet.
             Body::UnderWay => return,
-            Body::Dismissed => return self.take_dismissal(),
+            Body::Dismissed { is_drained } => return self.take_dismissal(is_drained),
             Body::Swim(packet) if self.neighbours.row.contains(&from.id) => self.swim.handle(&packet),
             Body::Swim(_) | Body::News => {}
             Body::Ping { asked, for_another } => self.send(from, &Body::Pong { asked, for_another }),
@@ -254,7 +254,7 @@ impl Control {
 
     /// Whether this machine has no further part in the job. One that may leave still answers.
     fn is_over(&self) -> bool {
-        matches!(self.standing, Standing::Lost | Standing::CutOff(_))
+        matches!(self.standing, Standing::Lost | Standing::Drained | Standing::CutOff(_))
     }
 
     /// Where a machine that is not lost can be reached.

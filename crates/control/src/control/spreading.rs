@@ -3,7 +3,7 @@
 use super::Control;
 use crate::history::Decision;
 use crate::message::{Body, Header, Peer};
-use crate::{Standing, pace};
+use crate::pace;
 use regrow_protocol::MachineId;
 use std::collections::BTreeSet;
 
@@ -35,8 +35,7 @@ impl Control {
         (self.spread.next_fetch, self.spread.futile) = (0, 0);
         self.agenda.review_voters = true;
         if self.member(self.config.id).is_none() && self.ledger().roster().end.is_none() {
-            self.standing = Standing::Lost;
-            return;
+            return self.take_dismissal(self.ledger().roster().orders.drains.contains_key(&self.config.id));
         }
         if self.spread.seats != self.ledger().seats() {
             let before = std::mem::replace(&mut self.spread.seats, self.history.ledger.seats().to_vec());

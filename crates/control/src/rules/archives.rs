@@ -58,6 +58,7 @@ impl Ledger {
                 // After its cut the ranks have gone on. It is finished all the same, in case time runs out for the next.
                 archives.attempt.iter_mut().for_each(|it| it.is_last = it.phase <= Phase::Cutting);
                 self.record(What::Stopping);
+                self.call_off(&self.roster.preparing(), "the job is stopping".into());
             }
             Step::Begin { number } => {
                 let archives = &mut self.revise().archives;
@@ -65,6 +66,12 @@ impl Ledger {
                     Some(Attempt { number, phase: Phase::Preparing, is_last: archives.is_stopping });
                 archives.begun = number;
                 self.await_hosts();
+                if !self.roster.preparing().is_empty() {
+                    self.give_up_archive(
+                        "ranks are about to move off a machine that is being drained",
+                        false,
+                    );
+                }
             }
             Step::Done { number, phase, by } => {
                 Arc::make_mut(&mut self.awaited).remove(&by);

@@ -75,7 +75,7 @@ impl Ledger {
     /// The machines that get ranks and replicas only if no other can.
     pub(super) fn doubted(&self) -> BTreeSet<MachineId> {
         let shunned = self.live().filter(|(_, it)| self.links.shunned.get(&it.name) > Some(&self.unix_ms));
-        shunned.map(|(id, _)| id).chain(self.suspects.iter().copied()).collect()
+        shunned.map(|(id, _)| id).chain(self.failing()).chain(self.draining()).collect()
     }
 
     pub(super) fn is_link_news(&self, ends: Ends, urgency: Urgency) -> bool {
@@ -160,9 +160,7 @@ impl Ledger {
     }
 
     fn can_do_without(&self, silent: &BTreeSet<MachineId>) -> bool {
-        let answering = self.voters.machines().filter(|voter| !silent.contains(voter)).count();
-        let keeps_quorum = self.voters.elected.is_empty() || 2 * answering > self.voters.elected.len();
-        keeps_quorum && self.obstacle(silent).is_none()
+        self.keeps_quorum(silent) && self.obstacle(silent).is_none()
     }
 
     fn lose_for_links(&mut self, lost: &BTreeSet<MachineId>, reason: &str) {

@@ -143,17 +143,25 @@ impl Ledger {
 
     fn mark_lost(&mut self, lost: &BTreeSet<MachineId>, reason: &str, silent_ms: u64) {
         for &id in lost {
-            let machine = self.machines_mut().get_mut(&id).expect("it was live");
-            machine.lost = true;
-            let (machine, rack) = (machine.name.clone(), machine.rack.clone());
-            self.record(What::MachineLost { machine, rack, reason: reason.into(), silent_ms });
-            Arc::make_mut(&mut self.suspects).remove(&id);
-            self.leave_seat(id);
-            self.births.remove(&id);
-            self.links.forget(id);
-            self.voters.strike(id);
-            self.departed.push_back(id);
+            let Machine { name: machine, rack, .. } = self.roster.machines[&id].clone();
+            let was_doomed = self.roster.orders.doomed_machines.contains_key(&id);
+            let reason = if was_doomed { format!("{reason}, in a rehearsal") } else { reason.into() };
+            self.record(What::MachineLost { machine, rack, reason, silent_ms });
+            self.strike_off(id);
             self.degraded = self.protected;
+        }
+    }
+
+    pub(super) fn strike_off(&mut self, id: MachineId) {
+        self.machines_mut().get_mut(&id).expect("it was live").lost = true;
+        Arc::make_mut(&mut self.suspects).remove(&id);
+        self.leave_seat(id);
+        self.births.remove(&id);
+        self.links.forget(id);
+        self.voters.strike(id);
+        self.departed.push_back(id);
+        if self.roster.orders.doomed_machines.contains_key(&id) {
+            self.orders_mut().doomed_machines.remove(&id);
         }
     }
 
@@ -162,26 +170,22 @@ impl Ledger {
         if let Some(report) = self.obstacle(&BTreeSet::new()) {
             return self.halt(report);
         }
+        self.review_drains();
         self.repair_partners();
         let mut loads = Loads::new(self, self.roster.ranks.iter().map(|rank| rank.machine));
         let mut moves = Vec::new();
         for &id in lost {
             let ranks: Vec<Rank> = self.roster.ranks.on(id).collect();
-            let Some(&first) = ranks.first() else { continue };
-            let Machine { name, platform, .. } = &self.roster.machines[&id];
-            if !self.protected {
+            let name = self.roster.name(id);
+            if !self.protected && !ranks.is_empty() {
                 return self.halt(format!(
                     "machine {name} was lost with rank {}, and protection is off.\n\
                      {NOTHING_WRONG} Run without --protection off to survive this.",
                     list(ranks.iter()),
                 ));
             }
-            let holders = &self.roster.ranks[first as usize].sets.last().expect("a rank has a set").members;
-            let homes = loads.place(ranks.len(), holders, |_, machine| machine.platform == *platform);
-            let homes = homes.expect("a missing platform is an obstacle");
-            moves.extend(
-                ranks.into_iter().zip(homes).map(|(rank, home)| (rank, home, format!("{name} was lost"))),
-            );
+            let homes = loads.rehouse(self, id).into_iter();
+            moves.extend(homes.map(|(rank, home)| (rank, home, format!("{name} was lost"))));
         }
         for (rank, home, reason) in moves {
             self.restart(rank, home, reason);
@@ -190,7 +194,7 @@ impl Ledger {
         self.forget_departed();
     }
 
-    fn repair_partners(&mut self) {
+    pub(super) fn repair_partners(&mut self) {
         partners::repair(self.k, &self.roster, &self.doubted(), &mut self.partners);
     }
 
@@ -214,7 +218,7 @@ impl Ledger {
         }
     }
 
-    fn forget_departed(&mut self) {
+    pub(super) fn forget_departed(&mut self) {
         while self.departed.len() > LOST_KEPT {
             let oldest = self.departed[0];
             let names_it = |set: &ReplicaSet| set.members.contains(&oldest);
@@ -223,6 +227,9 @@ impl Ledger {
             }
             self.departed.pop_front();
             self.machines_mut().remove(&oldest);
+            if self.roster.orders.drains.contains_key(&oldest) {
+                self.orders_mut().drains.remove(&oldest);
+            }
         }
     }
 

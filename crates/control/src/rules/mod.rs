@@ -4,11 +4,14 @@
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
 mod archives;
+mod draining;
 mod links;
 mod machines;
+mod orders;
 mod partners;
 mod placing;
 mod ranks;
+mod rehearsing;
 mod safety;
 mod seats;
 
@@ -24,7 +27,7 @@ use std::sync::Arc;
 
 pub use archives::{Past, STOPPED};
 pub(crate) use links::REVIEW_EVERY;
-pub(crate) use safety::{HALTED, NOTHING_WRONG, list};
+pub(crate) use safety::{HALTED, NOTHING_WRONG, list, name_ranks};
 pub(crate) use seats::{VoterId, Voters, voters_for};
 
 /// Enough for the whole story of 84 machines lost with 8 ranks each.
@@ -157,6 +160,7 @@ impl Ledger {
                 }
             }
         }
+        self.advance_drains();
         if self.degraded && self.roster.end.is_none() && self.is_repaired() {
             self.degraded = false;
             self.record(What::RedundancyRestored { can_lose: self.can_lose(&self.suspects) });

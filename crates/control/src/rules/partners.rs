@@ -8,6 +8,9 @@ use regrow_protocol::roster::Roster;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+/// With fewer, every set has k members in one rack.
+pub(super) const ENOUGH_RACKS: usize = 3;
+
 pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
 
 /// Spreads each rack evenly along a line, so that any short stretch has as many racks as it can.
@@ -40,9 +43,9 @@ pub(super) fn found(k: usize, line: &[MachineId]) -> Sets {
     sets
 }
 
-/// Gives every live machine a set of live machines that is as large, and as spread, as the racks allow.
+/// Gives every machine that stays a set of those that stay, as large and as spread as the racks allow.
 pub(super) fn repair(k: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &mut Sets) {
-    sets.retain(|&owner, _| !roster.is_lost(owner));
+    sets.retain(|&owner, _| !roster.is_lost(owner) && !roster.is_leaving(owner));
     let mut pool = Pool::new(k, roster, doubted, sets);
     for owner in 0..pool.machines.len() {
         let id = pool.machines[owner].id;
@@ -78,14 +81,14 @@ impl Pool {
         let mut numbers = BTreeMap::new();
         let mut sizes = Vec::new();
         let mut machines = Vec::new();
-        for (&id, machine) in roster.machines.iter().filter(|(_, machine)| !machine.lost) {
+        for (&id, machine) in roster.machines.iter().filter(|&(&id, it)| !it.lost && !roster.is_leaving(id)) {
             let rack = *numbers.entry(&machine.rack).or_insert(sizes.len());
             sizes.resize(numbers.len(), 0);
             sizes[rack] += 1;
             machines.push(Candidate { id, rack, doubted: doubted.contains(&id), load: 0 });
         }
         // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
-        let rack_limit = if sizes.len() >= 3 && k > 1 { k - 1 } else { usize::MAX };
+        let rack_limit = if sizes.len() >= ENOUGH_RACKS && k > 1 { k - 1 } else { usize::MAX };
         let width = sizes.iter().map(|&size: &usize| size.min(rack_limit)).sum::<usize>().min(2 * k - 1);
         let mut pool = Pool { k, machines, racks: sizes.len(), rack_limit, width };
         for &member in sets.values().flat_map(|set| set.iter()) {

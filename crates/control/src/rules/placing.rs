@@ -1,11 +1,11 @@
 //! Finding homes for ranks that must move.
 
 use super::Ledger;
-use regrow_protocol::MachineId;
 use regrow_protocol::roster::Machine;
+use regrow_protocol::{MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How many ranks each live machine has, including those placed so far.
+/// How many ranks each machine has that may take more, including those placed so far.
 pub(super) struct Loads<'a> {
     hosts: Vec<Host<'a>>,
 }
@@ -25,8 +25,9 @@ impl<'a> Loads<'a> {
         let mut counts = BTreeMap::new();
         homes.for_each(|home| *counts.entry(home).or_insert(0) += 1);
         let doubted = ledger.doubted();
-        let lost = ledger.roster.machines.values().filter(|machine| machine.lost);
-        let lost: BTreeSet<&str> = lost.map(|machine| machine.name.as_str()).collect();
+        let lost =
+            ledger.roster.machines.iter().filter(|&(&id, it)| it.lost && !ledger.roster.is_drained(id));
+        let lost: BTreeSet<&str> = lost.map(|(_, machine)| machine.name.as_str()).collect();
         let host = |&id| Host {
             id,
             machine: &ledger.roster.machines[&id],
@@ -34,7 +35,17 @@ impl<'a> Loads<'a> {
             has_returned: lost.contains(ledger.roster.name(id)),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };
-        Loads { hosts: ledger.seats.iter().map(host).collect() }
+        Loads { hosts: ledger.seats.iter().filter(|&&id| !ledger.roster.is_draining(id)).map(host).collect() }
+    }
+
+    /// A new home for each rank of `machine`. The caller has made sure that its platform has a machine left.
+    pub fn rehouse(&mut self, ledger: &Ledger, machine: MachineId) -> Vec<(Rank, MachineId)> {
+        let ranks: Vec<Rank> = ledger.roster.ranks.on(machine).collect();
+        let Some(&first) = ranks.first() else { return Vec::new() };
+        let holders = &ledger.roster.ranks[first as usize].sets.last().expect("a rank has a set").members;
+        let platform = ledger.roster.machines[&machine].platform;
+        let homes = self.place(ranks.len(), holders, |_, other| other.platform == platform);
+        ranks.into_iter().zip(homes.expect("a machine of that platform is left")).collect()
     }
 
     /// Homes for `count` neighbouring ranks: one spare for them all, or else the least loaded machines.

@@ -16,6 +16,7 @@ const FAULTS: [(i32, &str); 5] =
 const TRIES_AFTER_FAULT: u32 = 3;
 /// Other signals come from outside, and may well hit a waiting rank twice at the same point.
 const TRIES_AFTER_KILL: u32 = 8;
+const SIGKILL: i32 = 9;
 const MACHINES_TRIED: usize = 3;
 
 /// What the rules remember about a rank that has had trouble.
@@ -29,6 +30,8 @@ pub(super) struct RankNotes {
     restored: Option<Incarnation>,
     /// It had exited, has been restarted, and has not exited again.
     is_encore: bool,
+    /// The drain for which it was last held at a checkpoint, and the set that has that.
+    pub movable: Option<(u64, u64)>,
 }
 
 /// Thousands of ranks may each have their own variant of one complaint.
@@ -44,6 +47,13 @@ impl Ledger {
         match proposal {
             Proposal::Interrupt { .. } => true,
             Proposal::Archive(step) => self.is_step_open(step),
+            Proposal::Order(order) => order.number == self.roster.orders.next,
+            Proposal::Movable { life, order, set } => holds(life, &|_| {
+                self.awaited_of(life.rank) == Some((*order, *set)) && !self.is_movable(life.rank)
+            }),
+            Proposal::Immovable { life, order, .. } => {
+                holds(life, &|rank| self.roster.prepares_for(rank.machine) == Some(*order))
+            }
             Proposal::Commit { round } => *round == self.roster.round,
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { life, .. }
@@ -124,6 +134,11 @@ impl Ledger {
                 reason.trim_end_matches('.'),
             )),
             Proposal::Archive(ref step) => self.take_step(step),
+            Proposal::Order(ref order) => self.obey(order),
+            Proposal::Movable { life, order, set } => {
+                self.notes.entry(life.rank).or_default().movable = Some((order, set));
+            }
+            Proposal::Immovable { life, ref reason, .. } => self.stay_for(life.rank, reason),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Interrupt { signal } => {
                 self.end(128 + signal, format!("interrupted by {}.", name(signal)))
@@ -132,7 +147,10 @@ impl Ledger {
     }
 
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
-    pub(super) fn restart(&mut self, rank: Rank, home: MachineId, reason: String) {
+    pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
+        if self.is_doomed(rank) {
+            self.orders_mut().doomed_ranks.retain(|life| life.rank != rank);
+        }
         // Its successor would know nothing of the cut, and might start from before it.
         self.give_up_archive(&format!("rank {rank} had to be restarted"), false);
         Arc::make_mut(&mut self.roster).ranks.update(rank, |placement| {
@@ -142,6 +160,11 @@ impl Ledger {
         });
         let Placement { incarnation, exit, .. } = self.roster.ranks[rank as usize];
         self.notes.entry(rank).or_default().is_encore = exit.is_some();
+        incarnation
+    }
+
+    pub(super) fn restart(&mut self, rank: Rank, home: MachineId, reason: String) {
+        let incarnation = self.reincarnate(rank, home);
         self.record(What::RankRestarted {
             rank,
             incarnation,
@@ -166,6 +189,9 @@ impl Ledger {
                 "rank {rank} was killed by {cause}, and protection is off.\n\
                  {NOTHING_WRONG} Run without --protection off to have it restarted."
             ));
+        }
+        if signal == SIGKILL && self.is_doomed(rank) {
+            return self.restart_alone(rank, self.home(rank), "it was killed in a rehearsal".into());
         }
         let notes = self.notes.entry(rank).or_default();
         notes.crashes = if notes.crash == (signal, progress) { notes.crashes + 1 } else { 1 };
@@ -193,8 +219,16 @@ impl Ledger {
         notes.unfit.push(home);
         let tried = notes.unfit.clone();
         let platform = self.roster.machines[&home].platform;
-        let mut loads = Loads::new(self, self.roster.ranks.iter().map(|rank| rank.machine));
-        let other = loads.place(1, &[], |id, machine| machine.platform == platform && !tried.contains(&id));
+        let find = |ledger: &Ledger| {
+            let mut loads = Loads::new(ledger, ledger.roster.ranks.iter().map(|rank| rank.machine));
+            loads.place(1, &[], |id, machine| machine.platform == platform && !tried.contains(&id))
+        };
+        let draining = self.draining();
+        if !draining.is_empty() && find(self).is_none() {
+            self.call_off(&draining, format!("rank {rank} cannot start on any machine that would be left"));
+            self.repair_partners();
+        }
+        let other = find(self);
         let reason = reason.trim_end_matches('.');
         match other.filter(|_| self.protected && tried.len() < MACHINES_TRIED) {
             Some(other) => {
@@ -214,6 +248,11 @@ impl Ledger {
             self.notes.entry(rank).or_default().unfit.clear();
             self.record(What::RankCaughtUp { rank, incarnation });
         }
+    }
+
+    fn is_doomed(&self, rank: Rank) -> bool {
+        let incarnation = self.roster.ranks[rank as usize].incarnation;
+        self.roster.orders.doomed_ranks.contains(&Life { rank, incarnation })
     }
 
     fn home(&self, rank: Rank) -> MachineId {

@@ -79,7 +79,7 @@ impl Ledger {
             Some(format!(
                 "{} cannot be recovered. All {k} copies of a checkpoint or a receipt may have been on lost \
                  machines ({}).\n{NOTHING_WRONG} Start the job again. A higher -k survives more losses at once.",
-                ranks(&unreadable),
+                name_ranks(&unreadable),
                 names(holders),
             ))
         } else if left < k {
@@ -92,7 +92,7 @@ impl Ledger {
             Some(format!(
                 "{} cannot be replayed. No machine that is left has the CPU features and libraries of {}, \
                  so it would compute other bits.\n{NOTHING_WRONG} Start the job again with a spare of that kind.",
-                ranks(&homeless),
+                name_ranks(&homeless),
                 names(homes),
             ))
         } else {
@@ -110,7 +110,7 @@ impl Ledger {
     }
 
     /// How many machines of each platform are neither lost nor `silent`.
-    fn platforms(&self, silent: &BTreeSet<MachineId>) -> BTreeMap<u64, usize> {
+    pub(super) fn platforms(&self, silent: &BTreeSet<MachineId>) -> BTreeMap<u64, usize> {
         let mut platforms = BTreeMap::new();
         for (_, machine) in self.live().filter(|(id, _)| !silent.contains(id)) {
             *platforms.entry(machine.platform).or_insert(0) += 1;
@@ -119,7 +119,7 @@ impl Ledger {
     }
 }
 
-fn ranks(ranks: &[Rank]) -> String {
+pub(crate) fn name_ranks(ranks: &[Rank]) -> String {
     format!("{} {}", if ranks.len() == 1 { "rank" } else { "ranks" }, list(ranks.iter()))
 }
 

@@ -91,6 +91,11 @@ impl Voters {
         (!self.elected.is_empty()).then(|| answering.saturating_sub(size / 2 + 1))
     }
 
+    pub(super) fn counts_on(&self, machine: MachineId) -> bool {
+        self.id_of(machine)
+            .is_some_and(|voter| self.elected.contains(&voter) || self.learners.contains(&voter))
+    }
+
     pub(super) fn are_complete(&self) -> bool {
         let live = self.machines().count();
         self.elected.is_empty() || (live == self.elected.len() && live >= self.wanted.min(self.roll.len()))
@@ -105,6 +110,11 @@ impl Ledger {
     /// The machines that vote at present.
     pub fn voting_machines(&self) -> Vec<MachineId> {
         self.voters.machines().collect()
+    }
+
+    pub(super) fn keeps_quorum(&self, silent: &BTreeSet<MachineId>) -> bool {
+        let answering = self.voters.machines().filter(|voter| !silent.contains(voter)).count();
+        self.voters.elected.is_empty() || 2 * answering > self.voters.elected.len()
     }
 
     pub(crate) fn seats(&self) -> &[MachineId] {

@@ -323,6 +323,12 @@ impl Cluster {
                         );
                         control.propose(now, Proposal::CaughtUp { life });
                     }
+                    if let Some(order) = slot.id.and_then(|id| slot.view.roster.prepares_for(id))
+                        && Some(placement.machine) == slot.id
+                    {
+                        let set = placement.sets.last().unwrap().version;
+                        control.propose(now, Proposal::Movable { life, order, set });
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@
 
 mod busy;
 mod cluster;
+mod draining;
 mod ending;
 mod failures;
 mod founding;

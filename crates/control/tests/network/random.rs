@@ -14,7 +14,7 @@ fn random_cluster(seed: u64) -> Cluster {
     cluster.started()
 }
 
-fn strike(cluster: &mut Cluster) {
+pub fn strike(cluster: &mut Cluster) {
     let is_leader = |&i: &usize| cluster.machines[i].control.as_ref().unwrap().is_leader();
     let leader = cluster.running().into_iter().find(is_leader);
     let victim = leader.filter(|_| cluster.rng.random_bool(0.4)).unwrap_or_else(|| cluster.any());

@@ -42,9 +42,9 @@ pub fn own_host(file: BorrowedFd) -> Option<u32> {
 /// The files that the rank has written to disks that other machines cannot see.
 #[derive(Default)]
 pub struct OwnDisk {
-    spans_hosts: bool,
+    pub(super) spans_hosts: bool,
     /// Each with the host that has it.
-    written: BTreeMap<Vec<u8>, u32>,
+    pub(super) written: BTreeMap<Vec<u8>, u32>,
     /// Those that the rank has had to leave behind.
     left: BTreeMap<Vec<u8>, u32>,
 }

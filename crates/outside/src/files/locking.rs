@@ -16,7 +16,7 @@ pub struct Lock {
     call: Syscall,
     /// `None` for `flock`.
     range: Option<flock>,
-    was_awaited: bool,
+    pub(super) was_awaited: bool,
 }
 
 impl Lock {

@@ -26,6 +26,7 @@ mod paths;
 mod racing;
 mod reading;
 mod resuming;
+mod roots;
 mod scratch;
 mod syncing;
 mod table;

@@ -91,6 +91,7 @@ impl Archiving {
             && self.attempt.is_none()
             && self.asked <= archives.begun
             && is_root(cx)
+            && cx.roster.preparing().is_empty()
             && cx.roster.ranks.distinct().all(|rank| !rank.recovering)
         {
             self.asked = archives.begun + 1;

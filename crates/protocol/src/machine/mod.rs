@@ -59,6 +59,8 @@ pub enum RankEvent {
     },
     /// It is about to affect the world outside, and waits for [`World::permit_effect`].
     Effect,
+    /// Comes just before a capture that could not be restored on another machine, and says why.
+    Rooted(String),
     /// It answered [`World::request_capture`].
     Captured {
         capture: Capture,
@@ -172,7 +174,8 @@ impl Machine {
         self.hosts().map(Host::status)
     }
 
-    /// Whether the driver should leave the rank's events where they are, until its loggers or vaults catch up.
+    /// Whether the driver should leave the rank's events where they are, until its loggers or vaults catch up,
+    /// or until it is decided whether the rank moves.
     pub fn is_congested(&self, rank: Rank) -> bool {
         matches!(self.tenants.get(&rank), Some((_, Tenant::Hosted(host))) if host.is_congested(&self.config.limits))
     }
@@ -334,18 +337,7 @@ impl Machine {
     pub fn handle_rank(&mut self, rank: Rank, event: RankEvent, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&rank) else { return };
-        match event {
-            RankEvent::Report(report) => host.handle_report(report, cx),
-            RankEvent::Deliveries(deliveries) => host.handle_deliveries(&deliveries, cx),
-            RankEvent::Appended { to, len } => host.handle_append(to, len, cx),
-            RankEvent::Effect => host.handle_effect(),
-            RankEvent::Captured { capture, image_len } => host.handle_capture(capture, image_len, cx),
-            RankEvent::WantsCheckpoint => host.checkpoint_alone(cx),
-            RankEvent::InboxHasRoom => host.handle_inbox_room(cx),
-            RankEvent::Pressure(pressure) => host.handle_pressure(pressure, cx),
-            RankEvent::Exited(exit) => host.handle_exit(exit, cx),
-            RankEvent::Halt(reason) => host.halt(reason, cx),
-        }
+        host.handle_rank(event, cx);
     }
 
     pub fn handle_vault(&mut self, event: VaultEvent, now: Time, world: &mut impl World) {

@@ -4,9 +4,11 @@
 //! [`Proposal`]. The rules that turn proposals into the next roster are in `regrow-control`.
 
 mod archives;
+mod orders;
 mod placements;
 
 pub use archives::{Archived, Archives, Attempt, Phase, Step};
+pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
 
 use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
@@ -31,6 +33,7 @@ pub struct Roster {
     /// The latest round that was committed, or 0.
     pub committed: Round,
     pub archives: Archives,
+    pub orders: Arc<Orders>,
     pub end: Option<End>,
 }
 
@@ -140,6 +143,12 @@ pub enum Proposal {
     BadLink { ends: [MachineId; 2], urgency: Urgency },
     /// A step towards an archive.
     Archive(Step),
+    /// From the user, through `regrow drain` or `regrow kill`.
+    Order(Order),
+    /// The rank is held at a checkpoint that is on k members of this set, for the drain with this number.
+    Movable { life: Life, order: u64, set: u64 },
+    /// Call that drain off. `reason` completes a sentence that starts with the rank's name.
+    Immovable { life: Life, order: u64, reason: String },
 }
 
 /// How long a link has been bad.

@@ -261,6 +261,7 @@ impl World for Surroundings<'_> {
                 let rank = *self.here.processes.keys().next().expect("the root hosts a rank");
                 self.reach(Moment::Commit, rank);
             }
+            Proposal::Movable { life, .. } => self.reach(Moment::Movable, life.rank),
             Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
             _ => {}
         }

@@ -35,6 +35,8 @@ pub enum Fault {
     FillDisks,
     SlowDisks,
     KillConsole,
+    /// The user orders a machine or a rack drained, whatever state the job is in. It costs no budget.
+    Drain,
     /// Beyond the limits: k or more machines die at once.
     Massacre,
     /// Beyond the limits: a rank crashes, and no copy of its checkpoints is intact.
@@ -71,6 +73,8 @@ pub enum Moment {
     NewGround,
     Forward,
     Settle,
+    /// A rank is ready to leave a machine that is being drained.
+    Movable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +105,7 @@ impl Fault {
             Fault::FillDisks => "fault: disks full",
             Fault::SlowDisks => "fault: disks slow",
             Fault::KillConsole => "fault: console killed",
+            Fault::Drain => "drains ordered",
             Fault::Massacre => "fault: too many lost",
             Fault::DamageEveryCopy => "fault: every copy damaged",
             Fault::LoseOddMachine => "fault: no matching machine left",
@@ -190,4 +195,19 @@ pub(crate) fn in_mid_forecast(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
 pub(crate) fn succession(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
     let kinds = [Fault::LoseMachines, Fault::LoseMachines, Fault::Restart, Fault::CutOff(Cut::Control)];
     (0..dice.scale(10, 84)).map(|_| (Trigger::Repaired, dice.pick(&kinds))).collect()
+}
+
+/// The same faults, many of them aimed at a drain that has just been ordered.
+pub(crate) fn amid_drains(faults: &[(Trigger, Fault)], dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+    use Moment::*;
+    let moments = [Capture, Deposit, Durable, Movable, Movable, Seal, Fetch, Restart, Forward, Settle];
+    let mut all = Vec::new();
+    for &(when, fault) in faults {
+        if dice.one_in(3) {
+            all.push((when, fault));
+        } else {
+            all.extend([(when, Fault::Drain), (Trigger::At(dice.pick(&moments), dice.below(2)), fault)]);
+        }
+    }
+    all
 }

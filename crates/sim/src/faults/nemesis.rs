@@ -5,8 +5,9 @@ use crate::checkers::Fact;
 use crate::consensus::member;
 use crate::env::{self, trace};
 use crate::network::{Health, Node, node};
-use crate::{Cut, Sim, Weather, daemon};
+use crate::{Cut, Sim, Weather, consensus, daemon};
 use regrow_control::Ledger;
+use regrow_protocol::roster::{Order, Proposal, Task};
 use regrow_protocol::{Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -98,7 +99,9 @@ impl Sim {
             Event::ReviveConsole => self.console.revive(&mut self.env),
             Event::Dismiss(node) if self.env.network.is_dead(node) => {}
             Event::Dismiss(node) => {
-                self.env.count("zombies dismissed");
+                let id = self.daemons[node].here.id;
+                let is_drained = self.ledger().is_some_and(|ledger| ledger.roster().is_drained(id));
+                self.env.count(if is_drained { "machines drained" } else { "zombies dismissed" });
                 self.kill(node, true);
                 self.maybe_replace(node);
             }
@@ -179,6 +182,11 @@ impl Sim {
                 self.console.die(&mut self.env);
                 self.mend(lasts, Event::ReviveConsole);
             }
+            Fault::Drain => {
+                let (rack, is_rack) = (&self.daemons[first].description.rack, self.env.dice.one_in(4));
+                victims.retain(|&it| it == first || is_rack && self.daemons[it].description.rack == *rack);
+                self.drain(&victims);
+            }
             Fault::Massacre => {
                 self.env.observe(Fact::BeyondLimits);
                 self.lose(&victims);
@@ -223,6 +231,16 @@ impl Sim {
                 self.maybe_replace(victim);
             }
         }
+    }
+
+    pub(crate) fn drain(&mut self, machines: &[Node]) {
+        let number = self.ledger().map_or(0, |ledger| ledger.roster().orders.next);
+        let task = Task::Drain {
+            machines: machines.iter().map(|&node| self.daemons[node].here.id).collect(),
+            is_forced: false,
+        };
+        let order = Proposal::Order(Order { number, ticket: self.env.dice.any(), task });
+        self.env.after(Duration::ZERO, env::Event::Consensus(consensus::Event::Propose(machines[0], order)));
     }
 
     pub(crate) fn kill(&mut self, victim: Node, refuses: bool) {

@@ -48,6 +48,7 @@ impl Host {
             cx,
         );
         self.announce(cx);
+        self.hold_if_moving(cx);
     }
 
     pub fn handle_deposit_failure(
@@ -155,7 +156,7 @@ impl Host {
 
     /// Whether a checkpoint outside a round would be notably larger. It would then make the rank miss
     /// the next round too, and where disks are the bottleneck it would never get back in step.
-    fn has_long_tails(&self, cx: &Context<impl World>) -> bool {
+    pub(super) fn has_long_tails(&self, cx: &Context<impl World>) -> bool {
         let image_len = self.storing.latest().map_or(0, |(_, manifest)| manifest.image_len);
         self.log.received_backlog() > cx.config.limits.short_tails.max(image_len / LONG_TAILS)
     }
@@ -177,6 +178,7 @@ impl Host {
             && !self.schedule.is_capturing
             && !self.storing.is_busy()
             && !self.is_kept_from_capturing()
+            && !self.moving.is_held()
     }
 
     /// Starts a checkpoint that is no part of a round, unless one is under way.

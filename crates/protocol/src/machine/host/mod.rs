@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod cut;
+mod moving;
 mod round;
 
 use super::incoming::Incoming;
@@ -13,7 +14,7 @@ use super::recovery::Inheritance;
 use super::saving::Saving;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::storing::Storing;
-use super::{Context, Exit, Limits, Peer, RankStatus, World};
+use super::{Context, Exit, Limits, Peer, RankEvent, RankStatus, World};
 use crate::message::{Message, Pressure};
 use crate::rank::Report;
 use crate::receipt::{Deliveries, Receipt};
@@ -21,6 +22,7 @@ use crate::roster::Proposal;
 use crate::{Basis, CheckpointId, Destination, Life, Mark, ORIGIN, Time};
 use checkpoints::Schedule;
 use cut::Cut;
+use moving::Moving;
 use round::Part;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -86,6 +88,7 @@ pub struct Host {
     schedule: Schedule,
     part: Part,
     cut: Cut,
+    moving: Moving,
     deliveries: u64,
     deliveries_saved: u64,
     /// The end of its stdout.
@@ -137,6 +140,7 @@ impl Host {
             schedule: Schedule::new(cx.now),
             part: Part::default(),
             cut: Cut::default(),
+            moving: Moving::default(),
             deliveries,
             deliveries_saved: 0,
             printed: stdout
@@ -179,6 +183,7 @@ impl Host {
         // Only a checkpoint that has been captured becomes durable with nothing more from the rank.
         self.saving.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64 > limits.unsaved
             || self.storing.is_busy() && self.saving.uncovered() > 2 * limits.receipts_per_checkpoint
+            || self.moving.is_held()
     }
 
     pub fn unsaved(&self) -> Range<u64> {
@@ -226,6 +231,7 @@ impl Host {
             self.log.handle_roster(cx);
             self.incoming.handle_roster(cx);
         }
+        self.follow_drain(cx);
     }
 
     pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {
@@ -273,6 +279,23 @@ impl Host {
             (&Message::Taken { by, round, mark, .. }, _) => self.handle_taken(by, round, mark, cx),
             (&Message::AskTaken { by, round, .. }, _) => self.handle_question(by, round, cx),
             _ => {}
+        }
+    }
+
+    pub fn handle_rank(&mut self, event: RankEvent, cx: &mut Context<impl World>) {
+        let Some(event) = self.moving.admit(event) else { return };
+        match event {
+            RankEvent::Report(report) => self.handle_report(report, cx),
+            RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
+            RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
+            RankEvent::Effect => self.handle_effect(),
+            RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
+            RankEvent::Rooted(reason) => self.moving.note_roots(reason),
+            RankEvent::WantsCheckpoint => self.checkpoint_alone(cx),
+            RankEvent::InboxHasRoom => self.handle_inbox_room(cx),
+            RankEvent::Pressure(pressure) => self.handle_pressure(pressure, cx),
+            RankEvent::Exited(exit) => self.handle_exit(exit, cx),
+            RankEvent::Halt(reason) => self.halt(reason, cx),
         }
     }
 
@@ -386,6 +409,7 @@ impl Host {
         self.log.remind(cx);
         self.saving.tick();
         self.incoming.tick(cx);
+        self.tick_moving(cx);
         self.tick_checkpoints(cx);
     }
 

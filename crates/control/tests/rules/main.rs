@@ -1,5 +1,7 @@
 //! The rules alone, as stories. Machine `i` is named `m{i}`, and hosts the ranks `2i` and `2i + 1`.
 
+mod orders;
+
 use regrow_control::{Berth, Command, Founder, JobState, Ledger, Silence, What, deal_ranks};
 use regrow_protocol::roster::{End, Machine, Placement, Proposal, Urgency};
 use regrow_protocol::{Life, MachineId, Rank};

@@ -1,0 +1,42 @@
+//! `regrow kill`: the job finds out for itself, recovers, and says that it was a rehearsal.
+
+use regrow_tests::{Job, Program};
+
+#[test]
+fn a_rank_a_silent_machine_and_a_rack_are_taken_out_and_the_files_are_right() {
+    let options = "-n 6 --machines 6 --spares 2 --racks 4 --checkpoint-every 1s";
+    let mut job = Job::run(options, &Program::new("files.c", "0"));
+    job.wait_for_file("out/shared").wait_for_checkpoints(1);
+
+    job.expect_restart_of(&[0]).order("kill job --rank 0").ends_with(0);
+    let before = job.wait_for_recovery();
+    job.expect_restart_of(&[5]).order("kill job --machine m5 --silent").ends_with(0);
+    job.wait_for_recovery();
+    let status = job.wait_until("the repair", |status| status.can_lose == 2);
+    assert_eq!([0, 5].map(|rank| status.ranks[rank].incarnation), [1, 1], "an order struck twice");
+    let in_rack = status.machines.iter().filter(|machine| machine.rack.as_deref() == Some("r0"));
+    let ranks: Vec<usize> = in_rack.flat_map(|machine| status.ranks_on(&machine.name)).collect();
+    job.expect_restart_of(&ranks).order("kill job --rack r0").ends_with(0);
+    job.wait_for_recovery();
+    job.order("kill job --machine m5").is_refused_for("lost");
+    job.wait_for_exit_of(before.machine("m5").unwrap());
+
+    let outcome = job.stop();
+    let events = outcome.regrow("events job");
+    for told in ["rehearsal: killing rank 0", "rehearsal: silencing m5", "stopped answering, in a rehearsal"]
+    {
+        assert!(events.contains(told), "{events}");
+    }
+    let program = Program::new("files.c", &outcome.rounds().to_string());
+    outcome.assert_same_files_as(&Job::run("-n 6 --protection off", &program).finish());
+}
+
+#[test]
+fn more_than_the_job_can_lose_is_killed_only_by_force() {
+    let mut job = Job::run("-n 5 --machines 5 --wait-for-machines 1s", &Program::new("limits.c", "hold"));
+    job.wait_for_line("under way").order("kill job --machine m0,m1,m2").is_refused_for("could not survive");
+    job.order("kill job --rank 5").is_refused_for("no rank 5");
+    assert!(!job.event_kinds().contains(&"rehearsal".to_owned()));
+    job.order("kill job --machine m0,m1,m2 --force").ends_with(0);
+    job.finish_with(70);
+}
