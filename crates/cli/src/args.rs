@@ -35,6 +35,23 @@ pub enum Command {
     Status(Question),
     /// Show a job's failures and recoveries
     Events(Question),
+    /// Watch a job: its machines by rack, its traffic, its waits and its recoveries
+    Top {
+        job: PathBuf,
+        /// Print one plain frame, as it does when stdout is no terminal
+        #[arg(long)]
+        once: bool,
+        /// How often to ask the machines [default: 1s, and up to 2s for 1,000 machines]
+        #[arg(long, value_name = "TIME", value_parser = duration)]
+        every: Option<Duration>,
+    },
+    /// Draw a job's failures and the time that they cost as a timeline, in one HTML file
+    Report {
+        job: PathBuf,
+        /// Where to write it, or `-` for stdout [default: JOB/report.html]
+        #[arg(short, long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
     /// Print a job's machines as targets for Prometheus's `file_sd_configs`
     Targets { job: PathBuf },
     /// Move ranks and duties off machines, and return when those can be switched off

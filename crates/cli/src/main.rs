@@ -3,6 +3,7 @@
 mod address;
 mod args;
 mod attach;
+mod chronicle;
 mod client;
 mod compiler;
 mod console;
@@ -30,6 +31,9 @@ mod status;
 mod story;
 mod survey;
 mod targets;
+mod timeline;
+mod top;
+mod units;
 
 use args::Command;
 use clap::Parser;
@@ -66,6 +70,8 @@ fn dispatch() -> Result<i32> {
             Command::Slurm(task) => task.perform(),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
             Command::Status(question) => status::status(&question),
+            Command::Top { job, once, every } => top::top(&job, once, every),
+            Command::Report { job, output } => timeline::report(&job, output.as_deref()),
             Command::Targets { job } => targets::targets(&job),
             Command::Drain(args) => drain::drain(&args),
             Command::Kill(args) => kill::kill(&args),

@@ -25,14 +25,14 @@ struct Status<'a> {
 
 /// A pid that is not known is null, and never 0, which `kill` takes for the caller's whole group.
 #[derive(Serialize)]
-struct MachineStatus<'a> {
-    name: &'a str,
-    rack: &'a str,
-    pid: Option<u32>,
-    state: &'static str,
-    address: SocketAddr,
+pub struct MachineStatus<'a> {
+    pub name: &'a str,
+    pub rack: &'a str,
+    pub pid: Option<u32>,
+    pub state: &'static str,
+    pub address: SocketAddr,
     #[serde(flatten)]
-    costs: Costs,
+    pub costs: Costs,
 }
 
 /// Of the receipts that held sends, on the machines that answered.
@@ -46,21 +46,23 @@ struct TimeToSaved {
 
 /// The counters are 0 while the rank's machine is silent.
 #[derive(Serialize)]
-struct RankStatus<'a> {
-    rank: Rank,
-    machine: &'a str,
-    pid: Option<u32>,
-    incarnation: Incarnation,
-    checkpoints: u64,
-    log_bytes: u64,
-    spilled_bytes: u64,
-    deliveries: u64,
-    receipts_saved: u64,
-    restored_deliveries: u64,
-    payload_bytes: u64,
-    pauses: Pauses,
-    recovering: bool,
-    exit: Option<i32>,
+pub struct RankStatus<'a> {
+    pub rank: Rank,
+    pub machine: &'a str,
+    pub pid: Option<u32>,
+    pub incarnation: Incarnation,
+    pub checkpoints: u64,
+    pub checkpoint_age_ms: u64,
+    pub log_bytes: u64,
+    pub spilled_bytes: u64,
+    pub deliveries: u64,
+    pub receipts_saved: u64,
+    pub restored_deliveries: u64,
+    pub payload_bytes: u64,
+    pub pauses: Pauses,
+    pub recovering: bool,
+    pub replayed_percent: u8,
+    pub exit: Option<i32>,
 }
 
 pub fn status(question: &Question) -> Result<i32> {
@@ -88,7 +90,7 @@ pub fn status(question: &Question) -> Result<i32> {
 }
 
 /// One entry for each name, in the order of the job's list. A machine that has returned hides its former lives.
-fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<MachineStatus<'a>> {
+pub fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<MachineStatus<'a>> {
     let Survey { view, .. } = survey;
     let mut by_name = BTreeMap::new();
     for host in &description.hosts {
@@ -135,7 +137,7 @@ fn time_to_saved(machines: &[MachineStatus]) -> Option<TimeToSaved> {
     })
 }
 
-fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
+pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
     let roster = &survey.view.roster;
     let placements = (0..).zip(roster.ranks.iter());
     let statuses = placements.map(|(rank, placement)| {
@@ -147,6 +149,7 @@ fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             pid: Some(report.pid).filter(|&pid| pid != 0),
             incarnation,
             checkpoints: report.checkpoints,
+            checkpoint_age_ms: report.checkpoint_age_ms,
             log_bytes: report.log_bytes,
             spilled_bytes: report.spilled_bytes,
             deliveries: report.deliveries,
@@ -155,6 +158,7 @@ fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             payload_bytes: report.payload_bytes,
             pauses: report.pauses,
             recovering: placement.recovering,
+            replayed_percent: if placement.recovering { report.replayed_percent } else { 100 },
             exit: placement.exit,
         }
     });

@@ -66,7 +66,8 @@ fn summary(alike: &[&Event]) -> String {
     let (number, ranks) = (count(machines.len(), "machine"), self::ranks(&ranks.collect()));
     match &alike[0].what {
         What::MachineLost { reason, .. } => {
-            format!("{number} are lost ({}), each because {reason}", names(machines))
+            let rack = common_rack(whats().filter_map(rack_of)).map_or(String::new(), |rack| format!(" of rack {rack}"));
+            format!("{number}{rack} are lost ({}), each because {reason}", names(machines))
         }
         What::MachineJoined { .. } => format!("{number} joined ({})", names(machines)),
         What::RankRestarted { .. } => restarts(alike.iter().copied()),
@@ -140,6 +141,16 @@ pub fn names(names: BTreeSet<&str>) -> String {
     Vec::from_iter(told.chain((untold > 0).then(|| format!("and {untold} more")))).join(", ")
 }
 
+/// The rack that all of several machines are in.
+pub fn common_rack<'a>(mut racks: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let (first, second) = (racks.next()?, racks.next()?);
+    (first == second && !first.is_empty() && racks.all(|rack| rack == first)).then_some(first)
+}
+
+fn rack_of(what: &What) -> Option<&str> {
+    if let What::MachineLost { rack, .. } = what { Some(rack) } else { None }
+}
+
 fn rank_of(what: &What) -> Option<Rank> {
     match *what {
         What::RankRestarted { rank, .. }
@@ -194,7 +205,7 @@ pub mod tests {
         assert_eq!(
             lines(loss_of(32))[1..5],
             [
-                "32 machines are lost (m8 to m39), each because it was silent",
+                "32 machines of rack r1 are lost (m8 to m39), each because it was silent",
                 "restarting ranks 64-319 on m512 to m543: m10 was lost; m11 was lost; and 30 more",
                 "ranks 64-319 are restored, and replay",
                 "ranks 64-319 have caught up",

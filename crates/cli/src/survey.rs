@@ -4,10 +4,11 @@
 //! one, along the connections that daemons keep open. Whoever is still missing then is called too.
 
 use crate::address;
+use crate::chronicle::{Chronicle, Present};
 use crate::client::Client;
 use crate::news::News;
 use crate::report::{Result, refusal};
-use regrow_control::{JobState, View};
+use regrow_control::{Event, JobState, View};
 use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
 use regrow_protocol::roster::End;
 use regrow_protocol::{Life, MachineId};
@@ -93,6 +94,15 @@ impl Survey {
             )),
             None => Ok(()),
         }
+    }
+
+    pub fn chronicle(&self, history: &[Event]) -> Chronicle {
+        let present = match &self.end {
+            Some(end) => Present::Ended(end),
+            None if self.answered.is_empty() => Present::Unknown,
+            None => Present::RunningAt(crate::units::now_ms()),
+        };
+        Chronicle::of(history, present)
     }
 
     fn ask(
