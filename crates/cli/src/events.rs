@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 pub fn events(question: &Question) -> Result<i32> {
     let job = JobDir::open(&question.job)?;
     let survey = Survey::take(&job)?;
-    let mut events = survey.view.events.to_vec();
+    let mut events = job.history(&survey.view.events);
     match survey.end {
         // Nobody decided this end, so it is in no history, and its time is only known to be by now.
         Some(end) if !events.iter().any(|event| matches!(event.what, What::Ended(_))) => events.push(Event {

@@ -69,6 +69,7 @@ pub fn launch(
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).filter_map(|it| it.warning()).for_each(say);
     let mut console = Console::new(job, tag_output)?;
+    console.is_terse = manner == Manner::Mpiexec;
     let mut daemons = Daemons::found(job, allocation.as_ref())?;
     console.note_start();
     let ending = supervise(&mut console, &mut daemons, signals, manner)?;

@@ -66,7 +66,8 @@ fn summary(alike: &[&Event]) -> String {
     let (number, ranks) = (count(machines.len(), "machine"), self::ranks(&ranks.collect()));
     match &alike[0].what {
         What::MachineLost { reason, .. } => {
-            let rack = common_rack(whats().filter_map(rack_of)).map_or(String::new(), |rack| format!(" of rack {rack}"));
+            let rack = common_rack(whats().filter_map(rack_of))
+                .map_or(String::new(), |rack| format!(" of rack {rack}"));
             format!("{number}{rack} are lost ({}), each because {reason}", names(machines))
         }
         What::MachineJoined { .. } => format!("{number} joined ({})", names(machines)),

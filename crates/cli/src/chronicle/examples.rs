@@ -107,7 +107,9 @@ pub fn three_weeks() -> Vec<Event> {
             33 => story.wait(HOUR).recover(64..96, 9000, 24_000),
             45 => story.wait(HOUR).lose(200..203).wait(300_000).end(70).wait(5 * HOUR).resume(540),
             55 => story.wait(HOUR).crash(77).wait(6000).catch_up(77..78),
-            _ if loss % 3 == 0 => story.wait(HOUR / 4).tell(What::MachineJoined { machine: format!("m{machine}"), rack: "r0".into() }),
+            _ if loss % 3 == 0 => story
+                .wait(HOUR / 4)
+                .tell(What::MachineJoined { machine: format!("m{machine}"), rack: "r0".into() }),
             _ => &mut story,
         };
     }

@@ -102,7 +102,6 @@ impl Chronicle {
             }
             // One that never came is lost before the start, and has no rack.
             What::MachineLost { rack, .. } if rack.is_empty() => {}
-            What::Ended(_) if self.runs.last().is_some_and(|run| run.end.is_some()) => return,
             _ if self.follow_run(event) => return,
             _ => {}
         }
@@ -240,7 +239,15 @@ mod tests {
     #[test]
     fn failures_that_overlap_are_counted_once_and_a_spare_costs_nothing() {
         let mut story = Story::start(8);
-        story.wait(10_000).lose(1..2).wait(1000).crash(40).wait(500).catch_up(8..16).wait(500).catch_up(40..41);
+        story
+            .wait(10_000)
+            .lose(1..2)
+            .wait(1000)
+            .crash(40)
+            .wait(500)
+            .catch_up(8..16)
+            .wait(500)
+            .catch_up(40..41);
         story.wait(60_000).lose_spare("m9");
         let chronicle = Chronicle::of(&story.events, Present::Unknown);
         let told = Vec::from_iter(chronicle.failures.iter().map(|it| (it.title(), it.lost_ms())));

@@ -13,7 +13,8 @@ impl Chronicle {
         let runs = if self.runs.len() > 1 { format!(" in {} runs", self.runs.len()) } else { String::new() };
         let mut lines = vec![format!("summary: ran for {}{runs}, {}", duration(self.ran_ms()), self.fate())];
         if !self.failures.is_empty() {
-            let longest = self.failures.iter().map(Failure::lost_ms).max().filter(|_| self.failures.len() > 1);
+            let longest =
+                self.failures.iter().map(Failure::lost_ms).max().filter(|_| self.failures.len() > 1);
             lines.push(format!(
                 "time lost: {} ({}), counted from each failure until its ranks had caught up{}",
                 duration(self.lost_ms()),
@@ -66,7 +67,10 @@ mod tests {
     #[test]
     fn a_summary_says_what_was_survived_and_what_it_cost() {
         let summary = |events: &[_]| Chronicle::of(events, Present::Unknown).summary();
-        assert_eq!(summary(&Story::start(8).wait(90_000).end(0).events), ["summary: ran for 1 min 30 s, with no failures"]);
+        assert_eq!(
+            summary(&Story::start(8).wait(90_000).end(0).events),
+            ["summary: ran for 1 min 30 s, with no failures"]
+        );
         assert_eq!(
             summary(&examples::half_a_minute()),
             [
@@ -75,7 +79,11 @@ mod tests {
             ]
         );
         let long = summary(&examples::three_weeks());
-        assert!(long[0].ends_with("in 4 runs, and survived 86 of 87 failures (116 machines lost, 1 rank crashed)"), "{long:?}");
+        assert!(
+            long[0]
+                .ends_with("in 4 runs, and survived 86 of 87 failures (116 machines lost, 1 rank crashed)"),
+            "{long:?}"
+        );
         assert!(long[2].starts_with("done again"), "{long:?}");
     }
 }

@@ -3,11 +3,12 @@
 //! ```text
 //! daemons --> streams --> journal (on disk) --> lines --> stdout, stderr
 //!    |        \-- one console at a time --/ \-- every console --/
-//!    +------> verdict, narrator
+//!    +------> verdict, narrator, annals
 //! ```
 //!
 //! The job does not depend on it. Output that is not synced in the journal stays in its sender's log.
 
+mod annals;
 mod collector;
 mod contacts;
 mod journal;
@@ -23,6 +24,7 @@ pub use verdict::Ending;
 use crate::client::Client;
 use crate::news::News;
 use crate::report::Result;
+use annals::Annals;
 use collector::Collector;
 use contacts::Contacts;
 use narrator::Narrator;
@@ -31,7 +33,7 @@ use regrow_control::View;
 use regrow_job::{Farewell, JobDir, Reply, Request};
 use regrow_protocol::Time;
 use regrow_protocol::message::Message;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{End, Proposal};
 use sources::Sources;
 use std::io;
 use std::net::SocketAddr;
@@ -62,6 +64,9 @@ pub struct Console {
     journal_has_failed: bool,
     verdict: Verdict,
     narrator: Narrator,
+    annals: Annals,
+    /// It ends with a summary only if something has failed, as those who call `mpiexec` expect.
+    pub is_terse: bool,
     pub printer: Printer,
     /// The addresses in the job directory.
     known: Vec<SocketAddr>,
@@ -89,6 +94,8 @@ impl Console {
             journal_has_failed: false,
             verdict: Verdict::new(job.description().wait_for_machines),
             narrator: Narrator::default(),
+            annals: Annals::default(),
+            is_terse: false,
             printer: Printer::start(job.path(), tag_output),
             known: Vec::new(),
             now: Time::ZERO,
@@ -176,10 +183,12 @@ impl Console {
             self.check_journal(gathered);
         }
         self.hang_up();
-        self.printer.finish(match end.halted {
+        let mut last_words = self.summary(last.as_ref(), &end);
+        last_words.extend(match end.halted {
             true => Some(format!("halted: {}", end.report)),
             false => Some(end.report.clone()).filter(|report| !report.is_empty()),
         });
+        self.printer.finish(last_words);
         // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
         if last.is_none_or(|last| committed && !last.committed) {
             let (machine, view) = ("console".to_owned(), self.view().clone());
@@ -199,6 +208,20 @@ impl Console {
     /// Whether some output may be missing because the journal could not be written.
     pub fn has_lost_output(&self) -> bool {
         self.journal_has_failed
+    }
+
+    fn summary(&mut self, last: Option<&Farewell>, end: &End) -> Vec<String> {
+        let own = self.verdict.view();
+        let left = last.map(|last| &last.view).filter(|left| left.roster.version > own.roster.version);
+        let chronicle = self.annals.close(&self.job, left.unwrap_or(own), end);
+        match (chronicle.failures.is_empty(), self.is_terse) {
+            (true, true) => Vec::new(),
+            (false, false) => {
+                let hint = format!("for a timeline: regrow report {}", self.job.path().display());
+                [chronicle.summary(), vec![hint]].concat()
+            }
+            _ => chronicle.summary(),
+        }
     }
 
     fn receive(&mut self) -> io::Result<()> {
@@ -301,6 +324,7 @@ impl Console {
         self.contacts.follow(client, &view.roster, &self.news);
         if self.collector.is_some() {
             self.sources.collect(client, self.now);
+            self.annals.follow(&self.job, view);
         }
 
         let all_gone = !daemons_live && self.contacts.all_refuse(&view.roster, &self.known);

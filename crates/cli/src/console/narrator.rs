@@ -1,6 +1,7 @@
 //! Tells the job's events in a few lines for each failure, however many ranks it hit. Pure.
 
 use crate::story::{self, ranks};
+use crate::units::{date_and_time, duration};
 use regrow_control::{Event, View, What};
 use regrow_protocol::{Rank, Time};
 use std::collections::BTreeSet;
@@ -18,6 +19,10 @@ pub struct Narrator {
     /// The ranks restarted since the job was last whole, and when the first of them was.
     restarted: BTreeSet<Rank>,
     since_ms: u64,
+    /// For how long its machine had been silent by then.
+    silent_ms: u64,
+    /// When a machine was last lost, and after how long a silence.
+    last_loss: (u64, u64),
     replaying: BTreeSet<Rank>,
     redundancy_lost: bool,
     /// When the present wait was last told of.
@@ -36,7 +41,7 @@ impl Narrator {
         self.tell(&view.events)
     }
 
-    /// The lines for those of `events` that have not been told.
+    /// The lines for those of `events` that have not been told, each starting with its time.
     pub fn tell(&mut self, events: &[Event]) -> Vec<String> {
         let new = self.untold(events);
         self.told = new.last().map_or(self.told, |event| event.number);
@@ -48,11 +53,13 @@ impl Narrator {
             let machines =
                 of_kind(|what| matches!(what, What::MachineLost { .. } | What::MachineJoined { .. }));
             lines.extend(
-                story::condense(&Vec::from_iter(machines.cloned())).into_iter().map(|(_, line)| line),
+                story::condense(&Vec::from_iter(machines.cloned()))
+                    .iter()
+                    .map(|(event, line)| dated(event, line)),
             );
             let restarts = of_kind(|what| matches!(what, What::RankRestarted { .. }));
-            lines.extend(restarts.clone().next().map(|_| story::restarts(restarts)));
-            lines.extend(run.iter().filter_map(|event| self.line(event)));
+            lines.extend(restarts.clone().next().map(|first| dated(first, &story::restarts(restarts))));
+            lines.extend(run.iter().filter_map(|event| Some(dated(event, &self.line(event)?))));
         }
         lines
     }
@@ -67,6 +74,7 @@ impl Narrator {
             What::RankRestarted { rank, .. } => {
                 if self.restarted.is_empty() {
                     self.since_ms = event.unix_ms;
+                    self.silent_ms = if self.last_loss.0 == event.unix_ms { self.last_loss.1 } else { 0 };
                 }
                 self.restarted.insert(rank);
                 self.replaying.insert(rank);
@@ -74,13 +82,16 @@ impl Narrator {
             }
             What::RankCaughtUp { rank, .. } => (self.replaying.remove(&rank) && self.replaying.is_empty())
                 .then(|| {
-                    let seconds = event.unix_ms.saturating_sub(self.since_ms) as f64 / 1000.0;
+                    let took_ms = event.unix_ms.saturating_sub(self.since_ms);
                     format!(
-                        "recovered: {} caught up in {seconds:.1} s",
-                        ranks(&std::mem::take(&mut self.restarted))
+                        "recovered: {} caught up in {}; time lost {}",
+                        ranks(&std::mem::take(&mut self.restarted)),
+                        duration(took_ms),
+                        duration(took_ms + self.silent_ms),
                     )
                 }),
-            What::MachineLost { .. } => {
+            What::MachineLost { silent_ms, .. } => {
+                self.last_loss = (event.unix_ms, silent_ms);
                 self.redundancy_lost = true;
                 None
             }
@@ -100,6 +111,10 @@ impl Narrator {
             _ => Some(event.what.to_string()),
         }
     }
+}
+
+fn dated(event: &Event, line: &str) -> String {
+    format!("{} {line}", date_and_time(event.unix_ms))
 }
 
 fn is_part_of_loss(event: &Event) -> bool {
@@ -136,21 +151,26 @@ mod tests {
             machine: "m1".into(),
             rack: "r0".into(),
             reason: "silent".into(),
-            silent_ms: 0,
+            silent_ms: 100,
         });
         story.extend((4..8).map(restart));
         story.extend((4..8).map(|rank| What::RankRestored { rank, incarnation: 1, checkpoint: 2 }));
         story.extend((4..8).map(|rank| What::RankCaughtUp { rank, incarnation: 1 }));
         story.push(What::RedundancyRestored { can_lose: 2 });
+        // The loss and the restarts are one decision.
+        let unix_ms = |number: u64| 100 * if (2..=6).contains(&number) { 3 } else { number };
         let events: Vec<_> =
-            (1..).zip(story).map(|(number, what)| Event { number, unix_ms: number * 100, what }).collect();
+            (1..).zip(story).map(|(number, what)| Event { number, unix_ms: unix_ms(number), what }).collect();
 
         let mut narrator = Narrator::default();
         let lines = [&events[..12], &events[..3], &events[5..]].map(|view| narrator.tell(view)).concat();
         assert_eq!(lines.len(), 4, "{lines:?}");
         assert_eq!(
             lines[1..3],
-            ["restarting ranks 4-7 on m8: m1 was lost", "recovered: ranks 4-7 caught up in 1.1 s"]
+            [
+                dated(&events[2], "restarting ranks 4-7 on m8: m1 was lost"),
+                dated(&events[13], "recovered: ranks 4-7 caught up in 1.1 s; time lost 1.2 s")
+            ]
         );
     }
 }

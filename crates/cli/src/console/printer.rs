@@ -64,8 +64,8 @@ impl Printer {
     }
 
     /// Prints the rest of the journal, and then `last_words`.
-    pub fn finish(&self, last_words: Option<String>) {
-        lock(&self.shared).last_words = Some(last_words.into_iter().collect());
+    pub fn finish(&self, last_words: Vec<String>) {
+        lock(&self.shared).last_words = Some(last_words);
         self.wake();
     }
 

@@ -13,8 +13,28 @@ pub const PHASES: [&str; 3] = ["detecting", "restoring", "replaying"];
 
 const MOST_TICKS: u64 = 8;
 const DAY: u64 = 86_400;
-const STEPS: [u64; 20] =
-    [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, DAY, 2 * DAY, 3 * DAY];
+const STEPS: [u64; 20] = [
+    1,
+    2,
+    5,
+    10,
+    15,
+    30,
+    60,
+    120,
+    300,
+    600,
+    900,
+    1800,
+    3600,
+    7200,
+    10_800,
+    21_600,
+    43_200,
+    DAY,
+    2 * DAY,
+    3 * DAY,
+];
 
 struct Axis {
     from_ms: u64,
@@ -38,7 +58,7 @@ impl Axis {
         let format = match step {
             ..60 => "%T",
             _ if self.span_ms < 1000 * DAY => "%R",
-            ..DAY => "%b %-d %R",
+            60..DAY => "%b %-d %R",
             _ => "%b %-d",
         };
         let offset_ms = i64::from(local(self.from_ms).offset().seconds()) * 1000;
@@ -66,7 +86,9 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
                 @for run in &chronicle.runs { (self::run(run, &axis)) }
                 @for (number, failure) in failures().filter(|(_, failure)| failure.lost_ms() > 0) {
                     a.mark.stall href={ "#failure-" (number) } title=(tip(failure))
-                        style=(axis.place(failure.began_ms, failure.ended_ms)) { (phases(failure)) }
+                        style=(axis.place(failure.began_ms, failure.ended_ms)) {
+                        @if failure.lost_ms() > axis.span_ms / 200 { (phases(failure)) }
+                    }
                 }
             }
             @if !chronicle.failures.is_empty() { .lane.lost {
@@ -118,13 +140,20 @@ pub fn phases(failure: &Failure) -> Markup {
 }
 
 fn tip(failure: &Failure) -> String {
-    format!("{}: {}. Time lost: {}", date_and_time(failure.began_ms), failure.title(), duration(failure.lost_ms()))
+    format!(
+        "{}: {}. Time lost: {}",
+        date_and_time(failure.began_ms),
+        failure.title(),
+        duration(failure.lost_ms())
+    )
 }
 
 /// Among many, only those that stand out.
 fn label(failure: &Failure, among: usize) -> Option<String> {
     match failure.rack() {
-        _ if failure.outcome == Outcome::Fatal => Some(format!("not recovered, {}", duration(failure.lost_ms()))),
+        _ if failure.outcome == Outcome::Fatal => {
+            Some(format!("not recovered, {}", duration(failure.lost_ms())))
+        }
         _ if among <= 3 => Some(format!("{}, {}", failure.title(), duration(failure.lost_ms()))),
         rack => rack.map(|rack| format!("rack {rack}")),
     }

@@ -21,7 +21,12 @@ pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
         k: description.k,
         state: survey.view.state,
         chronicle: &survey.chronicle(&job.history(&survey.view.events)),
-        waits: survey.answered.values().chain(survey.left.values().filter(|_| survey.answered.is_empty())).map(|costs| costs.waits).sum(),
+        waits: survey
+            .answered
+            .values()
+            .chain(survey.left.values().filter(|_| survey.answered.is_empty()))
+            .map(|costs| costs.waits)
+            .sum(),
         written_ms: units::now_ms(),
     };
     let output = output.map_or_else(|| path.join("report.html"), Path::to_owned);

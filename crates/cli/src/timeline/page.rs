@@ -76,7 +76,11 @@ impl Page<'_> {
             (survived, all) if survived == all => all.to_string(),
             (survived, all) => format!("{survived} of {all}"),
         };
-        let runs = if chronicle.runs.len() > 1 { format!("in {} runs", chronicle.runs.len()) } else { String::new() };
+        let runs = if chronicle.runs.len() > 1 {
+            format!("in {} runs", chronicle.runs.len())
+        } else {
+            String::new()
+        };
         html! { .totals {
             (total("Ran for", duration(chronicle.ran_ms()), runs))
             (total("Failures survived", survived, chronicle.toll()))
@@ -115,8 +119,8 @@ impl Page<'_> {
         html! { @if !failures.is_empty() {
             h2 { "Failures" }
             p.faint {
-                "Time lost runs from a failure until its last rank has caught up. Ranks that did not need those "
-                "went on working. Failures that overlap are one. Redundancy is repaired while the job runs."
+                "Time lost runs from a failure until its last rank has caught up. Ranks that needed nothing from "
+                "it went on working. Failures that overlap are one. Redundancy is repaired while the job runs."
             }
             @if !repeaters.is_empty() { p { "Lost more than once: " (repeaters.join(", ")) "." } }
             .wide { table {
@@ -143,7 +147,8 @@ impl Page<'_> {
 fn row(number: usize, failure: &Failure, scale_ms: u64) -> Markup {
     let time = |ms| if ms == 0 { "–".to_owned() } else { duration(ms) };
     let repair_ms = failure.repaired_ms.map_or(0, |repaired| repaired.saturating_sub(failure.began_ms));
-    let rack = failure.machines.iter().next().filter(|(name, rack)| failure.machines.len() == 1 && name != rack);
+    let rack =
+        failure.machines.iter().next().filter(|(name, rack)| failure.machines.len() == 1 && name != rack);
     html! { tr id={ "failure-" (number) } {
         td.time { (date_and_time(failure.began_ms)) }
         td {
@@ -155,7 +160,7 @@ fn row(number: usize, failure: &Failure, scale_ms: u64) -> Markup {
             }
             " " span.faint { @if let Some((_, rack)) = rack { "in " (rack) ": " } (failure.reason) }
         }
-        td { @if failure.ranks.is_empty() { "–" } @else { (story::ranks(&failure.ranks)) } }
+        td.ranks { @if failure.ranks.is_empty() { "–" } @else { (story::ranks(&failure.ranks)) } }
         @for ms in failure.phases() { td.number { (time(ms)) } }
         td.number { b { (time(failure.lost_ms())) } }
         td.picture { .phases style=(format!("width:{:.1}%", chart::share(failure, scale_ms))) { (chart::phases(failure)) } }
@@ -166,7 +171,10 @@ fn row(number: usize, failure: &Failure, scale_ms: u64) -> Markup {
 /// The machines to complain of.
 fn repeaters(failures: &[Failure]) -> Vec<String> {
     let mut losses = BTreeMap::<&str, usize>::new();
-    failures.iter().flat_map(|failure| failure.machines.keys()).for_each(|name| *losses.entry(name).or_default() += 1);
+    failures
+        .iter()
+        .flat_map(|failure| failure.machines.keys())
+        .for_each(|name| *losses.entry(name).or_default() += 1);
     let mut losses = Vec::from_iter(losses.into_iter().filter(|&(_, times)| times > 1));
     losses.sort_by_key(|&(_, times)| std::cmp::Reverse(times));
     let more = (losses.len() > MOST_REPEATERS).then(|| format!("and {} more", losses.len() - MOST_REPEATERS));
@@ -182,7 +190,13 @@ mod tests {
     use regrow_control::{Event, What};
 
     fn html(name: &str, events: &[Event], present: Present, state: JobState) -> String {
-        let waits = Waits { running_us: 1000, messages_us: 210, receipts_us: 30, checkpoints_us: 15, ..Waits::default() };
+        let waits = Waits {
+            running_us: 1000,
+            messages_us: 210,
+            receipts_us: 30,
+            checkpoints_us: 15,
+            ..Waits::default()
+        };
         let chronicle = &Chronicle::of(events, present);
         Page { name, program: name, ranks: 4096, k: 3, state, chronicle, waits, written_ms: START }.html()
     }
@@ -193,10 +207,18 @@ mod tests {
         let page = html("tide", &examples::three_weeks(), Present::Unknown, JobState::Finished);
         std::env::var_os("REGROW_REPORT").into_iter().for_each(|path| std::fs::write(path, &page).unwrap());
         assert_eq!(page.matches("<tr id=\"failure-").count(), 87);
-        for part in ["86 of 87", "32 machines of rack r2 lost (m64 to m95)", "not recovered", ">stopped<", "Done again"] {
+        for part in [
+            "86 of 87",
+            "32 machines of rack r2 lost (m64 to m95)",
+            "not recovered",
+            ">stopped<",
+            "Done again",
+        ] {
             assert!(page.contains(part), "{part}");
         }
-        assert!(["http:", "https:", "src=", "<script", "url(", "NaN"].iter().all(|part| !page.contains(part)));
+        assert!(
+            ["http:", "https:", "src=", "<script", "url(", "NaN"].iter().all(|part| !page.contains(part))
+        );
         assert!(page.len() < 300_000);
     }
 

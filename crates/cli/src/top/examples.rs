@@ -9,7 +9,8 @@ use regrow_job::Waits;
 use std::time::Duration;
 
 pub fn healthy(machines: u32, in_a_rack: u32) -> Picture {
-    let waits = Waits { running_us: 100, messages_us: 20, receipts_us: 3, checkpoints_us: 2, ..Waits::default() };
+    let waits =
+        Waits { running_us: 100, messages_us: 20, receipts_us: 3, checkpoints_us: 2, ..Waits::default() };
     let machine = |number| Machine {
         name: format!("m{number}"),
         rack: format!("r{}", number / in_a_rack),
@@ -43,9 +44,18 @@ pub fn losing_a_rack() -> Picture {
     Picture {
         state: JobState::Recovering,
         can_lose: 0,
-        recovery: Recovery { ranks: (512..768).collect(), restoring: 56, replaying: 100, progress: 0.4, repairing: 900 },
+        recovery: Recovery {
+            ranks: (512..768).collect(),
+            restoring: 56,
+            replaying: 100,
+            progress: 0.4,
+            repairing: 900,
+        },
         chronicle: Chronicle::of(&story.events, Present::RunningAt(picture.taken_ms)),
-        events: story::condense(&story.events).into_iter().map(|(event, line)| (event.unix_ms, line)).collect(),
+        events: story::condense(&story.events)
+            .into_iter()
+            .map(|(event, line)| (event.unix_ms, line))
+            .collect(),
         ..picture
     }
 }

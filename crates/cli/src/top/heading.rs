@@ -74,7 +74,9 @@ fn notice(picture: &Picture) -> String {
         Some(end) => format!("Exit code {}. {}", end.code, end.report),
         None if picture.state == JobState::Starting => "Waiting for the job's machines to start.".into(),
         None if !picture.is_answered => "No machine answers, and none has said how the job ended.".into(),
-        None if !picture.has_quorum => "The machines that answer have no quorum, so they can decide nothing.".into(),
+        None if !picture.has_quorum => {
+            "The machines that answer have no quorum, so they can decide nothing.".into()
+        }
         None => String::new(),
     }
 }
@@ -121,8 +123,13 @@ fn recovery(picture: &Picture, look: Look) -> Option<Spans> {
         };
         return Some(vec![Span::styled(text, BUSY)]);
     }
-    let stages = [(restoring, "restoring"), (replaying, "replaying"), (ranks.len() - restoring - replaying, "caught up")];
-    let stages = stages.iter().filter(|(ranks, _)| *ranks > 0).map(|(ranks, stage)| format!("{ranks} {stage}"));
+    let stages = [
+        (restoring, "restoring"),
+        (replaying, "replaying"),
+        (ranks.len() - restoring - replaying, "caught up"),
+    ];
+    let stages =
+        stages.iter().filter(|(ranks, _)| *ranks > 0).map(|(ranks, stage)| format!("{ranks} {stage}"));
     let mut spans = look.bar(progress, BAR, BUSY).to_vec();
     spans.push(Span::styled(format!(" {:.0}%", (100.0 * progress).min(99.0)), BUSY));
     spans.push(format!("{since}: {}", Vec::from_iter(stages).join(", ")).into());
@@ -133,7 +140,8 @@ fn recovery(picture: &Picture, look: Look) -> Option<Spans> {
 fn messages(picture: &Picture) -> Option<Spans> {
     let rates = || picture.machines.iter().filter_map(|machine| machine.rates);
     if rates().next().is_none() {
-        return (picture.end.is_none() && picture.is_answered).then(|| vec![Span::styled("measuring", FAINT)]);
+        return (picture.end.is_none() && picture.is_answered)
+            .then(|| vec![Span::styled("measuring", FAINT)]);
     }
     let (messages, bytes) = rates().fold((0.0, 0.0), |(n, b), it| (n + it.messages, b + it.payload_bytes));
     let bytes = format!("{}/s between machines", ByteSize(bytes as u64));
@@ -151,7 +159,8 @@ fn messages(picture: &Picture) -> Option<Spans> {
 fn waiting(picture: &Picture) -> Option<Spans> {
     let waits: Waits = picture.machines.iter().filter_map(|machine| Some(machine.rates?.waits)).sum();
     if waits.running_us == 0 {
-        return (picture.end.is_none() && picture.is_answered).then(|| vec![Span::styled("measuring", FAINT)]);
+        return (picture.end.is_none() && picture.is_answered)
+            .then(|| vec![Span::styled("measuring", FAINT)]);
     }
     let total = Span::styled(format!("{:.0}%:", 100.0 * (1.0 - waits.share_of_work())), BOLD);
     let causes = Cause::ALL.map(|cause| {
@@ -173,7 +182,10 @@ fn log(picture: &Picture, look: Look) -> Option<Spans> {
     let spilled: u64 = logs().map(|(_, logs)| logs.spilled_bytes).sum();
     let style = if fullest.condition == Condition::LogFull { DOUBTFUL } else { GOOD };
     let mut spans = look.bar(worst.fill, BAR, style).to_vec();
-    spans.push(format!(" {:.0}% full on {}, {:.0}% on average", 100.0 * worst.fill, fullest.name, 100.0 * mean).into());
+    spans.push(
+        format!(" {:.0}% full on {}, {:.0}% on average", 100.0 * worst.fill, fullest.name, 100.0 * mean)
+            .into(),
+    );
     spans.extend((spilled > 0).then(|| Span::styled(format!("; {} spilled", ByteSize(spilled)), DOUBTFUL)));
     Some(spans)
 }
@@ -203,7 +215,9 @@ fn archive(picture: &Picture) -> Option<Spans> {
         false => Span::styled(format!("; writing number {}", attempt.number), BUSY),
     });
     let failures = picture.archives.failures as usize;
-    let trouble = (failures > 0).then(|| Span::styled(format!("; {} given up", count(failures, "attempt")), DOUBTFUL));
-    (newest.is_some() || next.is_some() || trouble.is_some())
-        .then(|| [newest.unwrap_or_else(|| "none yet".into()).into()].into_iter().chain(next).chain(trouble).collect())
+    let trouble =
+        (failures > 0).then(|| Span::styled(format!("; {} given up", count(failures, "attempt")), DOUBTFUL));
+    (newest.is_some() || next.is_some() || trouble.is_some()).then(|| {
+        [newest.unwrap_or_else(|| "none yet".into()).into()].into_iter().chain(next).chain(trouble).collect()
+    })
 }

@@ -32,9 +32,16 @@ pub fn map(machines: &[Machine], look: Look, width: usize, height: usize) -> Vec
     Vec::from_iter((height > 0).then(|| legend(machines, 1, look)))
 }
 
-fn lay_out(groups: &[&[Machine]], is_by_rack: bool, scale: usize, look: Look, width: usize) -> Vec<Line<'static>> {
+fn lay_out(
+    groups: &[&[Machine]],
+    is_by_rack: bool,
+    scale: usize,
+    look: Look,
+    width: usize,
+) -> Vec<Line<'static>> {
     let all = || groups.iter().flat_map(|group| group.iter());
-    let label_width = all().map(|it| label(it, is_by_rack).chars().count()).max().unwrap_or(0).min(LONGEST_LABEL);
+    let label_width =
+        all().map(|it| label(it, is_by_rack).chars().count()).max().unwrap_or(0).min(LONGEST_LABEL);
     let room = width.saturating_sub(label_width + 1).max(1);
     // A round number of marks in a line makes it easier to count along.
     let room = if room > 10 && !is_by_rack { room / 10 * 10 } else { room };
@@ -48,7 +55,9 @@ fn lay_out(groups: &[&[Machine]], is_by_rack: bool, scale: usize, look: Look, wi
     let spans = |strip: &Strip| {
         let label = Span::styled(fit(strip.label, label_width) + " ", FAINT);
         let padding = Span::raw(" ".repeat(longest - strip.marks.len()) + GAP);
-        Vec::from_iter([label].into_iter().chain(strip.marks.iter().map(|&it| look.mark(it))).chain([padding]))
+        Vec::from_iter(
+            [label].into_iter().chain(strip.marks.iter().map(|&it| look.mark(it))).chain([padding]),
+        )
     };
     strips.chunks(columns).map(|row| row.iter().flat_map(spans).collect()).collect()
 }
@@ -60,7 +69,9 @@ fn label(machine: &Machine, is_by_rack: bool) -> &str {
 fn legend(machines: &[Machine], scale: usize, look: Look) -> Line<'static> {
     let mut counts = BTreeMap::<Condition, usize>::new();
     machines.iter().for_each(|machine| *counts.entry(machine.condition).or_default() += 1);
-    let entry = |(&condition, count): (&Condition, _)| [look.mark(condition), format!(" {count} {}  ", condition.word()).into()];
+    let entry = |(&condition, count): (&Condition, _)| {
+        [look.mark(condition), format!(" {count} {}  ", condition.word()).into()]
+    };
     let scale = (scale > 1).then(|| Span::styled(format!("({scale} to a mark)"), FAINT));
     counts.iter().rev().flat_map(entry).chain(scale).collect()
 }

@@ -42,8 +42,13 @@ struct Watcher {
 }
 
 pub fn top(path: &Path, once: bool, every: Option<Duration>) -> Result<i32> {
-    let mut watcher =
-        Watcher { path: path.to_owned(), readings: Readings::default(), pictures: 0, next: Instant::now(), every };
+    let mut watcher = Watcher {
+        path: path.to_owned(),
+        readings: Readings::default(),
+        pictures: 0,
+        next: Instant::now(),
+        every,
+    };
     let first = watcher.next_picture()?;
     let is_dumb = std::env::var_os("TERM").is_some_and(|term| term == "dumb");
     if !once && !is_dumb && std::io::stdout().is_terminal() {
@@ -63,7 +68,8 @@ impl Watcher {
         let job = JobDir::open(&self.path)?;
         let survey = Survey::take(&job)?;
         let chronicle = survey.chronicle(&job.history(&survey.view.events));
-        let picture = Picture::of(job.name(), job.description(), &survey, chronicle, &mut self.readings, now_ms());
+        let picture =
+            Picture::of(job.name(), job.description(), &survey, chronicle, &mut self.readings, now_ms());
 
         let pause = self.every.unwrap_or(LEAST_PAUSE.max(PAUSE_PER_MACHINE * picture.machines.len() as u32));
         self.pictures += 1;

@@ -118,7 +118,13 @@ impl Picture {
                     Rates::between(earlier, &status.costs, status.costs.age_ms.checked_sub(earlier.age_ms)?)
                 }),
             };
-            let machine = Machine::of(&status, ranks_on.get(status.name).map_or(&[], Vec::as_slice), rates, job, survey.end.is_some());
+            let machine = Machine::of(
+                &status,
+                ranks_on.get(status.name).map_or(&[], Vec::as_slice),
+                rates,
+                job,
+                survey.end.is_some(),
+            );
             readings.extend((status.costs.age_ms > 0).then_some((key, status.costs)));
             machine
         };
@@ -152,15 +158,23 @@ impl Picture {
 }
 
 impl Machine {
-    fn of(status: &MachineStatus, ranks: &[&RankStatus], rates: Option<Rates>, job: &Description, has_ended: bool) -> Machine {
+    fn of(
+        status: &MachineStatus,
+        ranks: &[&RankStatus],
+        rates: Option<Rates>,
+        job: &Description,
+        has_ended: bool,
+    ) -> Machine {
         let reported = Vec::from_iter(ranks.iter().filter(|rank| rank.pid.is_some()));
         // One that has exited will never need another checkpoint.
         let running = || reported.iter().filter(|rank| rank.exit.is_none());
         let logs = (!reported.is_empty()).then(|| Logs {
-            fill: reported.iter().map(|rank| rank.log_bytes).max().unwrap_or(0) as f64 / job.log_memory as f64,
+            fill: reported.iter().map(|rank| rank.log_bytes).max().unwrap_or(0) as f64
+                / job.log_memory as f64,
             spilled_bytes: reported.iter().map(|rank| rank.spilled_bytes).sum(),
-            checkpoint_age_ms: running()
-                .try_fold(0, |oldest, rank| (rank.checkpoints > 0).then_some(rank.checkpoint_age_ms.max(oldest))),
+            checkpoint_age_ms: running().try_fold(0, |oldest, rank| {
+                (rank.checkpoints > 0).then_some(rank.checkpoint_age_ms.max(oldest))
+            }),
         });
         let condition = match status.state {
             "lost" => Condition::Lost,
@@ -170,7 +184,9 @@ impl Machine {
             _ if has_ended => Condition::Up,
             "draining" => Condition::Draining,
             _ if ranks.iter().any(|rank| rank.recovering) => Condition::Recovering,
-            _ if logs.is_some_and(|logs| logs.fill >= NEARLY_FULL || logs.spilled_bytes > 0) => Condition::LogFull,
+            _ if logs.is_some_and(|logs| logs.fill >= NEARLY_FULL || logs.spilled_bytes > 0) => {
+                Condition::LogFull
+            }
             _ => Condition::Up,
         };
         let ranks = ranks.iter().map(|rank| rank.rank).collect();

@@ -52,7 +52,9 @@ impl Screen {
             let map = map(&picture.machines, self.look, width, room(&lines));
             lines.extend([Line::default()].into_iter().chain(map));
         }
-        self.rows = Some(room(&lines).saturating_sub(1).min(machines)).filter(|&rows| rows >= LEAST_ROWS.min(machines)).unwrap_or(0);
+        self.rows = Some(room(&lines).saturating_sub(1).min(machines))
+            .filter(|&rows| rows >= LEAST_ROWS.min(machines))
+            .unwrap_or(0);
         self.first = self.first.min(machines - self.rows);
         if self.rows > 0 {
             lines.push(Line::default());
@@ -78,7 +80,8 @@ impl Screen {
 
 fn events(picture: &Picture, most: usize) -> Vec<Line<'static>> {
     let line = |(unix_ms, text): &(u64, String)| {
-        let format = if picture.taken_ms.saturating_sub(*unix_ms) < DAY_MS / 2 { "%T " } else { "%b %-d %R " };
+        let format =
+            if picture.taken_ms.saturating_sub(*unix_ms) < DAY_MS / 2 { "%T " } else { "%b %-d %R " };
         let time = Span::styled(local(*unix_ms).strftime(format).to_string(), FAINT);
         Line::from_iter([time, text.lines().next().unwrap_or_default().to_owned().into()])
     };
@@ -94,7 +97,8 @@ mod tests {
     fn draw(screen: &mut Screen, picture: &Picture, width: usize, height: usize) -> Vec<String> {
         let lines = screen.lines(picture, width, height);
         assert_eq!(lines.len(), height);
-        let clip = |line: &Line| String::from_iter(line.to_string().chars().take(width)).trim_end().to_owned();
+        let clip =
+            |line: &Line| String::from_iter(line.to_string().chars().take(width)).trim_end().to_owned();
         lines.iter().map(clip).collect()
     }
 
@@ -122,7 +126,10 @@ mod tests {
     #[test]
     fn a_thousand_machines_fit_on_a_small_screen_in_the_middle_of_a_recovery() {
         let text = draw(&mut Screen::new(Look::PLAIN), &losing_a_rack(), 80, 24).join("\n");
-        assert!(text.contains("Recovery   ####------ 40%, 8.0 s: 56 restoring, 100 replaying, 100 caught up"), "{text}");
+        assert!(
+            text.contains("Recovery   ####------ 40%, 8.0 s: 56 restoring, 100 replaying, 100 caught up"),
+            "{text}"
+        );
         assert!(text.contains("R 32 recovering  X 32 lost  . 936 up"), "{text}");
         assert!(text.contains("r2  XXXXXXXX") && text.contains("restarting ranks 512-767"), "{text}");
         assert!((0..32).all(|rack| text.contains(&format!("r{rack} "))), "{text}");
@@ -144,7 +151,9 @@ mod tests {
     fn the_table_puts_trouble_first_and_scrolls_no_further_than_its_end() {
         let (mut screen, picture) = (Screen { hides_map: true, ..Screen::new(Look::PLAIN) }, losing_a_rack());
         let lines = draw(&mut screen, &picture, 80, 24);
-        assert!(lines.iter().skip_while(|line| !line.starts_with("RACK")).nth(1).unwrap().contains("recovering"));
+        assert!(
+            lines.iter().skip_while(|line| !line.starts_with("RACK")).nth(1).unwrap().contains("recovering")
+        );
         screen.first = usize::MAX;
         assert!(draw(&mut screen, &picture, 80, 24)[23].ends_with("-1000 of 1000"));
     }
@@ -154,7 +163,9 @@ mod tests {
         for picture in [Picture::default(), healthy(8, 1), losing_a_rack()] {
             for (width, height) in [(0, 1), (1, 1), (5, 40), (200, 2), (20, 12)] {
                 let lines = Screen::new(Look::PLAIN).lines(&picture, width, height);
-                assert!(lines.iter().flatten().all(|span| span.style.fg.is_none() && span.content.is_ascii()));
+                assert!(
+                    lines.iter().flatten().all(|span| span.style.fg.is_none() && span.content.is_ascii())
+                );
             }
         }
     }

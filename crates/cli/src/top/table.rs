@@ -14,7 +14,8 @@ const LONGEST_CELL: usize = 20;
 const GAP: &str = "  ";
 /// The rack, the name, the state and the ranks. Numbers follow.
 const WORDS: usize = 4;
-const HEADINGS: [&str; 9] = ["RACK", "MACHINE", "STATE", "RANKS", "MSG/S", "LOG", "CHECKPOINT", "WAITING", "SENT/S"];
+const HEADINGS: [&str; 9] =
+    ["RACK", "MACHINE", "STATE", "RANKS", "MSG/S", "LOG", "CHECKPOINT", "WAITING", "SENT/S"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -53,11 +54,14 @@ pub fn table(picture: &Picture, order: Order, first: usize, rows: usize, width: 
     let headings = Vec::from_iter(HEADINGS.map(String::from).into_iter().chain(causes));
     let cells = Vec::from_iter(machines.iter().map(|machine| cells(machine, picture.end.is_some())));
     let widest = |column: usize| cells.iter().chain([&headings]).map(|row| row[column].chars().count()).max();
-    let mut widths = Vec::from_iter((0..headings.len()).map(|column| widest(column).unwrap_or(0).min(LONGEST_CELL)));
+    let mut widths =
+        Vec::from_iter((0..headings.len()).map(|column| widest(column).unwrap_or(0).min(LONGEST_CELL)));
     // Columns would otherwise shift whenever a machine's state changes.
     widths[2] = Condition::Recovering.word().len();
     widths[WORDS..].iter_mut().for_each(|width| *width = (*width).max(6));
-    let fits = |columns: &usize| widths[..*columns].iter().map(|width| width + GAP.len()).sum::<usize>() <= width + GAP.len();
+    let fits = |columns: &usize| {
+        widths[..*columns].iter().map(|width| width + GAP.len()).sum::<usize>() <= width + GAP.len()
+    };
     let columns = (1..=HEADINGS.len()).chain([headings.len()]).rfind(fits).unwrap_or(1);
 
     let line = |row: &[String], style: &dyn Fn(usize) -> Style| {

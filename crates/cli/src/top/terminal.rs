@@ -47,12 +47,19 @@ fn feed(sender: &SyncSender<Input>, mut source: impl FnMut() -> Option<Input> + 
     std::thread::spawn(move || while source().is_some_and(|input| sender.send(input).is_ok()) {});
 }
 
-fn follow(terminal: &mut DefaultTerminal, mut picture: Picture, inputs: &Receiver<Input>) -> io::Result<Result<i32>> {
+fn follow(
+    terminal: &mut DefaultTerminal,
+    mut picture: Picture,
+    inputs: &Receiver<Input>,
+) -> io::Result<Result<i32>> {
     let mut screen = Screen::new(Look::from_environment());
     loop {
         terminal.draw(|frame| {
             let area = frame.area();
-            frame.render_widget(Text::from(screen.lines(&picture, area.width.into(), area.height.into())), area);
+            frame.render_widget(
+                Text::from(screen.lines(&picture, area.width.into(), area.height.into())),
+                area,
+            );
         })?;
         match inputs.recv().expect("the caller keeps a sender") {
             Input::Picture(newer) => match *newer {
@@ -62,7 +69,9 @@ fn follow(terminal: &mut DefaultTerminal, mut picture: Picture, inputs: &Receive
             Input::Signal(SIGTSTP) => suspend(terminal)?,
             Input::Signal(signal) => return Ok(Ok(128 + signal)),
             Input::Terminal(Event::Key(KeyEvent { code, modifiers, .. })) => match (code, modifiers) {
-                (KeyCode::Char('q') | KeyCode::Esc, _) | (KeyCode::Char('c'), KeyModifiers::CONTROL) => return Ok(Ok(0)),
+                (KeyCode::Char('q') | KeyCode::Esc, _) | (KeyCode::Char('c'), KeyModifiers::CONTROL) => {
+                    return Ok(Ok(0));
+                }
                 (KeyCode::Char('z'), KeyModifiers::CONTROL) => suspend(terminal)?,
                 (KeyCode::Char('l'), KeyModifiers::CONTROL) => repaint(terminal)?,
                 _ => press(&mut screen, code),
