@@ -21,3 +21,4 @@ mod recovery;
 mod scripts;
 mod sender_log;
 mod toolchains;
+mod watching;

@@ -111,6 +111,11 @@ impl Job {
         self
     }
 
+    /// The stdout of a `regrow` command. The job's directory is called `job`.
+    pub fn regrow(&self, args: &str) -> String {
+        succeed(&mut self.workspace.regrow(args))
+    }
+
     pub fn stdout(&self) -> String {
         self.workspace.read("console.out")
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 pub struct Costs {
     /// The job's age when this was counted, by that machine's clock.
     pub age_ms: u64,
-    /// Of all the ranks that have run under this daemon. Replays do not count again.
+    /// Of all the ranks that have run under this daemon. A replay counts some of its own again.
     pub deliveries: u64,
     pub waits: Waits,
     pub sent: Sent,

@@ -54,6 +54,7 @@ impl Checkpointer {
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };
         let (began, roots) = (clock(), outside.roots());
+        daemon.begin_capture(began);
         crate::heap::release_unused();
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
@@ -78,6 +79,7 @@ impl Checkpointer {
             }
             Err(error) if self.failures >= 2 * ATTEMPTS => Err(error),
             Err(_) => {
+                daemon.give_up_capture();
                 self.failures += 1;
                 self.not_before = clock() + RETRY;
                 Ok(Returned::Original)

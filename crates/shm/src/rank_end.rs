@@ -164,6 +164,15 @@ impl RankEnd {
         self.header().from_daemon.captures_wanted.load(Acquire) != self.captures
     }
 
+    /// Times a capture, until the end of its [`pause`](Self::pause) or until it is given up.
+    pub fn begin_capture(&self, now: Duration) {
+        self.header().waits[Awaited::Capture].start(now);
+    }
+
+    pub fn give_up_capture(&self) {
+        self.header().waits[Awaited::Capture].stop(crate::clock());
+    }
+
     /// Tells the daemon that no thread runs, and waits until it has read all output. Allocates nothing.
     pub fn pause(&mut self) {
         self.captures += 1;
@@ -173,12 +182,10 @@ impl RankEnd {
         self.wait_until(Awaited::Capture, |end| {
             end.header().from_daemon.pauses_heard.load(Acquire) == end.captures
         });
-        self.header().waits[Awaited::Capture].start(crate::clock());
     }
 
     /// Follows [`pause`](Self::pause), in the process that was captured.
     pub fn finish_capture(&mut self, capture: Capture, image_len: u64) {
-        self.header().waits[Awaited::Capture].stop(crate::clock());
         let Capture { taken, unreplayed, deliveries } = capture;
         taken.chunks(SOURCES_IN_A_RECORD).for_each(|few| self.tell(&Record::Taken(few.to_vec())));
         self.tell(&Record::Captured { unreplayed, deliveries, image_len });

@@ -43,6 +43,7 @@ impl std::ops::Index<Awaited> for Stopwatches {
 }
 
 impl Stopwatch {
+    /// One that is running already goes on.
     pub fn start(&self, now: Duration) {
         self.0.store(stopped(self.0.load(Relaxed), now).wrapping_sub(shifted(now)) | RUNNING, Relaxed);
     }

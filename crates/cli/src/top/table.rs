@@ -9,6 +9,7 @@ use ratatui::style::Style;
 use ratatui::text::{Line, Span};
 use regrow_job::Cause;
 use std::cmp::Reverse;
+use std::ops::Range;
 
 const LONGEST_CELL: usize = 20;
 const GAP: &str = "  ";
@@ -16,6 +17,7 @@ const GAP: &str = "  ";
 const WORDS: usize = 4;
 const HEADINGS: [&str; 9] =
     ["RACK", "MACHINE", "STATE", "RANKS", "MSG/S", "LOG", "CHECKPOINT", "WAITING", "SENT/S"];
+const ONLY_WHILE_RUNNING: Range<usize> = 5..7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -51,18 +53,24 @@ impl Order {
 pub fn table(picture: &Picture, order: Order, first: usize, rows: usize, width: usize) -> Vec<Line<'static>> {
     let machines = sorted(&picture.machines, order, rows);
     let causes = Cause::ALL.map(|cause| cause.name().to_uppercase());
-    let headings = Vec::from_iter(HEADINGS.map(String::from).into_iter().chain(causes));
-    let cells = Vec::from_iter(machines.iter().map(|machine| cells(machine, picture.end.is_some())));
+    let relevant = |mut row: Vec<String>| {
+        row.drain(if picture.end.is_some() { ONLY_WHILE_RUNNING } else { 0..0 });
+        row
+    };
+    let headings = relevant(HEADINGS.map(String::from).into_iter().chain(causes).collect());
+    let basic = headings.len() - Cause::ALL.len();
+    let cells = Vec::from_iter(machines.iter().map(|machine| relevant(cells(machine))));
     let widest = |column: usize| cells.iter().chain([&headings]).map(|row| row[column].chars().count()).max();
     let mut widths =
         Vec::from_iter((0..headings.len()).map(|column| widest(column).unwrap_or(0).min(LONGEST_CELL)));
     // Columns would otherwise shift whenever a machine's state changes.
     widths[2] = Condition::Recovering.word().len();
     widths[WORDS..].iter_mut().for_each(|width| *width = (*width).max(6));
+    widths[basic - 1] = "999.9 MiB".len();
     let fits = |columns: &usize| {
         widths[..*columns].iter().map(|width| width + GAP.len()).sum::<usize>() <= width + GAP.len()
     };
-    let columns = (1..=HEADINGS.len()).chain([headings.len()]).rfind(fits).unwrap_or(1);
+    let columns = (1..=basic).chain([headings.len()]).rfind(fits).unwrap_or(1);
 
     let line = |row: &[String], style: &dyn Fn(usize) -> Style| {
         let cell = |(column, (text, &width)): (usize, (&String, &usize))| {
@@ -98,10 +106,10 @@ fn sorted(machines: &[Machine], order: Order, rows: usize) -> Vec<&Machine> {
     sorted
 }
 
-fn cells(machine: &Machine, has_ended: bool) -> Vec<String> {
+fn cells(machine: &Machine) -> Vec<String> {
     let percent = |share: f64| format!("{:.0}%", 100.0 * share);
     let rates = machine.rates.filter(|rates| rates.waits.running_us > 0);
-    let logs = machine.logs.filter(|_| !has_ended);
+    let logs = machine.logs;
     let age = |logs: Logs| logs.checkpoint_age_ms.map_or("none yet".into(), duration);
     let numbers = [
         rates.map(|rates| quantity(rates.messages)),

@@ -3,3 +3,4 @@
 mod bad_input;
 mod console;
 mod sandbox;
+mod terminal;

@@ -97,7 +97,8 @@ fn of_job(view: &View) -> Vec<MetricFamily> {
         state.with_label_values(&[each.to_string()]).set(f64::from(each == view.state));
     }
     let live = view.roster.machines.values().filter(|machine| !machine.lost).count();
-    let restarts = view.roster.ranks.runs().map(|(ranks, it)| ranks.len() as f64 * it.incarnation as f64);
+    let first = view.roster.first_incarnation();
+    let restarts = view.roster.ranks.iter().map(|rank| rank.incarnation.saturating_sub(first) as f64);
     vec![
         family(&state),
         gauge(

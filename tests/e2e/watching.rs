@@ -1,0 +1,84 @@
+//! `top`, `report`, metrics, and what a batch log says of a failure.
+
+use regrow_tests::{Job, Program, assert_no_orphans};
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+const METRICS_PORT: u16 = 19_477;
+
+fn get(daemon: SocketAddr, path: &str) -> String {
+    let mut answer = String::new();
+    if let Ok(mut stream) = TcpStream::connect((daemon.ip(), METRICS_PORT)) {
+        let _ = write!(stream, "GET {path} HTTP/1.1\r\nHost: test\r\n\r\n");
+        let _ = stream.read_to_string(&mut answer);
+    }
+    answer.split_once("\r\n\r\n").map_or("", |(_, body)| body).to_owned()
+}
+
+fn metrics(daemon: SocketAddr) -> BTreeMap<String, f64> {
+    let text = get(daemon, "/metrics");
+    let samples = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
+    samples.map(|(name, value)| (name.to_owned(), value.parse().unwrap())).collect()
+}
+
+fn waited(daemon: SocketAddr, cause: &str) -> f64 {
+    metrics(daemon).get(&format!("regrow_rank_wait_seconds_total{{cause=\"{cause}\"}}")).map_or(0.0, |&it| it)
+}
+
+#[test]
+fn a_failure_shows_in_the_log_the_summary_the_metrics_top_and_the_report() {
+    let options = format!(
+        "-n 6 --machines 6 --spares 1 --racks 3 --checkpoint-every 500ms --metrics-port {METRICS_PORT}"
+    );
+    let mut job = Job::run(&options, &Program::new("idler.c", ""));
+    let m0 = job.wait_for_checkpoints(1).status().machine("m0").unwrap().address;
+    job.wait_to_see("waits to be counted", |_| {
+        waited(m0, "messages") > 0.0 && waited(m0, "checkpoints") > 0.0
+    });
+    assert_eq!((metrics(m0)["regrow_ranks"], metrics(m0)["regrow_job_machines"]), (1.0, 7.0));
+    assert!(!get(m0, "/metrics").contains(&std::fs::read_to_string(job.path("job/key")).unwrap()));
+    assert_eq!(get(m0, "/targets"), job.regrow("targets job").trim_end());
+    let frame = job.regrow("top job");
+    assert!(frame.contains("6 ranks on 6 machines") && frame.contains("with 1 spare left"), "{frame}");
+    assert!(frame.is_ascii() && !frame.contains('\x1b'), "{frame}");
+
+    job.pause_machine("m4").wait_for_recovery();
+    job.wait_to_see("the loss to be counted", |_| {
+        waited(m0, "recovery") > 0.0 && !get(m0, "/targets").contains("m4")
+    });
+    assert!(job.regrow("report job --output -").contains("m4 lost"));
+    job.resume_machines().tell("enough");
+
+    let outcome = job.finish();
+    outcome.assert_passed();
+    let dated = |part: &str| {
+        let mut lines = outcome.stderr.lines().filter(|line| line.contains(part));
+        lines.next().is_some_and(|line| line.starts_with("regrow: 2")) && lines.next().is_none()
+    };
+    assert!(
+        ["machine m4 is lost", "restarting rank 4", "recovered: rank 4"].into_iter().all(dated),
+        "{}",
+        outcome.stderr
+    );
+    assert!(outcome.stderr.contains("survived 1 failure (1 machine lost)"), "{}", outcome.stderr);
+    // The machine was silent for the failure timeout of 3 s at least, and that counts.
+    let lost = outcome.stderr.split_once("time lost: ").unwrap().1;
+    let (number, unit) = lost.split_once(' ').unwrap();
+    assert!(!unit.starts_with('s') || number.parse::<f64>().unwrap() >= 2.0, "{}", outcome.stderr);
+
+    let frame = outcome.regrow("top job");
+    assert!(frame.contains("finished") && frame.contains("1 survived"), "{frame}");
+    assert_eq!(outcome.regrow("report job").trim_end(), "job/report.html");
+    assert!(std::fs::read_to_string(outcome.file("job/report.html")).unwrap().contains("m4 lost"));
+    assert_eq!(outcome.regrow("targets job").trim_end(), "[]");
+}
+
+#[test]
+fn a_port_for_metrics_that_is_taken_costs_the_job_nothing() {
+    let taken = std::net::TcpListener::bind("0.0.0.0:0").unwrap();
+    let options = format!("-n 2 --metrics-port {}", taken.local_addr().unwrap().port());
+    let outcome = Job::run(&options, &Program::new("orphans.c", "100")).finish();
+    assert_no_orphans(&outcome);
+    assert!(outcome.stderr.contains("with no failures"), "{}", outcome.stderr);
+}
