@@ -52,7 +52,8 @@ pub fn top(path: &Path, once: bool, every: Option<Duration>) -> Result<i32> {
     let first = watcher.next_picture()?;
     let is_dumb = std::env::var_os("TERM").is_some_and(|term| term == "dumb");
     if !once && !is_dumb && std::io::stdout().is_terminal() {
-        return terminal::show(first, move || watcher.next_picture());
+        // One refusal may only mean that the job was resumed, with a new key, in the middle of a survey.
+        return terminal::show(first, move || watcher.next_picture().or_else(|_| watcher.next_picture()));
     }
     let picture = if first.end.is_some() { first } else { watcher.next_picture()? };
     answer(Screen::new(Look::PLAIN).text(&picture));
