@@ -148,8 +148,8 @@ impl Chronicle {
                 }
             }
             What::Archived(archive) => self.archives.push(*archive),
-            What::MachineJoined { .. } => {
-                self.count_machines(at, 1);
+            What::MachineJoined { .. } | What::MachineDrained { .. } => {
+                self.count_machines(at, if matches!(what, What::MachineJoined { .. }) { 1 } else { -1 });
                 return false;
             }
             What::Ended(end) => {

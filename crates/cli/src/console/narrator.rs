@@ -50,8 +50,7 @@ impl Narrator {
             new.chunk_by(|a, b| is_part_of_loss(a) && is_part_of_loss(b) && story::is_same_episode(a, b))
         {
             let of_kind = |is_kind: fn(&What) -> bool| run.iter().filter(move |event| is_kind(&event.what));
-            let machines =
-                of_kind(|what| matches!(what, What::MachineLost { .. } | What::MachineJoined { .. }));
+            let machines = of_kind(is_change_of_machines);
             lines.extend(
                 story::condense(&Vec::from_iter(machines.cloned()))
                     .iter()
@@ -68,7 +67,7 @@ impl Narrator {
         &events[events.partition_point(|event| event.number <= self.told)..]
     }
 
-    /// Machines that come and go, and restarts, are only noted. `tell` gives them a line together.
+    /// Machines that come and go, moves and restarts are only noted. `tell` gives them a line together.
     fn line(&mut self, event: &Event) -> Option<String> {
         match event.what {
             What::RankRestarted { rank, .. } => {
@@ -98,7 +97,7 @@ impl Narrator {
             What::RedundancyRestored { .. } => {
                 std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
             }
-            What::MachineJoined { .. } => None,
+            _ if is_change_of_machines(&event.what) => None,
             What::Waiting { .. } if self.waiting_ms.is_some_and(|told| event.unix_ms < told + RETELL_MS) => {
                 None
             }
@@ -115,6 +114,16 @@ impl Narrator {
 
 fn dated(event: &Event, line: &str) -> String {
     format!("{} {line}", date_and_time(event.unix_ms))
+}
+
+fn is_change_of_machines(what: &What) -> bool {
+    matches!(
+        what,
+        What::MachineLost { .. }
+            | What::MachineJoined { .. }
+            | What::MachineDrained { .. }
+            | What::RankMoved { .. }
+    )
 }
 
 fn is_part_of_loss(event: &Event) -> bool {
