@@ -1,5 +1,6 @@
 //! Whole jobs, with real processes, sockets and files. They are one executable so that they can share out the cores.
 
+mod archives;
 mod children;
 mod clocks;
 mod coast;

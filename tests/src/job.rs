@@ -26,7 +26,7 @@ pub struct Job {
     pub(crate) nodes: Vec<Child>,
     /// Each rank's first process, and whether the rank had begun to work when that was last seen.
     first_pids: BTreeMap<usize, (u32, bool)>,
-    ranks: usize,
+    pub(crate) ranks: usize,
     _cores: Reservation,
 }
 
@@ -210,7 +210,7 @@ impl Job {
         outcome
     }
 
-    fn assert_nothing_left_running(&self) {
+    pub(crate) fn assert_nothing_left_running(&self) {
         let deadline = Instant::now() + GRACE;
         while let [process, ..] = self.workspace.processes()[..] {
             let name = process.read("cmdline").replace('\0', " ");

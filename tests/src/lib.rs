@@ -12,6 +12,7 @@
 //! Nothing here links to Regrow: it knows only the documented commands, JSON fields and exit codes.
 #![forbid(unsafe_code)]
 
+mod archives;
 pub mod chaos;
 mod cluster;
 mod cores;
@@ -35,7 +36,7 @@ pub use job::Job;
 pub use orders::Order;
 pub use outcome::{Outcome, assert_no_orphans};
 pub use program::{Program, shared_library, succeed};
-pub use status::{Machine, Rank, Status};
+pub use status::{Archive, Machine, Rank, Status};
 pub use usage::Usage;
 pub use user::{User, system_libraries};
 

@@ -27,6 +27,11 @@ impl Outcome {
         succeed(&mut self.workspace.regrow(args))
     }
 
+    /// All that the job has printed since it first started, over every resume.
+    pub fn with_whole_output(self) -> Outcome {
+        Outcome { stdout: self.regrow("attach job"), ..self }
+    }
+
     /// A file in the directory where the job ran.
     pub fn file(&self, name: &str) -> std::path::PathBuf {
         self.workspace.directory.join(name)

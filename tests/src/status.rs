@@ -7,6 +7,8 @@ pub struct Status {
     pub state: String,
     pub can_lose: u32,
     pub k: u32,
+    pub archive: Option<Archive>,
+    pub archiving: Option<u64>,
     pub machines: Vec<Machine>,
     pub ranks: Vec<Rank>,
 }
@@ -22,6 +24,12 @@ pub struct Machine {
     /// Microseconds, and how many receipts took up to that long.
     pub time_to_saved: Vec<(u64, u64)>,
     pub most_logger_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Archive {
+    pub archive: u64,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

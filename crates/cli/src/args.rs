@@ -31,6 +31,10 @@ pub enum Command {
         #[arg(long)]
         tag_output: bool,
     },
+    /// Write an archive and end the job. Exits with 75, as the job does, or with 2 if the job goes on
+    Stop { job: PathBuf },
+    /// Go on from a job's newest archive, on the same machines or on others
+    Resume(ResumeOptions),
     /// Show a job's machines and ranks
     Status(Question),
     /// Show a job's failures and recoveries
@@ -140,6 +144,40 @@ pub struct RunOptions {
     pub tag_output: bool,
     #[command(flatten)]
     pub options: JobOptions,
+}
+
+#[derive(Debug, Args)]
+pub struct ResumeOptions {
+    pub job: PathBuf,
+    /// Only say whether that can be done, and exit with: 0 yes; 1 there is no archive; 3 the job has finished; 2 no
+    #[arg(long)]
+    pub check: bool,
+    /// Only get ready, as `init` does. Then start each `regrow node`, and attach
+    #[arg(long, conflicts_with = "check")]
+    pub no_start: bool,
+    #[command(flatten)]
+    pub on: MachineOptions,
+    /// Replicas [default: as before]
+    #[arg(short, value_parser = value_parser!(u32).range(1..=16))]
+    pub k: Option<u32>,
+    /// Where each machine keeps checkpoints and spilled log [default: as before]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+    /// Write an archive this often [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub archive_every: Option<Duration>,
+    /// The longest time between a rank's checkpoints [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub checkpoint_every: Option<Duration>,
+    /// How long to wait for silent machines that hold the only copies [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub wait_for_machines: Option<Duration>,
+    /// The number of ranks, which cannot change
+    #[arg(short = 'n', long, value_name = "N", hide = true)]
+    pub ranks: Option<u32>,
+    /// Start each line of output with its rank
+    #[arg(long)]
+    pub tag_output: bool,
 }
 
 #[derive(Debug, Args)]

@@ -15,11 +15,13 @@ pub fn events(question: &Question) -> Result<i32> {
     let mut events = job.history(&survey.view.events);
     match survey.end {
         // Nobody decided this end, so it is in no history, and its time is only known to be by now.
-        Some(end) if !events.iter().any(|event| matches!(event.what, What::Ended(_))) => events.push(Event {
-            number: events.last().map_or(1, |last| last.number + 1),
-            unix_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
-            what: What::Ended(end),
-        }),
+        Some(end) if !events.last().is_some_and(|event| matches!(event.what, What::Ended(_))) => {
+            events.push(Event {
+                number: events.last().map_or(1, |last| last.number + 1),
+                unix_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
+                what: What::Ended(end),
+            })
+        }
         None if survey.answered.is_empty() && job.has_started() => {
             say("no machine answers, and none has left the job's history here");
         }

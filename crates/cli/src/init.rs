@@ -51,14 +51,18 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
     let workers = hosts.iter().filter(|host| !host.spare);
     let ranks =
         ranks.unwrap_or_else(|| workers.map(|host| host.slots.unwrap_or(1)).fold(0, u32::saturating_add));
-    let k = replicas(options, &hosts)?;
+    let k = replicas(options.k, options.protection, &hosts)?;
+    if options.archive_every.is_some() && !options.protection {
+        return Err(refusal!(
+            "an archive is made of checkpoints, and --protection off takes none. Leave out one of the two."
+        ));
+    }
     check_log_memory(options.log_memory, ranks)?;
     Installation::find()?.check_library()?;
 
     let store = match &options.store {
         Some(store) => absolute(store)?,
-        None if options.on.machines.is_some() => absolute(job)?.join("store"),
-        None => format!("/var/tmp/regrow-{id:016x}").into(),
+        None => default_store(&absolute(job)?, id, options.on.machines.is_some()),
     };
     Ok(Description {
         format: FORMAT,
@@ -72,6 +76,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         k,
         hosts,
         store,
+        has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
         archive_every: options.archive_every,
         log_memory: options.log_memory,
@@ -85,6 +90,10 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         resumed: None,
         metrics_port: options.metrics_port,
     })
+}
+
+pub fn default_store(leg: &Path, random: u64, is_on_loopback: bool) -> PathBuf {
+    if is_on_loopback { leg.join("store") } else { format!("/var/tmp/regrow-{random:016x}").into() }
 }
 
 pub fn warn_of_one_machine(description: &Description) {
@@ -128,12 +137,12 @@ fn environment(options: &JobOptions, cwd: &Path) -> BTreeMap<String, String> {
     environment
 }
 
-fn replicas(options: &JobOptions, hosts: &[Founder]) -> Result<u32> {
+pub fn replicas(k: Option<u32>, is_protected: bool, hosts: &[Founder]) -> Result<u32> {
     let most = (hosts.len() as u32).div_ceil(2);
-    let k = match options.k {
+    let k = match k {
         Some(k) => k,
         // Unprotected, k only sizes the consensus group, so no promise is lowered with it.
-        None if hosts.len() == 1 || !options.protection => DEFAULT_K.min(most),
+        None if hosts.len() == 1 || !is_protected => DEFAULT_K.min(most),
         None => DEFAULT_K,
     };
     if k > most {

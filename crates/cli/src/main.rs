@@ -23,17 +23,20 @@ mod node;
 mod orders;
 mod program;
 mod report;
+mod resume;
 mod run;
 mod signals;
 mod slurm;
 mod ssh;
 mod status;
+mod stop;
 mod story;
 mod survey;
 mod targets;
 mod timeline;
 mod top;
 mod units;
+mod way_on;
 
 use args::Command;
 use clap::Parser;
@@ -69,6 +72,8 @@ fn dispatch() -> Result<i32> {
             Command::Join { job } => join::join(&job),
             Command::Slurm(task) => task.perform(),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
+            Command::Stop { job } => stop::stop(&job),
+            Command::Resume(options) => resume::resume(&options),
             Command::Status(question) => status::status(&question),
             Command::Top { job, once, every } => top::top(&job, once, every),
             Command::Report { job, output } => timeline::report(&job, output.as_deref()),

@@ -47,8 +47,6 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let signals = Signals::catch()?;
     let job = init::create(&path, description, input)?;
     let _directory = Litter(is_throwaway.then(|| path.clone()));
-    // A default store is this job's alone, and of no use once its daemons are gone.
-    let _store = Litter(options.store.is_none().then(|| job.description().store.clone()));
     if !is_throwaway {
         init::warn_of_one_machine(job.description());
         if run.job.is_none() {
@@ -66,6 +64,8 @@ pub fn launch(
     manner: Manner,
     signals: &Signals,
 ) -> Result<i32> {
+    // A default store is this leg's alone, and of no use once its daemons are gone.
+    let _store = Litter(job.description().has_own_store.then(|| job.description().store.clone()));
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).filter_map(|it| it.warning()).for_each(say);
     let mut console = Console::new(job, tag_output)?;
@@ -138,7 +138,7 @@ fn default_directory(program: &str, id: u64) -> PathBuf {
 }
 
 /// The daemons would find this out too, but only after some of them had started.
-fn check_ports(description: &Description) -> Result<()> {
+pub fn check_ports(description: &Description) -> Result<()> {
     for host in description.hosts.iter().filter(|host| address::is_local(host.address.ip())) {
         address::check_free(host.address).map_err(|cause| {
             let (name, address) = (&host.name, host.address);
@@ -153,7 +153,7 @@ fn check_ports(description: &Description) -> Result<()> {
     Ok(())
 }
 
-fn check_store(description: &Description) -> Result<()> {
+pub fn check_store(description: &Description) -> Result<()> {
     let is_used_here = description.hosts.iter().any(|host| address::is_local(host.address.ip()));
     if is_used_here { init::check_store(&description.store) } else { Ok(()) }
 }

@@ -3,10 +3,11 @@
 use crate::args::Question;
 use crate::report::{Result, answer, count, say, spans};
 use crate::survey::Survey;
+use crate::way_on;
 use bytesize::ByteSize;
 use regrow_control::JobState;
 use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
-use regrow_protocol::roster::End;
+use regrow_protocol::roster::{Archived, End};
 use regrow_protocol::{Incarnation, Life, Rank};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -18,6 +19,12 @@ struct Status<'a> {
     can_lose: u32,
     k: u32,
     end: Option<&'a End>,
+    /// The newest, which `regrow resume` would go on from.
+    archive: Option<Archived>,
+    /// The number of the one that is being made.
+    archiving: Option<u64>,
+    stopping: bool,
+    resumes: u32,
     time_to_saved: Option<TimeToSaved>,
     machines: Vec<MachineStatus<'a>>,
     ranks: Vec<RankStatus<'a>>,
@@ -72,11 +79,16 @@ pub fn status(question: &Question) -> Result<i32> {
         say("no machine answers, and none has said how the job ended");
     }
     let machines = machines(job.description(), &survey);
+    let archives = &survey.view.roster.archives;
     let status = Status {
         state: survey.view.state,
         can_lose: survey.view.can_lose,
         k: job.description().k,
         end: survey.end.as_ref(),
+        archive: job.newest_archive(),
+        archiving: archives.attempt.filter(|_| survey.end.is_none()).map(|attempt| attempt.number),
+        stopping: archives.is_stopping && survey.end.is_none(),
+        resumes: job.leg(),
         time_to_saved: time_to_saved(&machines),
         machines,
         ranks: ranks(&survey),
@@ -174,6 +186,18 @@ impl Status<'_> {
             }
             None => format!("{state}; k = {k}; can lose {} now", count(self.can_lose as usize, "machine")),
         };
+        let archive = self.archive.map(|archive| {
+            format!(
+                "\nnewest archive: {}, of {}, {}",
+                archive.number,
+                way_on::when(&archive),
+                ByteSize(archive.bytes)
+            )
+        });
+        let archiving = self.archiving.map(|number| {
+            format!("\nwriting archive {number}{}", if self.stopping { ", and then stopping" } else { "" })
+        });
+        let headline = String::from_iter([headline].into_iter().chain(archive).chain(archiving));
         let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
         let mut ranks_on = BTreeMap::<_, Vec<_>>::new();
         self.ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank.rank));

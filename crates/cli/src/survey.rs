@@ -64,6 +64,9 @@ impl Survey {
             }
         }
 
+        if survey.view.events.is_empty() {
+            survey.view.events = job.events_on_disk().into();
+        }
         let all_refuse = addresses.iter().all(|address| survey.failed.get(address) == Some(&true));
         survey.view.state = match &survey.end {
             Some(_) if survey.view.roster.end.is_some() => survey.view.state,

@@ -91,6 +91,7 @@ pub enum What {
     Ended(End),
     Archived(Archived),
     ArchiveGivenUp {
+        #[serde(rename = "archive")]
         number: u64,
         reason: String,
         /// The job was to stop with it, and goes on instead.

@@ -36,6 +36,8 @@ pub struct Description {
     pub hosts: Vec<Founder>,
     /// Absolute. See [`Description::store_of`].
     pub store: PathBuf,
+    /// Whether Regrow chose it, for this leg alone, and so may delete it.
+    pub has_own_store: bool,
 
     pub checkpoint_every: Duration,
     pub archive_every: Option<Duration>,

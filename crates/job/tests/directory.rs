@@ -27,6 +27,7 @@ fn description() -> Description {
         checkpoint_every: Duration::from_secs(30),
         archive_every: None,
         resumed: None,
+        has_own_store: false,
         log_memory: 1 << 30,
         log_spill: 4 << 30,
         wait_for_machines: Duration::from_secs(300),

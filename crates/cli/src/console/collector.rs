@@ -20,7 +20,7 @@ impl Collector {
     /// `None` while another console is collecting.
     pub fn take_over(job: &JobDir) -> io::Result<Option<Collector>> {
         let mut streams = Streams::default();
-        let journal = Writer::open(job.path(), |stream, entry| streams.apply(stream, entry))?;
+        let journal = Writer::open(job.leg_path(), |stream, entry| streams.apply(stream, entry))?;
         Ok(journal.map(|journal| Collector { job: job.clone(), streams, journal }))
     }
 

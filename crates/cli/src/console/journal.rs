@@ -63,6 +63,11 @@ impl Reader {
         Ok(Some((stream, gap.map_or(Entry::Bytes(bytes), Entry::Gap))))
     }
 
+    /// Where the last entry ended.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     fn read_record(&mut self) -> io::Result<bool> {
         let file = match &mut self.file {
             Some(file) => file,
@@ -126,6 +131,11 @@ impl Writer {
         self.file.get_ref().sync_data()
     }
 
+    /// Call after `sync`.
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(self.file.get_ref().metadata()?.len())
+    }
+
     fn write_record(&mut self, header: &Header, bytes: &[u8]) -> io::Result<()> {
         let mut room = [0; MOST_HEADER];
         let header = postcard::to_slice(header, &mut room).expect("a header is a few integers");
@@ -135,6 +145,16 @@ impl Writer {
         let words = [(header.len() + bytes.len()) as u32, crc.finalize()].map(u32::to_le_bytes);
         [words.as_flattened(), header, bytes].into_iter().try_for_each(|part| self.file.write_all(part))
     }
+}
+
+pub fn has_writer(job: &Path) -> bool {
+    File::open(job.join(LOCK))
+        .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// For a leg whose output has been carried over. If that fails, it only takes up room.
+pub fn remove_journal(job: &Path) {
+    let _ = std::fs::remove_file(job.join(JOURNAL));
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@
 //! The job does not depend on it. Output that is not synced in the journal stays in its sender's log.
 
 mod annals;
+mod carrying;
 mod collector;
 mod contacts;
 mod journal;
@@ -19,18 +20,21 @@ mod sources;
 mod streams;
 mod verdict;
 
+pub use carrying::{await_collector, carry_over};
+pub use journal::remove_journal;
 pub use verdict::Ending;
 
 use crate::client::Client;
 use crate::news::News;
 use crate::report::Result;
+use crate::way_on;
 use annals::Annals;
 use collector::Collector;
 use contacts::Contacts;
 use narrator::Narrator;
 use printer::Printer;
 use regrow_control::View;
-use regrow_job::{Farewell, JobDir, Reply, Request};
+use regrow_job::{Farewell, JobDir, Reply, Request, Resumed};
 use regrow_protocol::Time;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{End, Proposal};
@@ -83,7 +87,16 @@ pub struct Console {
 }
 
 impl Console {
+    /// It goes on where the consoles of earlier legs left off.
     pub fn new(job: &JobDir, tag_output: bool) -> Result<Console> {
+        Console::after(job.description().resumed.as_ref(), job, tag_output)
+    }
+
+    pub fn from_the_start(job: &JobDir, tag_output: bool) -> Result<Console> {
+        Console::after(None, job, tag_output)
+    }
+
+    fn after(earlier: Option<&Resumed>, job: &JobDir, tag_output: bool) -> Result<Console> {
         Ok(Console {
             job: job.clone(),
             client: Client::new(job)?,
@@ -93,10 +106,10 @@ impl Console {
             collector: None,
             journal_has_failed: false,
             verdict: Verdict::new(job.description().wait_for_machines),
-            narrator: Narrator::default(),
+            narrator: Narrator::after(earlier.map_or(&[], |earlier| &earlier.past.events)),
+            printer: Printer::start(job.leg_path(), tag_output, earlier.map_or(0, |earlier| earlier.printed)),
             annals: Annals::default(),
             is_terse: false,
-            printer: Printer::start(job.path(), tag_output),
             known: Vec::new(),
             now: Time::ZERO,
             last_turn: Instant::now(),
@@ -183,12 +196,13 @@ impl Console {
             self.check_journal(gathered);
         }
         self.hang_up();
+        let is_stopped = last.as_ref().is_some_and(|last| last.view.roster.is_stopped())
+            || self.view().roster.is_stopped();
+        let report = way_on::after(&end, is_stopped, &self.job);
+        let report = if end.halted { format!("halted: {report}") } else { report };
         let mut last_words = self.summary(last.as_ref(), &end);
-        last_words.extend(match end.halted {
-            true => Some(format!("halted: {}", end.report)),
-            false => Some(end.report.clone()).filter(|report| !report.is_empty()),
-        });
-        self.printer.finish(last_words);
+        last_words.extend(Some(report).filter(|report| !report.is_empty()));
+        self.printer.finish(last_words, is_stopped);
         // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
         if last.is_none_or(|last| committed && !last.committed) {
             let (machine, view) = ("console".to_owned(), self.view().clone());

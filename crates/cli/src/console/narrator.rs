@@ -30,6 +30,11 @@ pub struct Narrator {
 }
 
 impl Narrator {
+    /// One that says nothing of `earlier` events.
+    pub fn after(earlier: &[Event]) -> Narrator {
+        Narrator { told: earlier.last().map_or(0, |event| event.number), ..Narrator::default() }
+    }
+
     /// Like [`tell`](Self::tell), but a rack is lost in several decisions, so it waits a little for the rest.
     pub fn follow(&mut self, view: &View, now: Time) -> Vec<String> {
         let new = self.untold(&view.events);

@@ -33,12 +33,15 @@ struct Shared {
     notices: Vec<String>,
     /// Set once the journal is complete, with the lines that are to follow it.
     last_words: Option<Vec<String>>,
+    /// The next leg will complete the lines that are unfinished, and print them whole.
+    is_stopped: bool,
     /// Why some of the program's stdout could not be printed.
     failure: Option<io::ErrorKind>,
 }
 
 impl Printer {
-    pub fn start(job: &Path, tagged: bool) -> Printer {
+    /// Lines that end within the first `printed` bytes of the journal are left out.
+    pub fn start(job: &Path, tagged: bool, printed: u64) -> Printer {
         let shared = Arc::<Mutex<Shared>>::default();
         let terminal = Terminal {
             stdout: Lines::new(tagged),
@@ -46,6 +49,7 @@ impl Printer {
             buffer: Vec::new(),
             buffered_for: Destination::Stdout,
             told_of_gap: false,
+            printed,
             shared: shared.clone(),
         };
         let journal = Reader::new(job);
@@ -64,7 +68,8 @@ impl Printer {
     }
 
     /// Prints the rest of the journal, and then `last_words`.
-    pub fn finish(&self, last_words: Vec<String>) {
+    pub fn finish(&self, last_words: Vec<String>, is_stopped: bool) {
+        lock(&self.shared).is_stopped = is_stopped;
         lock(&self.shared).last_words = Some(last_words);
         self.wake();
     }
@@ -89,6 +94,7 @@ struct Terminal {
     buffer: Vec<u8>,
     buffered_for: Destination,
     told_of_gap: bool,
+    printed: u64,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -107,7 +113,8 @@ impl Terminal {
                 (Ok(BATCH), _) => {}
                 (_, None) => thread::park_timeout(FOLLOW_EVERY),
                 (printed, Some(last_words)) => {
-                    for to in [Destination::Stdout, Destination::Stderr] {
+                    let is_stopped = lock(&self.shared).is_stopped;
+                    for to in [Destination::Stdout, Destination::Stderr].into_iter().filter(|_| !is_stopped) {
                         let (lines, out) = self.select(to);
                         lines.finish(out);
                     }
@@ -124,9 +131,12 @@ impl Terminal {
 
     fn print_batch(&mut self, journal: &mut Reader) -> io::Result<usize> {
         for printed in 0..BATCH {
+            let is_old = journal.offset() < self.printed;
             let Some((stream, entry)) = journal.next()? else { return Ok(printed) };
             let (lines, out) = self.select(stream.to);
             match entry {
+                Entry::Bytes(bytes) if is_old => lines.push(stream.rank, bytes, &mut Vec::new()),
+                Entry::Gap(_) if is_old => lines.cut(stream.rank, &mut Vec::new()),
                 Entry::Bytes(bytes) => lines.push(stream.rank, bytes, out),
                 Entry::Gap(_) => {
                     lines.cut(stream.rank, out);

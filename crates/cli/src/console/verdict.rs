@@ -118,7 +118,7 @@ impl Verdict {
             Some((_, end)) if all_gone || leaderless >= SEARCH_FOR => end.clone(),
             _ if self.gone_since.is_some_and(|since| now - since >= REFUSED_FOR) => halt(
                 "the daemons of all machines are gone, and none said how the job ended. \
-                 Their logs may say why. The job must be run again."
+                 Their logs may say why."
                     .to_owned(),
             ),
             _ if silent >= patience => halt(format!(
@@ -126,9 +126,9 @@ impl Verdict {
                  If the job may still be running, try `regrow attach` from another machine."
             )),
             // The daemons halt by themselves well before this.
-            _ if leaderless >= 2 * patience.max(START_WITHIN) => halt(format!(
-                "for more than {waited}, too few machines have answered to decide anything. The job must be run again."
-            )),
+            _ if leaderless >= 2 * patience.max(START_WITHIN) => {
+                halt(format!("for more than {waited}, too few machines have answered to decide anything."))
+            }
             _ => return None,
         };
         Some(Ending { end, committed: false })

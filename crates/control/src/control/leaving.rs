@@ -160,7 +160,7 @@ impl Control {
         format!(
             "for {seconds} s, {me} has not reached a majority of the machines that decide for the \
              job, so no rank can be recovered. The silent machines are lost, or cut off from it ({}).\n\
-             {NOTHING_WRONG} Start the job again. A higher -k survives more losses at once.",
+             {NOTHING_WRONG} A higher -k survives more losses at once.",
             list(silent.into_iter()),
         )
     }

@@ -1,6 +1,6 @@
 //! Archives: taking one through its phases, stopping with one, and going on from one.
 
-use super::Ledger;
+use super::{EVENTS_KEPT, Ledger};
 use crate::{Event, What};
 use regrow_protocol::roster::{Archived, Archives, Attempt, End, Phase, Step};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ impl Ledger {
             is_resumed: true,
             ..Archives::default()
         };
-        self.events = Arc::new(past.events.clone());
+        self.events = Arc::new(past.events[past.events.len().saturating_sub(EVENTS_KEPT - 1)..].to_vec());
         self
     }
 

@@ -78,20 +78,20 @@ impl Ledger {
         if !unreadable.is_empty() {
             Some(format!(
                 "{} cannot be recovered. All {k} copies of a checkpoint or a receipt may have been on lost \
-                 machines ({}).\n{NOTHING_WRONG} Start the job again. A higher -k survives more losses at once.",
+                 machines ({}).\n{NOTHING_WRONG} A higher -k survives more losses at once.",
                 name_ranks(&unreadable),
                 names(holders),
             ))
         } else if left < k {
             Some(format!(
                 "only {left} machines are left, and receipts must be saved on {k}. Lost: {}.\n\
-                 {NOTHING_WRONG} Start the job again with more spares.",
+                 {NOTHING_WRONG} More spares would have prevented this.",
                 names(self.roster.machines.keys().copied().filter(|&id| is_gone(id)).collect()),
             ))
         } else if !homeless.is_empty() {
             Some(format!(
                 "{} cannot be replayed. No machine that is left has the CPU features and libraries of {}, \
-                 so it would compute other bits.\n{NOTHING_WRONG} Start the job again with a spare of that kind.",
+                 so it would compute other bits.\n{NOTHING_WRONG} A spare of that kind would have prevented this.",
                 name_ranks(&homeless),
                 names(homes),
             ))

@@ -73,6 +73,22 @@ impl JobDir {
         self.archives().iter().find_map(|archive| archive.index().ok()).map(|index| index.archived)
     }
 
+    /// The job's latest events, as far as they are on disk, for when no machine is left to tell them.
+    pub fn events_on_disk(&self) -> Vec<Event> {
+        let archived =
+            self.archives().iter().find_map(|archive| archive.index().ok()).map(|index| index.events);
+        let inherited = self.description().resumed.as_ref().map(|resumed| resumed.past.events.clone());
+        let latest = |events: &Vec<Event>| events.last().map(|event| event.number);
+        let mut events = archived.into_iter().chain(inherited).max_by_key(latest).unwrap_or_default();
+        // What a console has written down since is not synced, and may have gaps.
+        for event in self.history(&[]) {
+            if event.number == latest(&events).unwrap_or(0) + 1 {
+                events.push(event);
+            }
+        }
+        events
+    }
+
     pub fn greatest_archive_number(&self) -> u64 {
         self.archive_directories().first().map_or(0, |archive| archive.name.number)
     }

@@ -50,8 +50,10 @@ pub enum Phase {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Archived {
+    /// An event has a number and a time of its own.
+    #[serde(rename = "archive")]
     pub number: u64,
-    /// The time of its cut.
+    #[serde(rename = "cut_unix_ms")]
     pub unix_ms: u64,
     pub bytes: u64,
 }

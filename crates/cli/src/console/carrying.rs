@@ -1,0 +1,44 @@
+//! Carries the job's output over from one leg to the next.
+//!
+//! What a rank printed after an archive's cut is printed again after a resume, and need not come out the
+//! same. So the next leg's journal starts with each stream as far as the cut, and no further.
+
+use super::journal::{self, Reader, Writer};
+use super::streams::{Entry, Streams};
+use regrow_job::{JobDir, Label};
+use regrow_protocol::Destination;
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// A console that has heard of the end takes no longer than this to collect the last output.
+const COLLECTOR_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Gives the length of the new journal. Output that the old one lacks is in the archive.
+pub fn carry_over(from: &Path, to: &Path, labels: &[Label]) -> io::Result<u64> {
+    let mut writer = Writer::open(to, |_, _| {})?.ok_or(io::ErrorKind::ResourceBusy)?;
+    let (mut reader, mut streams) = (Reader::new(from), Streams::default());
+    while let Some((stream, entry)) = reader.next()? {
+        let Some(label) = labels.get(stream.rank as usize) else { continue };
+        let (at, cut) =
+            (streams.received(stream), label.printed[usize::from(stream.to == Destination::Stderr)]);
+        streams.apply(stream, entry);
+        match entry {
+            Entry::Bytes(bytes) if at < cut => {
+                writer.append(stream, Entry::Bytes(&bytes[..bytes.len().min((cut - at) as usize)]))?;
+            }
+            Entry::Gap(mark) if mark.position <= cut => writer.append(stream, entry)?,
+            _ => {}
+        }
+    }
+    writer.sync()?;
+    writer.len()
+}
+
+/// For a job that has ended. Otherwise this leg and the next might both print its last output.
+pub fn await_collector(job: &JobDir) {
+    let deadline = Instant::now() + COLLECTOR_PATIENCE;
+    while journal::has_writer(job.leg_path()) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

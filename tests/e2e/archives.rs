@@ -1,0 +1,187 @@
+//! `regrow stop`, `--archive-every` and `regrow resume`.
+
+use regrow_tests::{Job, Outcome, Program, assert_no_orphans};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+const ARCHIVED: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 1s --archive-every 500ms";
+
+fn orphans(options: &str) -> Job {
+    let mut job = Job::run(options, &Program::new("orphans.c", "0"));
+    job.status();
+    job
+}
+
+fn end_orphans(mut job: Job) -> Outcome {
+    job.wait_for_checkpoints(1).tell("enough");
+    let outcome = job.finish().with_whole_output();
+    assert_no_orphans(&outcome);
+    outcome
+}
+
+fn assert_files_are_right(job: Job) {
+    let outcome = job.stop().with_whole_output();
+    let program = Program::new("files.c", &outcome.rounds().to_string());
+    outcome.assert_same_files_as(&Job::run("-n 6 --protection off", &program).finish());
+}
+
+fn flip_a_bit(path: &Path) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let (middle, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
+    file.read_exact_at(&mut byte, middle).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], middle).unwrap();
+}
+
+#[test]
+fn a_model_that_is_stopped_and_moved_again_and_again_prints_and_writes_the_same() {
+    let coast = |length: &str| Program::coast(&format!("--cells 96 --history out {length}"));
+    let mut job = Job::run("-n 6 --machines 6", &coast("--until stop"));
+    let mut printed = String::new();
+    for machines in ["--machines 5 --spares 1", "--machines 1", "--machines 3 -k 2"] {
+        printed += &job.wait_for_line("hour").stop_with_archive();
+        job.resume(machines);
+    }
+    job.wait_for_line("hour");
+    let mut outcome = job.stop();
+    outcome.stdout = printed + &outcome.stdout;
+    assert_eq!(outcome.stdout, outcome.regrow("attach job"));
+    let tides = outcome.stdout.lines().filter(|line| line.starts_with("hour")).count() / 12;
+    outcome.assert_same_files_as(
+        &Job::run("-n 6 --protection off", &coast(&format!("--tides {tides}"))).finish(),
+    );
+    assert_eq!(outcome.regrow("events job").matches("resumed 6 ranks").count(), 3);
+}
+
+#[test]
+fn the_yardstick_goes_on_after_a_signal_to_the_same_bits() {
+    let halo = Program::yardstick("-s 3000 -w 200000 -p 750 -a");
+    let mut job = Job::run("-n 32 --machines 8 --archive-every 300ms", &halo);
+    job.wait_until("an archive", |status| status.archive.is_some());
+    let [_, stderr] = job.terminate_launcher().end_leg(143);
+    assert!(stderr.ends_with("with: regrow resume job\n"), "{stderr}");
+    job.resume("--machines 5 --archive-every 1h");
+    job.finish().with_whole_output().assert_same_as(&halo.mpich_answer(32));
+}
+
+#[test]
+fn wildcards_and_clocks_outlast_a_halt_lost_machines_and_a_stop() {
+    let mut job = orphans(&format!("{ARCHIVED} --wait-for-machines 2s"));
+    job.wait_for_archive();
+    let [_, stderr] = job.kill_machines(&["m0", "m1", "m2", "m3", "m4"]).end_leg(70);
+    assert!(
+        stderr.contains("Go on from the archive of") && stderr.ends_with("regrow resume job\n"),
+        "{stderr}"
+    );
+
+    job.resume("--machines 6 --spares 2 --wait-for-machines 5m").wait_for_archive();
+    job.kill_machines(&["m0"]).wait_for_recovery();
+    job.wait_for_archive();
+    // The stop is asked for before anyone has noticed.
+    job.wait_until("the repair", |status| status.can_lose == 2);
+    job.kill_machines(&["m3"]).stop_with_archive();
+    job.resume("--machines 5");
+    let outcome = end_orphans(job);
+    assert!(outcome.regrow("events job").contains("m3 is lost"));
+}
+
+#[test]
+fn power_cuts_at_any_moment_cost_no_file_and_no_line() {
+    let mut job = Job::run(ARCHIVED, &Program::new("files.c", "0"));
+    job.wait_for_file("out/shared").wait_for_archive();
+    job.wait_for_growth("out/2/appended");
+    job.wait_until("an archive to be under way", |status| status.archiving.is_some());
+    job.cut_all_power();
+    // These strike the resume itself: before, while and after it puts files back and starts the ranks.
+    for delay in [30, 2550, 2800] {
+        job.resume("--machines 5");
+        std::thread::sleep(Duration::from_millis(delay));
+        job.cut_all_power();
+    }
+    job.resume("--machines 7").wait_for_archive();
+    assert_files_are_right(job);
+}
+
+#[test]
+fn a_job_that_was_only_paused_cannot_harm_the_one_that_was_resumed() {
+    let mut job = Job::run(&format!("{ARCHIVED} --wait-for-machines 10s"), &Program::new("files.c", "0"));
+    job.wait_for_file("out/shared").wait_for_archive();
+    job.assert_refuses("resume job", "still running").assert_refuses("resume job --check", "still running");
+    job.wait_for_growth("out/2/appended").pause_everything();
+    job.resume("--machines 5 --store elsewhere --wait-for-machines 5m").wait_for_archive();
+    job.wake_everything().wait_for_archive();
+    assert_files_are_right(job);
+}
+
+#[test]
+fn a_damaged_archive_is_passed_over_and_never_used() {
+    let mut job = orphans(ARCHIVED);
+    job.wait_for_archive();
+    job.stop_with_archive();
+    let [older, newer] = &job.archives()[..] else { panic!("two are kept") };
+    flip_a_bit(&newer.join("3"));
+    for file in ["0", "index"] {
+        let intact = fs::read(older.join(file)).unwrap();
+        fs::write(older.join(file), &intact[..intact.len() - 1]).unwrap();
+        job.assert_refuses("resume job", "every archive");
+        fs::write(older.join(file), intact).unwrap();
+    }
+    job.resume("").wait_for_warning("does not match its checksum");
+    end_orphans(job);
+}
+
+#[test]
+fn damage_that_only_a_machine_finds_halts_the_job_and_the_next_resume_goes_further_back() {
+    let mut job = orphans("-n 3 --machines 3 -k 2 --archive-every 500ms");
+    job.wait_for_archive();
+    job.stop_with_archive();
+    assert_eq!(job.command("resume job --no-start").0, 0);
+    flip_a_bit(&job.archives()[1].join("1"));
+    let [_, stderr] = job.start_nodes(3).attach().end_leg(70);
+    assert!(stderr.contains("is damaged") && stderr.ends_with("regrow resume job\n"), "{stderr}");
+    job.resume("");
+    end_orphans(job);
+}
+
+#[test]
+fn a_job_that_cannot_be_archived_says_why_and_goes_on() {
+    let mut job = orphans("-n 2 --machines 3 -k 2");
+    assert_eq!(job.command("resume elsewhere --check").0, 1);
+    fs::write(job.path("job/archives"), "in the way").unwrap();
+    job.assert_refuses("stop job", "cannot write in");
+    fs::remove_file(job.path("job/archives")).unwrap();
+    job.stop_with_archive();
+    job.resume("");
+    let outcome = end_orphans(job);
+    assert!(outcome.regrow("events job").contains("the job cannot stop, and goes on"));
+}
+
+#[test]
+fn a_job_directory_that_is_only_a_copy_is_not_taken_for_an_archive() {
+    let mut job = Job::init("-n 3 --machines 3 -k 2", &Program::new("orphans.c", "0"));
+    job.start_node_from_copy("m2").start_nodes(2).attach().status();
+    job.assert_refuses("stop job", "all machines share");
+    assert!(job.archives().is_empty());
+    end_orphans(job);
+}
+
+#[test]
+fn resume_refuses_a_changed_program_a_rival_and_a_finished_job() {
+    let directory = tempfile::tempdir().unwrap();
+    let (original, path) = (Program::new("orphans.c", "0"), directory.path().join("orphans"));
+    regrow_tests::succeed(std::process::Command::new("cp").args([&original.path, &path]));
+    let mut job = Job::run("-n 2", &Program { path: path.clone(), ..original });
+    job.status();
+    job.stop_with_archive();
+
+    flip_a_bit(&path);
+    job.assert_refuses("resume job", "has changed").assert_refuses("resume job -n 3", "cannot change");
+    flip_a_bit(&path);
+    assert_eq!(job.command("resume job --check").0, 0);
+    job.resume("").wait_for_warning("going on from");
+    assert_eq!(job.command("resume job").0, 2);
+    job.wait_for_checkpoints(1).tell("enough").end_leg(0);
+    job.assert_refuses("resume job", "has finished").assert_refuses("stop job", "has ended");
+    assert_eq!(job.command("resume job --check").0, 3);
+}
