@@ -34,13 +34,16 @@ pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
 }
 
 pub fn line(what: &What) -> String {
-    match what {
-        &What::Waiting { ref machines, silent_ms } => {
-            What::Waiting { machines: vec![names(machines.iter().map(String::as_str).collect())], silent_ms }
-                .to_string()
-        }
-        _ => what.to_string(),
+    let mut what = what.clone();
+    if let What::Waiting { machines, .. }
+    | What::DrainBegun { machines }
+    | What::DrainCalledOff { machines, .. }
+    | What::Rehearsal { machines, .. } = &mut what
+        && !machines.is_empty()
+    {
+        *machines = vec![names(machines.iter().map(String::as_str).collect())];
     }
+    what.to_string()
 }
 
 pub fn is_same_episode(a: &Event, b: &Event) -> bool {
@@ -95,6 +98,9 @@ pub fn restarts<'a>(events: impl Iterator<Item = &'a Event>) -> String {
     let first = Vec::from_iter(reasons.iter().copied().take(FEW_EVENTS / 2)).join("; ");
     let why = match reasons.len().saturating_sub(FEW_EVENTS / 2) {
         0 => first,
+        _ if reasons.iter().all(|reason| reason.ends_with(" was lost")) => {
+            "their machines were lost".to_owned()
+        }
         more => format!("{first}; and {more} more"),
     };
     format!("restarting {} on {}: {why}", ranks(&restarted), names(machines))
@@ -207,7 +213,7 @@ pub mod tests {
             lines(loss_of(32))[1..5],
             [
                 "32 machines of rack r1 are lost (m8 to m39), each because it was silent",
-                "restarting ranks 64-319 on m512 to m543: m10 was lost; m11 was lost; and 30 more",
+                "restarting ranks 64-319 on m512 to m543: their machines were lost",
                 "ranks 64-319 are restored, and replay",
                 "ranks 64-319 have caught up",
             ]

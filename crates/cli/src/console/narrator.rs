@@ -112,7 +112,7 @@ impl Narrator {
             }
             // The end is told last of all, after the program's output.
             What::Started { .. } | What::RankRestored { .. } | What::Ended(_) => None,
-            _ => Some(event.what.to_string()),
+            _ => Some(story::line(&event.what)),
         }
     }
 }

@@ -16,6 +16,8 @@ const LABEL: usize = 11;
 const BAR: usize = 10;
 /// A wait that is Regrow's doing stands out from this share on.
 const NOTABLE_WAIT: f64 = 0.1;
+/// Less is shown as 0%.
+const NO_WAIT: f64 = 0.005;
 
 type Spans = Vec<Span<'static>>;
 
@@ -27,7 +29,7 @@ pub fn heading(picture: &Picture, look: Look, width: usize) -> Vec<Line<'static>
         ("Failures", failures(picture)),
         ("Recovery", recovery(picture, look).filter(|_| is_running)),
         ("Messages", messages(picture)),
-        ("Waiting", waiting(picture)),
+        ("Waiting", waiting(picture, width)),
         ("Log", log(picture, look).filter(|_| is_guarded)),
         ("Checkpoint", checkpoint(picture).filter(|_| is_guarded)),
         ("Archive", archive(picture)),
@@ -156,23 +158,27 @@ fn messages(picture: &Picture) -> Option<Spans> {
     ])
 }
 
-fn waiting(picture: &Picture) -> Option<Spans> {
+fn waiting(picture: &Picture, width: usize) -> Option<Spans> {
     let waits: Waits = picture.machines.iter().filter_map(|machine| Some(machine.rates?.waits)).sum();
     if waits.running_us == 0 {
         return (picture.end.is_none() && picture.is_answered)
             .then(|| vec![Span::styled("measuring", FAINT)]);
     }
     let total = Span::styled(format!("{:.0}%:", 100.0 * (1.0 - waits.share_of_work())), BOLD);
-    let causes = Cause::ALL.map(|cause| {
+    let part = |cause: Cause| {
         let style = match waits.share(cause) {
-            ..0.005 => FAINT,
+            ..NO_WAIT => FAINT,
             NOTABLE_WAIT.. if cause != Cause::Messages => DOUBTFUL,
             _ => Style::new(),
         };
-        let comma = if cause == Cause::Messages { "" } else { "," };
-        [comma.into(), Span::styled(format!(" {} {:.0}%", cause.name(), 100.0 * waits.share(cause)), style)]
-    });
-    Some([total].into_iter().chain(causes.into_iter().flatten()).collect())
+        Span::styled(format!(" {} {:.0}%", cause.name(), 100.0 * waits.share(cause)), style)
+    };
+    let spans = |least: f64| {
+        let parts = Cause::ALL.into_iter().filter(|&cause| waits.share(cause) >= least).map(part);
+        Vec::from_iter([total.clone()].into_iter().chain(parts.flat_map(|part| [",".into(), part]).skip(1)))
+    };
+    let all = spans(0.0);
+    Some(if LABEL + all.iter().map(Span::width).sum::<usize>() <= width { all } else { spans(NO_WAIT) })
 }
 
 fn log(picture: &Picture, look: Look) -> Option<Spans> {

@@ -116,8 +116,8 @@ mod tests {
                 "Log        ####------ 40% full on m7, 40% on average",
                 "Checkpoint the oldest is 12.0 s old, on m7; due every 30s",
                 "",
-                "RACK  MACHINE  STATE       RANKS   MSG/S     LOG  CHECKPOINT  WAITING     SENT/S",
-                "r0    m0       up          0-7      320k     40%      12.0 s      25%  286.1 MiB",
+                "RACK  MACHINE  STATE       RANKS   MSG/S     LOG  CHECKPOINT  WAITING",
+                "r0    m0       up          0-7      320k     40%      12.0 s      25%",
             ]
         );
         assert!(lines[16].starts_with("r1    m7"), "{lines:#?}");

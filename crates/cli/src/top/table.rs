@@ -15,8 +15,7 @@ const LONGEST_CELL: usize = 20;
 const GAP: &str = "  ";
 /// The rack, the name, the state and the ranks. Numbers follow.
 const WORDS: usize = 4;
-const HEADINGS: [&str; 9] =
-    ["RACK", "MACHINE", "STATE", "RANKS", "MSG/S", "LOG", "CHECKPOINT", "WAITING", "SENT/S"];
+const HEADINGS: [&str; 8] = ["RACK", "MACHINE", "STATE", "RANKS", "MSG/S", "LOG", "CHECKPOINT", "WAITING"];
 const ONLY_WHILE_RUNNING: Range<usize> = 5..7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,13 +51,14 @@ impl Order {
 /// The headings, and then `rows` machines from the `first` on.
 pub fn table(picture: &Picture, order: Order, first: usize, rows: usize, width: usize) -> Vec<Line<'static>> {
     let machines = sorted(&picture.machines, order, rows);
-    let causes = Cause::ALL.map(|cause| cause.name().to_uppercase());
+    let causes = Cause::ALL.map(|cause| format!("FOR {}", cause.name().to_uppercase()));
     let relevant = |mut row: Vec<String>| {
         row.drain(if picture.end.is_some() { ONLY_WHILE_RUNNING } else { 0..0 });
         row
     };
-    let headings = relevant(HEADINGS.map(String::from).into_iter().chain(causes).collect());
-    let basic = headings.len() - Cause::ALL.len();
+    let headings =
+        relevant(HEADINGS.map(String::from).into_iter().chain(causes).chain(["SENT/S".into()]).collect());
+    let basic = headings.len() - Cause::ALL.len() - 1;
     let cells = Vec::from_iter(machines.iter().map(|machine| relevant(cells(machine))));
     let widest = |column: usize| cells.iter().chain([&headings]).map(|row| row[column].chars().count()).max();
     let mut widths =
@@ -66,11 +66,11 @@ pub fn table(picture: &Picture, order: Order, first: usize, rows: usize, width: 
     // Columns would otherwise shift whenever a machine's state changes.
     widths[2] = Condition::Recovering.word().len();
     widths[WORDS..].iter_mut().for_each(|width| *width = (*width).max(6));
-    widths[basic - 1] = "999.9 MiB".len();
+    widths[headings.len() - 1] = "1023.9 MiB".len();
     let fits = |columns: &usize| {
         widths[..*columns].iter().map(|width| width + GAP.len()).sum::<usize>() <= width + GAP.len()
     };
-    let columns = (1..=basic).chain([headings.len()]).rfind(fits).unwrap_or(1);
+    let columns = (1..=basic).chain([headings.len() - 1, headings.len()]).rfind(fits).unwrap_or(1);
 
     let line = |row: &[String], style: &dyn Fn(usize) -> Style| {
         let cell = |(column, (text, &width)): (usize, (&String, &usize))| {
@@ -116,14 +116,17 @@ fn cells(machine: &Machine) -> Vec<String> {
         logs.map(|logs| percent(logs.fill)),
         logs.map(age),
         rates.map(|rates| percent(1.0 - rates.waits.share_of_work())),
-        rates.map(|rates| ByteSize(rates.payload_bytes as u64).to_string()),
     ];
     let causes = Cause::ALL.map(|cause| rates.map(|rates| percent(rates.waits.share(cause))));
+    let sent = rates.map(|rates| ByteSize(rates.payload_bytes as u64).to_string());
     let words: [String; WORDS] = [
         machine.rack.clone(),
         machine.name.clone(),
         machine.condition.word().to_owned(),
         spans(machine.ranks.iter().copied()),
     ];
-    words.into_iter().chain(numbers.into_iter().chain(causes).map(Option::unwrap_or_default)).collect()
+    words
+        .into_iter()
+        .chain(numbers.into_iter().chain(causes).chain([sent]).map(Option::unwrap_or_default))
+        .collect()
 }
