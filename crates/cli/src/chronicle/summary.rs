@@ -11,7 +11,7 @@ impl Chronicle {
             return Vec::new();
         }
         let runs = if self.runs.len() > 1 { format!(" in {} runs", self.runs.len()) } else { String::new() };
-        let mut lines = vec![format!("summary: ran for {}{runs}, {}", duration(self.ran_ms()), self.fate())];
+        let mut lines = vec![format!("summary: ran for {}{runs}{}", duration(self.ran_ms()), self.fate())];
         if !self.failures.is_empty() {
             let longest =
                 self.failures.iter().map(Failure::lost_ms).max().filter(|_| self.failures.len() > 1);
@@ -51,10 +51,14 @@ impl Chronicle {
     fn fate(&self) -> String {
         let (survived, all) = (self.survived().count(), self.failures.len());
         match survived {
-            _ if all == 0 => "with no failures".to_owned(),
-            0 => format!("and did not recover from {}", count(all, "failure")),
-            _ if survived == all => format!("and survived {} ({})", count(all, "failure"), self.toll()),
-            _ => format!("and survived {survived} of {all} failures ({})", self.toll()),
+            // What ends a whole run at once, such as a power cut, leaves no events.
+            _ if all == 0 && self.runs.iter().any(|run| run.end.as_ref().is_none_or(|end| end.halted)) => {
+                String::new()
+            }
+            _ if all == 0 => ", with no failures".to_owned(),
+            0 => format!(", and did not recover from {}", count(all, "failure")),
+            _ if survived == all => format!(", and survived {} ({})", count(all, "failure"), self.toll()),
+            _ => format!(", and survived {survived} of {all} failures ({})", self.toll()),
         }
     }
 }
@@ -78,6 +82,7 @@ mod tests {
                 "time lost: 6.0 s (20%), counted from each failure until its ranks had caught up"
             ]
         );
+        assert_eq!(summary(&Story::start(8).wait(2000).end(70).events), ["summary: ran for 2.0 s"]);
         let long = summary(&examples::three_weeks());
         assert!(
             long[0]

@@ -7,6 +7,7 @@ use crate::units::now_ms;
 use regrow_control::{Event, View, What};
 use regrow_job::JobDir;
 use regrow_protocol::roster::End;
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct Annals {
@@ -28,14 +29,20 @@ impl Annals {
         }
     }
 
-    /// `view` is the last that anyone had.
-    pub fn close(&mut self, job: &JobDir, view: &View, end: &End) -> Chronicle {
+    /// `view` is the last that anyone had, and a quorum has been `unheard` for so long.
+    pub fn close(&mut self, job: &JobDir, view: &View, end: &End, unheard: Duration) -> Chronicle {
         let mut events = view.events.to_vec();
-        // An end that nobody decided is in no daemon's history.
-        if self.is_witness && view.roster.end.is_none() && !events.is_empty() {
-            let last = &events[events.len() - 1];
-            let (number, unix_ms) = (last.number + 1, last.unix_ms.max(now_ms()));
-            events.push(Event { number, unix_ms, what: What::Ended(end.clone()) });
+        // An end that nobody decided is in no daemon's history, and nor is the silence that led to it.
+        if let Some(last) = view.events.last().filter(|_| self.is_witness && view.roster.end.is_none()) {
+            let silent_ms = unheard.as_millis() as u64;
+            let silence = end.halted.then(|| What::Waiting { machines: silent(view), silent_ms });
+            let (whats, unix_ms) =
+                (silence.into_iter().chain([What::Ended(end.clone())]), last.unix_ms.max(now_ms()));
+            events.extend((last.number + 1..).zip(whats).map(|(number, what)| Event {
+                number,
+                unix_ms,
+                what,
+            }));
         }
         let view = View { events: events.into(), ..view.clone() };
         if self.is_witness {
@@ -43,4 +50,11 @@ impl Annals {
         }
         Chronicle::of(&job.history(&view.events), Present::Ended(end))
     }
+}
+
+/// If no machine was left to suspect the others, all have gone.
+fn silent(view: &View) -> Vec<String> {
+    let live = view.roster.machines.iter().filter(|(_, machine)| !machine.lost);
+    let silent = live.filter(|(id, _)| view.suspects.is_empty() || view.suspects.contains(id));
+    silent.map(|(_, machine)| machine.name.clone()).collect()
 }

@@ -27,6 +27,7 @@ pub use verdict::Ending;
 use crate::client::Client;
 use crate::news::News;
 use crate::report::Result;
+use crate::units::now_ms;
 use crate::way_on;
 use annals::Annals;
 use collector::Collector;
@@ -227,7 +228,8 @@ impl Console {
     fn summary(&mut self, last: Option<&Farewell>, end: &End) -> Vec<String> {
         let own = self.verdict.view();
         let left = last.map(|last| &last.view).filter(|left| left.roster.version > own.roster.version);
-        let chronicle = self.annals.close(&self.job, left.unwrap_or(own), end);
+        let unheard = self.verdict.since_quorum(self.now).unwrap_or_default();
+        let chronicle = self.annals.close(&self.job, left.unwrap_or(own), end, unheard);
         match (chronicle.failures.is_empty(), self.is_terse) {
             (true, true) => Vec::new(),
             (false, false) => {
@@ -334,6 +336,9 @@ impl Console {
     fn chores(&mut self, daemons_live: bool) -> Option<Ending> {
         let (client, view) = (&mut self.client, self.verdict.view());
         self.narrator.follow(view, self.now).iter().for_each(|line| self.printer.say(line));
+        if let Some(unheard) = self.verdict.since_quorum(self.now).filter(|_| self.quiet_since.is_none()) {
+            self.narrator.follow_quorum(unheard, now_ms()).iter().for_each(|line| self.printer.say(line));
+        }
         self.sources.choose_routes(client, view, self.now);
         self.contacts.follow(client, &view.roster, &self.news);
         if self.collector.is_some() {

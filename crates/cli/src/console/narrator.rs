@@ -10,6 +10,8 @@ use std::time::Duration;
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Machines that fall silent together are found one by one, and each is an event.
 const RETELL_MS: u64 = 5000;
+/// Longer than an election takes, or a search for the machines that are left.
+const TELL_OF_NO_QUORUM: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Narrator {
@@ -27,6 +29,7 @@ pub struct Narrator {
     redundancy_lost: bool,
     /// When the present wait was last told of.
     waiting_ms: Option<u64>,
+    has_no_quorum: bool,
 }
 
 impl Narrator {
@@ -44,6 +47,17 @@ impl Narrator {
         }
         self.held_since = None;
         self.tell(&view.events)
+    }
+
+    /// Without a quorum there are no events, and a log would stay silent until the job halts.
+    pub fn follow_quorum(&mut self, unheard: Duration, unix_ms: u64) -> Option<String> {
+        let is_gone = unheard >= TELL_OF_NO_QUORUM;
+        let line = match (std::mem::replace(&mut self.has_no_quorum, is_gone), is_gone) {
+            (false, true) => "too few machines answer for the job to decide anything; waiting for them",
+            (true, false) => "enough machines answer again",
+            _ => return None,
+        };
+        Some(format!("{} {line}", date_and_time(unix_ms)))
     }
 
     /// The lines for those of `events` that have not been told, each starting with its time.
@@ -139,6 +153,14 @@ fn is_part_of_loss(event: &Event) -> bool {
 mod tests {
     use super::*;
     use regrow_protocol::MachineId;
+
+    #[test]
+    fn a_quorum_that_goes_and_comes_back_is_told_once_each_way() {
+        let mut narrator = Narrator::default();
+        let told =
+            [1, 3, 0, 11, 12, 0, 1].map(|s| narrator.follow_quorum(Duration::from_secs(s), 0).is_some());
+        assert_eq!(told, [false, false, false, true, false, true, false]);
+    }
 
     #[test]
     fn a_lost_rack_is_told_in_four_lines() {

@@ -69,6 +69,11 @@ impl Verdict {
         self.last_quorum.is_some_and(|last| now - last < QUORUM_LASTS)
     }
 
+    /// `None` if it has never heard from one.
+    pub fn since_quorum(&self, now: Time) -> Option<Duration> {
+        self.last_quorum.map(|last| now - last)
+    }
+
     pub fn hear(&mut self, now: Time, view: View) {
         self.hear_headline(now, &Headline::of(&view));
         self.adopt(view);

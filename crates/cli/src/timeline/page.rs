@@ -46,7 +46,7 @@ impl Page<'_> {
                         @if let Some(end) = end { ". Exit code " (end.code) } "."
                     }
                     @if let Some(end) = end.filter(|end| !end.report.is_empty()) {
-                        p.notice.halted[end.halted] { (end.report) }
+                        p.notice.halted[end.halted] { @if end.halted { b { "Halted: " } } (end.report) }
                     }
                     @if chronicle.missing > 0 { p.notice {
                         (count(chronicle.missing as usize, "event")) " from while no console was attached are left out."

@@ -72,8 +72,8 @@ fn title(picture: &Picture, width: usize) -> Line<'static> {
 
 fn notice(picture: &Picture) -> String {
     match &picture.end {
-        Some(end) if end.code == 0 => end.report.clone(),
-        Some(end) => format!("Exit code {}. {}", end.code, end.report),
+        Some(end) if end.report.is_empty() => String::new(),
+        Some(end) => format!("Exit code {}: {}", end.code, end.report),
         None if picture.state == JobState::Starting => "Waiting for the job's machines to start.".into(),
         None if !picture.is_answered => "No machine answers, and none has said how the job ended.".into(),
         None if !picture.has_quorum => {
@@ -92,10 +92,14 @@ fn can_lose(picture: &Picture) -> Spans {
         0 => BAD,
         _ => DOUBTFUL,
     };
-    let spares = picture.machines.iter().filter(|machine| machine.condition == Condition::Spare).count();
+    let number = |condition| picture.machines.iter().filter(|machine| machine.condition == condition).count();
+    let (spares, suspects) = (number(Condition::Spare), number(Condition::Suspect));
+    // The job takes a few seconds to doubt a machine that this command has missed already.
+    let doubt = if suspects > 0 { format!("; {suspects} silent") } else { String::new() };
     vec![
         Span::styled(count(picture.can_lose as usize, "more machine"), style),
         format!(" at once (k = {}), with {} left", picture.k, count(spares, "spare")).into(),
+        Span::styled(doubt, DOUBTFUL),
     ]
 }
 
