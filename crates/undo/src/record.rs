@@ -30,10 +30,21 @@ pub struct Original {
     /// Tells it from a later file with the same inode number, where the file system says.
     pub birth: Option<Time>,
     pub path: Vec<u8>,
-    pub has_other_names: bool,
+    pub names: Names,
     pub len: u64,
     pub mode: u32,
     pub modified: Time,
+}
+
+/// Which names a file had, apart from the links that keep it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Names {
+    /// It had been deleted, and was still open.
+    None,
+    One,
+    Several,
+    /// It was open under a name that it no longer had.
+    Unknown,
 }
 
 impl Original {

@@ -1,9 +1,9 @@
 //! The records of what files held. An append needs only the old length, and a file made since the cut needs nothing.
 
-use super::looking::{At, Volume, birth_of, examine, glance, kind_of, path_of};
+use super::looking::{At, Volume, birth_of, examine, glance, kind_of, parent, path_of};
 use super::{Keeper, apart};
-use crate::record::{BLOCK, FileId, Original, Record, Subject, Was};
-use crate::shelf::{Shelf, cuts};
+use crate::record::{BLOCK, FileId, Names, Original, Record, Subject, Was};
+use crate::shelf::{Shelf, cuts, list};
 use crate::step;
 use rustix::fs::{self, AtFlags, CWD, FileType, Statx};
 use rustix::io::{Errno, Result};
@@ -29,7 +29,7 @@ impl Keeper {
     pub fn before_losing_sight(&mut self, file: BorrowedFd) -> Result<()> {
         self.durably(|keeper| {
             let Some(id) = keeper.keep_range(file, 0..0)? else { return Ok(()) };
-            if keeper.has_other_names(&examine(At(file, b""))?, id)? || keeper.copy(file)?.is_none() {
+            if keeper.count_names(&examine(At(file, b""))?, id)? > 1 || keeper.copy(file)?.is_none() {
                 return Ok(());
             }
             keeper.sync()?;
@@ -111,11 +111,12 @@ impl Keeper {
                 if status.stx_nlink == 0 {
                     return Ok(None);
                 }
+                let (path, names) = self.name(path, &status, id)?;
                 let original = Original {
                     id,
                     birth: birth_of(&status).filter(|_| volume.keeps_births),
                     path,
-                    has_other_names: self.has_other_names(&status, id)?,
+                    names,
                     len: status.stx_size,
                     mode: u32::from(status.stx_mode) & 0o7777,
                     modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
@@ -127,11 +128,30 @@ impl Keeper {
         Ok(Some(original))
     }
 
-    /// Whether it has more than one, apart from the links that keep it.
-    fn has_other_names(&self, status: &Statx, id: FileId) -> Result<bool> {
+    /// How many names it has, apart from the links that keep it.
+    fn count_names(&self, status: &Statx, id: FileId) -> Result<usize> {
         let keeps = |&cut: &u64| fs::stat(Shelf::new(&self.directory, cut).link_to(id)).is_ok();
-        let links = status.stx_nlink as usize;
-        Ok(links > 1 && links > 1 + cuts(&self.directory)?.into_iter().filter(keeps).count())
+        Ok((status.stx_nlink as usize)
+            .saturating_sub(cuts(&self.directory)?.into_iter().filter(keeps).count()))
+    }
+
+    /// Checks the path of an open file. On a network file system it is out of date if another machine has renamed that.
+    fn name(&self, path: Vec<u8>, status: &Statx, id: FileId) -> Result<(Vec<u8>, Names)> {
+        let is_its = |path: &Vec<u8>| examine(At(CWD, path)).is_ok_and(|it| it.stx_ino == id.inode);
+        let count = match status.stx_nlink {
+            1 if is_its(&path) => return Ok((path, Names::One)),
+            _ => self.count_names(status, id)?,
+        };
+        let beside = || {
+            let names = list(parent(&path)).ok()?.into_iter();
+            names.map(|name| [parent(&path), b"/", &name].concat()).find(is_its)
+        };
+        Ok(match (count, Some(path.clone()).filter(is_its).or_else(|| (count > 0).then(beside)?)) {
+            (..=1, Some(found)) => (found, Names::One),
+            (_, Some(found)) => (found, Names::Several),
+            (0, None) => (path, Names::None),
+            (_, None) => (path, Names::Unknown),
+        })
     }
 
     /// The file is about to be given a second name, under which it must not be taken for a new one.

@@ -2,7 +2,7 @@
 
 use super::Rolling;
 use super::past::{File, Name};
-use crate::record::{FileId, Was};
+use crate::record::{FileId, Names, Was};
 use crate::shelf::as_path;
 use crate::{Error, step};
 use rustix::fs::{CWD, FileType, Mode};
@@ -90,7 +90,7 @@ impl<'a> Rolling<'a> {
                     (None, _) => {
                         self.remake(file, path)?;
                         remade.insert(*id, path);
-                        self.report.unseen.extend(file.original.has_other_names.then(|| {
+                        self.report.unseen.extend((file.original.names == Names::Several).then(|| {
                             let path = path.display();
                             format!(
                                 "the job parted {path} from its other hard links, and may have changed those"

@@ -3,7 +3,7 @@
 //! What has no record at one cut was unchanged until the next. So of all the records of a thing, the earliest counts.
 
 use crate::keeping::{At, birth_of, examine};
-use crate::record::{BLOCK, FileId, Key, Original, Record, Subject, Was, ancestors};
+use crate::record::{BLOCK, FileId, Key, Names, Original, Record, Subject, Was, ancestors};
 use crate::shelf::{Shelf, as_path};
 use crate::{Error, Undo, step};
 use rustix::fs::{CWD, FileType, Statx};
@@ -101,7 +101,14 @@ impl Past {
                     self.names.entry(path).or_insert(Name { was, was_vacated }).was_vacated |= was_vacated;
                 }
                 Record::File(original) => {
-                    let is_old = !self.is_in_new_directory(&original.path)
+                    if original.names == Names::Unknown {
+                        let path = as_path(&original.path).display();
+                        self.unseen.insert(format!(
+                            "the job changed a file that had been moved from {path} while it was open"
+                        ));
+                    }
+                    let is_old = matches!(original.names, Names::One | Names::Several)
+                        && !self.is_in_new_directory(&original.path)
                         && self.names.get(&original.path).is_none_or(|it| it.was == Was::File(original.id));
                     let (id, blocks, links) = (original.id, BTreeMap::new(), Vec::new());
                     self.files.entry(id).or_insert(File {

@@ -49,13 +49,15 @@ fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     let (mut world, first) = model(is_apart);
     let mut archives = vec![(1, first)];
     let mut ranks: [Option<Keeper>; 3] = Default::default();
+    let has_links = events.iter().any(|event| matches!(event, Event::Change(_, HardLink(..), _)));
     let resume = |world: &mut World, (cut, listing): &(u64, Listing), crashes: &[u32]| {
         for &steps in crashes {
             let _ = crashing_after(Some(steps), || world.roll_back(*cut));
         }
         let report = world.roll_back(*cut).unwrap();
-        // From another file system a file can only be copied, and its other names cannot be found.
-        if is_apart && report.unseen.iter().any(|what| what.contains("other hard links")) {
+        // A file's other names cannot be found from a copy of it, or from a descriptor.
+        let says = |part| report.unseen.iter().any(|what| what.contains(part));
+        if is_apart && says("other hard links") || has_links && says("while it was open") {
             return None;
         }
         assert_eq!(&world.listing(), listing);
