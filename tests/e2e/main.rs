@@ -22,4 +22,5 @@ mod recovery;
 mod scripts;
 mod sender_log;
 mod toolchains;
+mod undoing;
 mod watching;

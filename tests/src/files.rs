@@ -61,6 +61,11 @@ impl Outcome {
     #[track_caller]
     pub fn assert_same_files_as(&self, reference: &Outcome) {
         self.assert_same_as(&reference.stdout);
+        self.assert_same_files_under_out_as(reference);
+    }
+
+    #[track_caller]
+    pub fn assert_same_files_under_out_as(&self, reference: &Outcome) {
         let [ours, theirs] = [self, reference].map(|outcome| contents_under(&outcome.file("out")));
         assert!(!theirs.is_empty(), "the program wrote no files");
         assert_eq!(ours.keys().collect::<Vec<_>>(), theirs.keys().collect::<Vec<_>>());

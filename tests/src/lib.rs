@@ -23,6 +23,7 @@ mod job;
 mod namespaces;
 mod orders;
 mod outcome;
+mod power;
 mod process;
 mod program;
 mod status;
