@@ -10,6 +10,7 @@ use regrow_protocol::{CheckpointId, Destination, Life, ORIGIN, Rank};
 use regrow_undo::Undo;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
@@ -113,7 +114,7 @@ impl Desk {
 
     fn publish(&self, index: Index) {
         let (number, path) = (index.archived.number, self.job.path().display());
-        match self.job.own_archive(number).publish(index) {
+        match self.sync_own_disk().and_then(|()| self.job.own_archive(number).publish(index)) {
             Ok(bytes) => self.member.propose(Proposal::Archive(Step::Published { number, bytes })),
             Err(cause) if cause.kind() == ErrorKind::NotFound => self.fail(
                 number,
@@ -123,6 +124,17 @@ impl Desk {
                 ),
             ),
             Err(cause) => self.fail(number, format!("cannot complete it in {path}: {cause}")),
+        }
+    }
+
+    /// A capture syncs what its rank has written. What children, scripts and ranks that have ended wrote to this
+    /// computer's own disk is left in its cache, which is safe enough until the power fails.
+    fn sync_own_disk(&self) -> io::Result<()> {
+        match File::open(&self.job.description().cwd) {
+            Ok(directory) if regrow_undo::is_on_own_disk(directory.as_fd()) => {
+                Ok(rustix::fs::syncfs(directory)?)
+            }
+            _ => Ok(()),
         }
     }
 

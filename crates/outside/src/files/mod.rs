@@ -38,7 +38,7 @@ pub use descriptors::{
 pub use lending::{Lent, sync_working_directory};
 pub use naming::path_of;
 pub use opening::flags_of;
-pub use paths::{Place, is_a_file, on_path};
+pub use paths::{Place, on_path};
 
 use crate::syscall::Returned;
 use std::os::fd::RawFd;

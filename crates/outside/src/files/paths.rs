@@ -39,12 +39,6 @@ pub struct Place {
     pub argument: usize,
 }
 
-/// Python's caches are no part of any result.
-pub fn is_a_file(path: &[u8]) -> bool {
-    let is_device = path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/");
-    !(is_device || path.starts_with(b"/proc/") || path.windows(11).any(|part| part == b"__pycache__"))
-}
-
 fn is_recorded(path: &[u8], directory: RawFd, is_change: bool) -> bool {
     let starts = |prefixes: &[&[u8]]| prefixes.iter().any(|prefix| path.starts_with(prefix));
     let contains = |part: &[u8]| path.windows(part.len()).any(|window| window == part);

@@ -3,7 +3,7 @@
 //! Much that scripts do changes nothing the second time: `mkdir -p`, `ln -s`, or copying an input again.
 
 use super::{board, halt, turn};
-use crate::files::{Place, flags_of, is_a_file, path_of};
+use crate::files::{Place, flags_of, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::Turn;
@@ -36,6 +36,12 @@ pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
 
 fn is_shared_and_writable(mmap: Syscall) -> bool {
     mmap.int(2) & PROT_WRITE != 0 && mmap.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED
+}
+
+/// Python's caches are no part of any result.
+fn is_a_file(path: &[u8]) -> bool {
+    let is_device = path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/");
+    !(is_device || path.starts_with(b"/proc/") || path.windows(11).any(|part| part == b"__pycache__"))
 }
 
 fn named_file(fd: RawFd) -> Option<Stat> {

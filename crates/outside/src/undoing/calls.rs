@@ -60,15 +60,16 @@ fn written(fd: RawFd, at: Option<u64>, len: u64) -> Range<u64> {
     start..start.saturating_add(len)
 }
 
+fn is_device(path: &[u8]) -> bool {
+    path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/") || path.starts_with(b"/proc/")
+}
+
 fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()> {
     let at =
         |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
     let path = at(place.directory, place.argument);
-    if !crate::files::is_a_file(path.1) {
-        return Ok(());
-    }
     if let Some(flags) = flags_of(call, place) {
-        if flags & O_CREAT != 0 {
+        if flags & O_CREAT != 0 && !is_device(path.1) {
             keeper.before_creating(path)?;
         }
         return if flags & O_TRUNC != 0 { keeper.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };

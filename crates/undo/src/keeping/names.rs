@@ -7,9 +7,14 @@ use super::Keeper;
 use super::looking::{At, examine, glance, kind_of, parent};
 use crate::record::{Record, Subject, Was, ancestors};
 use crate::shelf::list;
-use rustix::fs::{self, CWD, FileType, Mode, OFlags};
+use rustix::fs::{self, Access, CWD, FileType, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::AsFd;
+
+/// A name that the job tries for in vain may be somebody else's by the time of a roll-back.
+fn may_change(path: &[u8]) -> bool {
+    !matches!(fs::access(parent(path), Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
+}
 
 impl Keeper {
     /// A name is about to be made, unless it exists.
@@ -23,14 +28,14 @@ impl Keeper {
     }
 
     fn before_making_at(&mut self, path: Option<Vec<u8>>) -> Result<()> {
-        match path.filter(|path| examine(At(CWD, path)).is_err()) {
+        match path.filter(|path| examine(At(CWD, path)).is_err() && may_change(path)) {
             Some(path) => self.durably(|keeper| keeper.keep_name(&path).map(drop)),
             None => Ok(()),
         }
     }
 
     pub fn before_removing(&mut self, at: At) -> Result<()> {
-        match at.resolve().filter(|path| examine(At(CWD, path)).is_ok()) {
+        match at.resolve().filter(|path| examine(At(CWD, path)).is_ok() && may_change(path)) {
             Some(path) => self.durably(|keeper| keeper.keep_name(&path).map(drop)),
             None => Ok(()),
         }
