@@ -5,6 +5,7 @@ use std::fs;
 
 const FOUR: &str = "-n 4 --machines 5";
 const ARCHIVING: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 1s --archive-every 2s";
+const RESUMED: &str = "going on from the archive";
 const REFERENCE: &str = "-n 6 --protection off";
 
 fn rotation() -> Program {
@@ -13,8 +14,8 @@ fn rotation() -> Program {
 
 /// Its only archive is from before it changed anything, and one of its ranks has ended since.
 fn rotated(mut job: Job) -> Job {
-    job.wait_for_line("ready").stop_for_now().resume("").tell("go");
-    job.wait_for_line("changed").wait_for_file("out/ended");
+    job.wait_for_line("ready").stop_with_archive();
+    job.resume("").tell("go").wait_for_file("out/ended");
     job
 }
 
@@ -27,8 +28,8 @@ fn assert_rotation_is_right(outcome: &Outcome) {
 #[test]
 fn every_kind_of_change_by_a_rank_a_child_or_a_script_is_taken_back() {
     let mut job = rotated(Job::run(FOUR, &rotation()));
-    job.cut_power().resume("").wait_for_line("changed").wait_for_file("out/ended");
-    job.cut_power().resume_after_reboot();
+    job.cut_all_power().resume("").wait_for_warning(RESUMED).wait_for_file("out/ended");
+    job.cut_all_power().resume_after_reboot();
     let outcome = job.stop();
     assert!(outcome.stderr.contains("put back as at the archive: out/0/"), "{}", outcome.stderr);
     assert!(!outcome.stderr.contains("after the archive the job"), "{}", outcome.stderr);
@@ -42,18 +43,17 @@ fn so_it_is_on_another_file_system_than_the_job_directorys() {
     std::os::unix::fs::symlink(apart.path(), job.path("out")).unwrap();
     job.start_nodes(5).attach();
     let mut job = rotated(job);
-    job.cut_power().resume("");
+    job.cut_all_power().resume("");
     assert_rotation_is_right(&job.stop());
 }
 
 #[test]
 fn a_file_that_somebody_has_replaced_is_refused_and_a_new_one_may_be_moved_away() {
     let mut job = rotated(Job::run(FOUR, &rotation()));
-    let (finished, saved) = (job.path("out/2/finished"), job.cut_power().path("saved"));
+    let (finished, saved) = (job.path("out/2/finished"), job.cut_all_power().path("saved"));
     fs::rename(&finished, &saved).unwrap();
     fs::write(&finished, "mine").unwrap();
-    let refusal = job.refuse_to_resume();
-    assert!(refusal.contains("out/2/finished was changed by the job"), "{refusal}");
+    job.assert_refuses("resume job", "out/2/finished was changed by the job");
     assert_eq!(fs::read(&finished).unwrap(), b"mine");
 
     fs::rename(job.path("out/ended"), job.path("ended")).unwrap();
@@ -66,11 +66,12 @@ fn a_file_that_somebody_has_replaced_is_refused_and_a_new_one_may_be_moved_away(
 fn what_stdio_writes_survives_kills_and_power_cuts() {
     let mut job = Job::run(ARCHIVING, &Program::new("files.c", "0"));
     for seed in 0..2 {
-        job.wait_for_archive()
-            .kill_at_random(2, seed)
+        job.wait_for_archive();
+        job.kill_at_random(2, seed)
             .wait_for_growth("out/0/appended")
-            .cut_power()
-            .resume("");
+            .cut_all_power()
+            .resume("")
+            .wait_for_warning(RESUMED);
     }
     let outcome = job.stop();
     let program = Program::new("files.c", &outcome.rounds().to_string());
@@ -82,7 +83,8 @@ fn netcdf_data_is_identical_after_power_cuts() {
     let coast = |length: &str| Program::coast(&format!("--cells 64 --history out {length}"));
     let mut job = Job::run(ARCHIVING, &coast("--until stop"));
     for _ in 0..2 {
-        job.wait_for_file("out/restart.nc").wait_for_archive().cut_power().resume("");
+        job.wait_for_file("out/restart.nc").wait_for_archive();
+        job.cut_all_power().resume("").wait_for_warning(RESUMED);
     }
     let outcome = job.stop();
     let tides = outcome.regrow("attach job").lines().filter(|line| line.starts_with("hour")).count() / 12;

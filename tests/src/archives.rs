@@ -4,6 +4,7 @@ use crate::process::Process;
 use crate::{Job, Status};
 use rustix::process::Signal;
 use std::path::PathBuf;
+use std::process::Command;
 
 impl Job {
     /// A `regrow` command's exit code and stderr. The job's directory is called `job`.
@@ -103,10 +104,13 @@ impl Job {
 
     /// `regrow resume job OPTIONS`. From here on, the job's output is what this prints.
     pub fn resume(&mut self, options: &str) -> &mut Job {
+        self.resume_by(self.workspace.regrow(&format!("resume job {options}")))
+    }
+
+    pub(crate) fn resume_by(&mut self, mut resume: Command) -> &mut Job {
         assert!(self.console.is_none(), "a console is attached already");
         // An old console may still have them open.
         let _ = ["console.out", "console.err"].map(|file| std::fs::remove_file(self.path(file)));
-        let mut resume = self.workspace.regrow(&format!("resume job {options}"));
         self.console = Some(self.workspace.spawn("console", &mut resume));
         self.victims = (0..self.ranks).map(|rank| (rank, 0)).collect();
         self

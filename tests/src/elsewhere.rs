@@ -4,6 +4,13 @@ use crate::{Job, repository};
 use std::process::Command;
 
 impl Job {
+    /// Like `resume`, as if this computer had been started again: it has another boot id.
+    pub fn resume_after_reboot(&mut self) -> &mut Job {
+        let mut command = self.workspace.command(repository().join("tests/programs/elsewhere.sh"));
+        command.arg("0").arg(self.workspace.build.join("bin/regrow")).args(["resume", "job"]);
+        self.resume_by(command)
+    }
+
     /// Like `start_node`. The new machine has another boot id, and its monotonic clocks are `ahead` by
     /// so many seconds. A rank therefore takes this computer's disk for another's.
     pub fn start_node_elsewhere(&mut self, name: &str, ahead: i64) -> &mut Job {

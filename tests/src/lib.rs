@@ -23,7 +23,6 @@ mod job;
 mod namespaces;
 mod orders;
 mod outcome;
-mod power;
 mod process;
 mod program;
 mod status;

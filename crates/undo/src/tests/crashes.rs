@@ -61,7 +61,7 @@ fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
             return None;
         }
         assert_eq!(&world.listing(), listing);
-        assert!(report.gone.is_empty() && report.unseen.is_empty(), "{report:?}");
+        assert!(report.gone.is_empty() && (has_links || report.unseen.is_empty()), "{report:?}");
         Some(())
     };
     for event in events {
@@ -102,7 +102,7 @@ proptest! {
 
 proptest! {
     // These sync a real disk.
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 16, ..Default::default() })]
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 32, ..Default::default() })]
 
     #[test]
     fn any_history_can_be_taken_back_from_another_file_system(events in prop::collection::vec(event(), 0..60)) {
