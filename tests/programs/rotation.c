@@ -57,7 +57,7 @@ static void change_through_a_mapping(void) {
 
 static void change_through_children(void) {
     RUN("mv moved moved.old && cp copied moved && echo again >>moved.old && sed -i s/a/aa/ edited && "
-        "gzip -n packed && rm -r tree && mkdir tree");
+        "mv packed packing && gzip -n packing && rm -r tree && mkdir tree");
     FILE *to = popen("cat >>piped", "w");
     REQUIRE(fputs("again\n", to) >= 0 && pclose(to) == 0, "nothing went to a child");
     if (rank == 0) RUN("python3 -c 'import subprocess; subprocess.run([\"truncate\", \"-s-1\", \"copied\"], check=True)'");

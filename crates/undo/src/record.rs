@@ -96,6 +96,11 @@ pub enum Record {
     },
     /// Every block of the file has been kept, because a hard link to it could not be.
     Copied(FileId),
+    /// The file was about to be given this name. A hard link would find it too, but programs can see those.
+    Moved {
+        file: FileId,
+        to: Vec<u8>,
+    },
     /// Something has been done that cannot be taken back. The text continues "after the archive".
     Unseen(String),
 }
@@ -107,6 +112,9 @@ pub enum Subject<'a> {
     File(FileId),
     Block(FileId, u64),
     Copied(FileId),
+    Moved(FileId, &'a [u8]),
+    /// The hard link that keeps a deleted file.
+    Link(FileId),
     Unseen(&'a str),
 }
 
@@ -126,6 +134,7 @@ impl Record {
             Record::File(original) => Subject::File(original.id),
             &Record::Block { file, index } => Subject::Block(file, index),
             &Record::Copied(file) => Subject::Copied(file),
+            Record::Moved { file, to } => Subject::Moved(*file, to),
             Record::Unseen(what) => Subject::Unseen(what),
         }
     }

@@ -3,7 +3,7 @@
 //! A record is written under a name of its own, synced, and then linked to its key. So it is whole or absent, and
 //! of two that race the first stands. A link is atomic on NFS, which an append is not.
 
-use crate::record::{FileId, Key, Record};
+use crate::record::{FileId, Key, Record, Subject};
 use crate::{Error, step};
 use rustix::fs::{self, Dir, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -15,6 +15,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
+const KEPT: &[u8] = b".kept";
+const DROPPED: &[u8] = b".dropped";
 const TALLY: &[u8] = b".tally";
 
 #[derive(Clone)]
@@ -76,7 +78,33 @@ impl Shelf {
 
     /// Where a hard link keeps a file that has lost its name.
     pub fn link_to(&self, file: FileId) -> Vec<u8> {
-        [&self.path[..], format!("/kept-{:x}-{}", file.volume, file.inode).as_bytes()].concat()
+        self.beside(Subject::Link(file).key(), KEPT)
+    }
+
+    fn beside(&self, key: Key, suffix: &[u8]) -> Vec<u8> {
+        [&self.path_of(key)[..], suffix].concat()
+    }
+
+    /// Whether the link with this key is there, or was dropped on purpose.
+    pub fn has_had_link(&self, key: Key) -> bool {
+        [KEPT, DROPPED].into_iter().any(|suffix| fs::stat(self.beside(key, suffix)).is_ok())
+    }
+
+    pub fn drop_links(&self, files: &[FileId]) -> Result<()> {
+        let linked: Vec<_> = files.iter().filter(|&&file| fs::stat(self.link_to(file)).is_ok()).collect();
+        for &&file in &linked {
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC;
+            fs::open(self.beside(Subject::Link(file).key(), DROPPED), flags, Mode::RUSR | Mode::WUSR)?;
+        }
+        if !linked.is_empty() {
+            self.sync(&[])?;
+        }
+        for &file in linked {
+            step()?;
+            // Another rank may have been first.
+            let _ = fs::unlink(self.link_to(file));
+        }
+        Ok(())
     }
 
     fn tally(&self) -> Vec<u8> {
@@ -120,7 +148,7 @@ impl Shelf {
     pub fn put(&self, record: &Record, bytes: &[u8]) -> Result<bool> {
         let mut random = [0; 16];
         getrandom(&mut random, GetRandomFlags::empty())?;
-        let draft = [&self.path_of(Key::from_ne_bytes(random))[..], b".draft"].concat();
+        let draft = self.beside(Key::from_ne_bytes(random), b".draft");
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = fs::open(&draft[..], flags, Mode::RUSR | Mode::WUSR)?;
         step()?;

@@ -15,7 +15,7 @@ impl Keeper {
     pub fn before_writing(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<()> {
         match glance(At(file, b"")).as_ref().map(kind_of) {
             Ok(FileType::RegularFile) => self.durably(|keeper| keeper.keep_range(file, range).map(drop)),
-            Ok(FileType::Directory) => self.durably(|keeper| keeper.keep_name(&path_of(file)).map(drop)),
+            Ok(FileType::Directory) => self.durably(|keeper| keeper.keep_name(&path_of(file))),
             _ => Ok(()),
         }
     }
@@ -33,11 +33,9 @@ impl Keeper {
                 return Ok(());
             }
             keeper.sync()?;
-            for cut in cuts(&keeper.directory)? {
-                step()?;
-                let _ = fs::unlink(Shelf::new(&keeper.directory, cut).link_to(id));
-            }
-            Ok(())
+            cuts(&keeper.directory)?
+                .into_iter()
+                .try_for_each(|cut| Shelf::new(&keeper.directory, cut).drop_links(&[id]))
         })
     }
 
@@ -51,9 +49,23 @@ impl Keeper {
         self.owes_sync = true;
         let source = format!("/proc/self/fd/{}", file.as_raw_fd());
         match fs::linkat(CWD, source, CWD, self.shelf.link_to(id), AtFlags::SYMLINK_FOLLOW) {
-            Ok(()) | Err(Errno::EXIST) => Ok(()),
+            Ok(()) => {
+                self.untallied.push(Subject::Link(id).key());
+                Ok(())
+            }
+            Err(Errno::EXIST) => Ok(()),
             // It is on another file system, or another user's.
             Err(_) => self.copy(file).map(drop),
+        }
+    }
+
+    /// Notes where a file is about to go.
+    pub(super) fn keep_track(&mut self, file: BorrowedFd, to: &[u8]) -> Result<()> {
+        match self.keep_range(file, 0..0)? {
+            Some(id) if !self.has(Subject::Moved(id, to)) => {
+                self.put(&Record::Moved { file: id, to: to.to_vec() }, &[]).map(drop)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -7,13 +7,20 @@ use super::Keeper;
 use super::looking::{At, examine, glance, kind_of, parent};
 use crate::record::{Record, Subject, Was, ancestors};
 use crate::shelf::list;
-use rustix::fs::{self, Access, CWD, FileType, Mode, OFlags};
+use rustix::fs::{self, Access, CWD, FileType, Mode, OFlags, Statx};
 use rustix::io::{Errno, Result};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 
 /// A name that the job tries for in vain may be somebody else's by the time of a roll-back.
 fn may_change(path: &[u8]) -> bool {
     !matches!(fs::access(parent(path), Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
+}
+
+/// What `path` itself is, with a descriptor that gives no access.
+fn look(path: &[u8]) -> Result<(FileType, Statx, OwnedFd)> {
+    let file = fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+    let status = examine(At(file.as_fd(), b""))?;
+    Ok((kind_of(&status), status, file))
 }
 
 impl Keeper {
@@ -29,14 +36,14 @@ impl Keeper {
 
     fn before_making_at(&mut self, path: Option<Vec<u8>>) -> Result<()> {
         match path.filter(|path| examine(At(CWD, path)).is_err() && may_change(path)) {
-            Some(path) => self.durably(|keeper| keeper.keep_name(&path).map(drop)),
+            Some(path) => self.durably(|keeper| keeper.keep_name(&path)),
             None => Ok(()),
         }
     }
 
     pub fn before_removing(&mut self, at: At) -> Result<()> {
         match at.resolve().filter(|path| examine(At(CWD, path)).is_ok() && may_change(path)) {
-            Some(path) => self.durably(|keeper| keeper.keep_name(&path).map(drop)),
+            Some(path) => self.durably(|keeper| keeper.keep_loss(&path)),
             None => Ok(()),
         }
     }
@@ -48,23 +55,31 @@ impl Keeper {
         }
     }
 
+    fn keep_loss(&mut self, path: &[u8]) -> Result<()> {
+        if let Ok((FileType::RegularFile, _, file)) = look(path) {
+            self.keep_whole(file.as_fd())?;
+        }
+        self.keep_name(path)
+    }
+
     fn keep_move(&mut self, from: Vec<u8>, to: Vec<u8>) -> Result<()> {
         let mut moves = vec![(from, to)];
         while let Some((from, to)) = moves.pop() {
-            let were_directories = [self.keep_name(&from)?, self.keep_name(&to)?];
-            if were_directories.contains(&true)
-                && examine(At(CWD, &from)).is_ok_and(|it| kind_of(&it).is_dir())
-            {
-                let under =
-                    |name: Vec<u8>| ([&from, &b"/"[..], &name].concat(), [&to, &b"/"[..], &name].concat());
-                match list(&from) {
+            self.keep_loss(&to)?;
+            let under =
+                |name: Vec<u8>| ([&from, &b"/"[..], &name].concat(), [&to, &b"/"[..], &name].concat());
+            match look(&from) {
+                Ok((FileType::RegularFile, _, file)) => self.keep_track(file.as_fd(), &to)?,
+                Ok((FileType::Directory, ..)) => match list(&from) {
                     Ok(names) => moves.extend(names.into_iter().map(under)),
                     Err(_) => {
                         let from = String::from_utf8_lossy(&from);
                         self.note_unseen(format!("the job moved {from}, which it could not list"))?;
                     }
-                }
+                },
+                _ => {}
             }
+            self.keep_name(&from)?;
         }
         Ok(())
     }
@@ -88,45 +103,37 @@ impl Keeper {
         Ok(self.names.get(path).cloned())
     }
 
-    /// Says whether `path` was a directory at the cut.
-    ///
-    /// If the name has a record then what it held has been kept, since that comes first. Whatever it holds now is
-    /// new, or was kept when it left its own place.
-    pub(super) fn keep_name(&mut self, path: &[u8]) -> Result<bool> {
-        if let Some(was) = self.was_at(path)? {
-            return Ok(was.is_directory());
+    pub(super) fn keep_name(&mut self, path: &[u8]) -> Result<()> {
+        if self.was_at(path)?.is_some() {
+            return Ok(());
         }
         // What is moved with a directory has no directory to go to yet.
         let directory = ancestors(path).filter_map(|it| Some((glance(At(CWD, it)).ok()?, it))).last();
         let (status, directory) =
             directory.map_or_else(|| glance(At(CWD, parent(path))).map(|it| (it, path)), Ok)?;
         if self.volume(&status, || directory.to_vec())?.is_none() {
-            return Ok(false);
+            return Ok(());
         }
-        let Some(was) = self.look_and_keep(path)? else { return Ok(false) };
+        let Some(was) = self.look_and_keep(path)? else { return Ok(()) };
         let Record::Name { was, .. } = self.put(&Record::Name { path: path.to_vec(), was }, &[])? else {
             return Err(Errno::BADMSG);
         };
-        let is_directory = was.is_directory();
         self.names.insert(path.to_vec(), was);
-        Ok(is_directory)
+        Ok(())
     }
 
     /// `None` if the program will not be able to change it either.
     fn look_and_keep(&mut self, path: &[u8]) -> Result<Option<Was>> {
-        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let found =
-            fs::open(path, flags, Mode::empty()).and_then(|it| Ok((examine(At(it.as_fd(), b""))?, it)));
-        let (status, file) = match found {
+        let (kind, status, file) = match look(path) {
             Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => return Ok(Some(Was::Nothing)),
             Err(Errno::ACCESS | Errno::NAMETOOLONG | Errno::LOOP) => return Ok(None),
             found => found?,
         };
         let mode = u32::from(status.stx_mode);
-        Ok(match kind_of(&status) {
+        Ok(match kind {
             FileType::RegularFile => {
-                self.keep_whole(file.as_fd())?;
-                // A name that outlasted this would mean a file that is lost.
+                self.keep_range(file.as_fd(), 0..0)?;
+                // The name's record makes no sense without the file's.
                 self.sync()?;
                 self.volume(&status, || path.to_vec())?.map(|volume| Was::File(volume.identify(&status)))
             }

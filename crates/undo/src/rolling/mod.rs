@@ -1,13 +1,15 @@
 //! Takes a job's changes back.
 //!
-//! The records are read and the files looked at before anything is touched (`past`). Then each name is made to hold
-//! what it held (`names`), and each file what it held (`contents`). Whatever is in the way is set aside (`aside`).
+//! The records are read and the files looked at before anything is touched (`past`). Renamed files are found
+//! (`holding`). Then each name is made to hold what it held (`names`), and each file what it held (`contents`).
+//! Whatever is in the way is set aside (`aside`).
 //! Each step looks at what is there and uses up no record, so a roll-back that is cut short is simply made again.
 //!
 //! The records of the cut itself stay. They are still true of it, and the resumed job adds to them.
 
 mod aside;
 mod contents;
+mod holding;
 mod names;
 mod past;
 mod report;
@@ -53,10 +55,13 @@ impl Undo {
     /// Afterwards no later cut can be gone back to.
     pub fn roll_back(&self, cut: u64) -> Result<Report, Error> {
         let mut report = Report::default();
-        if let Some(past) = self.past_at(cut)? {
+        if let Some(mut past) = self.past_at(cut)? {
             self.set_bound(NEWEST, cut)?;
+            if past.hold_moved_files()? {
+                past = past::Past::read(self, cut)?;
+            }
             report = Rolling::run(self, &past)?;
-            past.forget_later()?;
+            past.let_go()?;
         }
         let newest = self.directory.join(NEWEST);
         match step().map_err(Into::into).and_then(|()| std::fs::remove_file(&newest)) {
@@ -78,11 +83,12 @@ impl Rolling<'_> {
             report: Report { unseen: past.unseen.clone(), ..Report::default() },
             unsynced: BTreeSet::new(),
         };
+        rolling.remove_later_names()?;
         rolling.restore_names()?;
         rolling.restore_contents()?;
         rolling.restore_modes_of_directories()?;
         rolling.report.set_aside_in = rolling.aside.finish()?;
-        for directory in &rolling.unsynced {
+        for directory in rolling.unsynced.iter().filter(|it| it.is_dir()) {
             crate::sync(directory).map_err(Error::io("sync", directory))?;
         }
         Ok(rolling.report)

@@ -1,7 +1,7 @@
 //! Makes each path name what it named at the cut.
 
 use super::Rolling;
-use super::past::{File, Name};
+use super::past::Name;
 use crate::record::{FileId, Names, Was};
 use crate::shelf::as_path;
 use crate::{Error, step};
@@ -14,10 +14,27 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::Path;
 
 impl<'a> Rolling<'a> {
+    /// These would otherwise be set aside, and stay there as second names of files that the job goes on using.
+    pub(super) fn remove_later_names(&mut self) -> Result<(), Error> {
+        for file in self.past.files.values().filter(|it| it.is_old && !it.is_copied && it.is_kept()) {
+            for place in &file.places {
+                let was_its =
+                    self.past.names.get(place).is_some_and(|it| it.was == Was::File(file.original.id));
+                let path = as_path(place);
+                // Through a new symbolic link it might be a name that the file has always had.
+                if !was_its && file.at(place).is_some() && path.canonicalize().is_ok_and(|it| it == path) {
+                    step().map_err(Error::io("remove", path))?;
+                    // In a protected directory it is merely set aside with that.
+                    let _ = fs::remove_file(path);
+                    self.unsynced.extend(path.parent().map(Into::into));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// In the order of their paths, so a directory is there before anything is put in it.
     pub(super) fn restore_names(&mut self) -> Result<(), Error> {
-        let kept = self.past.files.values().filter(|file| file.is_old && !file.links.is_empty());
-        let kept: BTreeMap<u64, &File> = kept.map(|file| (file.original.id.inode, file)).collect();
         let mut remade = BTreeMap::new();
         for (bytes, name) in &self.past.names {
             let path = as_path(bytes);
@@ -41,18 +58,13 @@ impl<'a> Rolling<'a> {
             };
             step().map_err(Error::io("put back", path))?;
             self.unsynced.insert(directory.into());
-            match found {
-                // This is only a later name of a file that gets its own back.
-                Some(found) if kept.get(&found.ino()).is_some_and(|file| file.at(bytes).is_some()) => {
-                    fs::remove_file(path).map_err(Error::io("remove", path))?;
-                }
-                Some(_) => {
-                    self.aside.take(path)?;
-                    self.report.set_aside.insert(path.into());
-                }
-                None => {}
+            if found.is_some() {
+                self.aside.take(path)?;
+                self.report.set_aside.insert(path.into());
             }
-            if name.was != Was::Nothing {
+            if matches!(name.was, Was::File(id) if !self.past.files[&id].is_kept()) {
+                self.report.gone.insert(path.into());
+            } else if name.was != Was::Nothing {
                 self.make(path, &name.was, &mut remade).map_err(Error::io("put back", path))?;
                 self.report.put_back.insert(path.into());
             }

@@ -5,7 +5,7 @@
 use crate::keeping::{At, birth_of, examine};
 use crate::record::{BLOCK, FileId, Key, Names, Original, Record, Subject, Was, ancestors};
 use crate::shelf::{Shelf, as_path};
-use crate::{Error, Undo, step};
+use crate::{Error, Undo};
 use rustix::fs::{CWD, FileType, Statx};
 use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,11 +25,13 @@ pub struct File {
     pub blocks: BTreeMap<u64, usize>,
     /// The hard links that keep it. Those of earlier cuts are among them.
     pub links: Vec<Vec<u8>>,
+    /// The names that it has had, or was about to be given, besides the first.
+    pub places: Vec<Vec<u8>>,
 }
 
 pub struct Past {
     /// That of the cut itself is first, even if it has yet to be made.
-    shelves: Vec<Shelf>,
+    pub shelves: Vec<Shelf>,
     pub names: BTreeMap<Vec<u8>, Name>,
     pub files: BTreeMap<FileId, File>,
     pub unseen: BTreeSet<String>,
@@ -43,6 +45,15 @@ impl File {
                 && status.stx_ino == self.original.id.inode
                 && birth_of(status).zip(self.original.birth).is_none_or(|(now, then)| now == then)
         })
+    }
+
+    /// A name that it has now, if the job gave it that.
+    pub fn find(&self) -> Option<&[u8]> {
+        [&self.original.path]
+            .into_iter()
+            .chain(&self.places)
+            .map(Vec::as_slice)
+            .find(|it| self.at(it).is_some())
     }
 
     /// Whether it can be given a name again.
@@ -70,6 +81,13 @@ impl Past {
         for shelf in 0..past.shelves.len() {
             past.add(shelf)?;
         }
+        for (path, name) in &past.names {
+            if let Was::File(id) = name.was
+                && let Some(file) = past.files.get_mut(&id)
+            {
+                file.places.extend(Some(path.clone()).filter(|path| *path != file.original.path));
+            }
+        }
         for (&id, file) in &mut past.files {
             let links = cuts.iter().map(|&cut| undo.shelf(cut).link_to(id));
             file.links = links.filter(|link| file.at(link).is_some()).collect();
@@ -83,6 +101,7 @@ impl Past {
         for key in shelf.keys()? {
             match shelf.get(key) {
                 Ok(Some((record, _))) => records.push(record),
+                Ok(None) if shelf.has_had_link(key) => {}
                 Ok(None) | Err(Errno::BADMSG) => damaged = Some(key),
                 Err(errno) => return Err(Error::io("read", as_path(&shelf.path_of(key)))(errno)),
             }
@@ -117,6 +136,7 @@ impl Past {
                         is_copied: false,
                         blocks,
                         links,
+                        places: Vec::new(),
                     });
                 }
                 // The power may have failed before the file's own record lasted. Then it was not changed either.
@@ -126,21 +146,26 @@ impl Past {
                 Record::Copied(file) => {
                     self.files.get_mut(&file).into_iter().for_each(|it| it.is_copied = true)
                 }
+                Record::Moved { file, to } => self.files.get_mut(&file).map_or((), |it| it.places.push(to)),
                 Record::Unseen(what) => drop(self.unseen.insert(what)),
             }
         }
         damaged.map_or(Ok(()), |key| Err(self.damage(index, key)))
     }
 
-    fn is_in_new_directory(&self, path: &[u8]) -> bool {
+    pub fn is_in_new_directory(&self, path: &[u8]) -> bool {
         ancestors(path).any(|it| self.names.get(it).is_some_and(|name| name.was_vacated))
     }
 
     /// Names the file that a record was about, if the others show that.
     fn damage(&self, shelf: usize, key: Key) -> Error {
         let is_about = |original: &&Original| {
-            let whole =
-                [Subject::Name(&original.path), Subject::File(original.id), Subject::Copied(original.id)];
+            let whole = [
+                Subject::Name(&original.path),
+                Subject::File(original.id),
+                Subject::Copied(original.id),
+                Subject::Link(original.id),
+            ];
             let blocks = (0..original.blocks()).map(|index| Subject::Block(original.id, index));
             whole.into_iter().chain(blocks).any(|subject| subject.key() == key)
         };
@@ -154,9 +179,10 @@ impl Past {
     /// Refuses if any file would come out wrong.
     pub fn check_files(&self) -> Result<(), Error> {
         for (path, name) in &self.names {
-            let Was::File(id) = name.was else { continue };
-            if !self.files.get(&id).is_some_and(|file| file.is_kept() || file.at(path).is_some()) {
-                let record = as_path(&self.shelves[0].link_to(id)).into();
+            if let Was::File(id) = name.was
+                && !self.files.contains_key(&id)
+            {
+                let record = as_path(&self.shelves[0].path_of(Subject::File(id).key())).into();
                 return Err(Error::Damaged { record, file: Some(as_path(path).into()) });
             }
         }
@@ -172,7 +198,12 @@ impl Past {
                 return Err(self.damage(0, Subject::Block(id, block).key()));
             }
             let is_named = self.names.contains_key(path);
-            match file.at(path).or_else(|| file.at(file.links.first().filter(|_| is_named)?)) {
+            let found = if is_named {
+                file.find().or(file.links.first().map(Vec::as_slice)).and_then(|it| file.at(it))
+            } else {
+                file.at(path)
+            };
+            match found {
                 Some(status) if !file.can_grow_from(status.stx_size) => {
                     return Err(Error::Tampered(as_path(path).into(), "cut short"));
                 }
@@ -193,39 +224,5 @@ impl Past {
         };
         bytes.resize(file.original.len_of_block(index), 0);
         Ok(bytes)
-    }
-
-    /// Drops the records of later cuts, once the files are back.
-    ///
-    /// A file that came back as a copy has another inode. Earlier records know it by its old one, and make sense only
-    /// together with those that say how it was lost. So these move to the cut's own shelf, where they are just as true.
-    pub fn forget_later(&self) -> Result<(), Error> {
-        self.inherit().map_err(Error::io("write in", as_path(self.shelves[0].path())))?;
-        self.shelves[1..].iter().rev().try_for_each(Shelf::remove)
-    }
-
-    fn inherit(&self) -> rustix::io::Result<()> {
-        let shelf = &self.shelves[0];
-        shelf.create()?;
-        for (&id, file) in self.files.iter().filter(|(_, file)| file.is_old && file.is_copied) {
-            shelf.put(&Record::File(file.original.clone()), &[])?;
-            for (&index, &holder) in file.blocks.iter().filter(|&(_, &holder)| holder != 0) {
-                let key = Subject::Block(id, index).key();
-                step()?;
-                match rustix::fs::link(self.shelves[holder].path_of(key), shelf.path_of(key)) {
-                    Ok(()) | Err(Errno::EXIST) => {}
-                    failed => return failed,
-                }
-            }
-            shelf.sync(&[])?;
-            shelf.put(&Record::Copied(id), &[])?;
-        }
-        shelf.sync(&[])?;
-        for (path, name) in &self.names {
-            if matches!(name.was, Was::File(id) if self.files[&id].is_copied) {
-                shelf.put(&Record::Name { path: path.clone(), was: name.was.clone() }, &[])?;
-            }
-        }
-        shelf.sync(&[])
     }
 }

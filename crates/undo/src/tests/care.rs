@@ -26,6 +26,25 @@ fn a_file_comes_back_with_its_inode_and_its_time() {
 }
 
 #[test]
+fn no_file_has_a_link_more_than_the_program_gave_it() {
+    let (mut world, _) = model(false);
+    let links = |world: &World, name| fs::metadata(world.path(name)).unwrap().nlink();
+    world.run(&[Move("a", "c"), Remove("b"), Move("d", "e")]);
+    assert_eq!(["c", "e/e/a"].map(|name| links(&world, name)), [1; 2]);
+    world.roll_back(1).unwrap();
+    assert_eq!(["a", "b", "d/e/a"].map(|name| links(&world, name)), [1; 3]);
+}
+
+#[test]
+fn a_rotated_file_that_was_moved_away_is_named() {
+    let (mut world, _) = model(false);
+    world.run(&[Move("a", "c"), Write("a", 0, 10)]);
+    fs::rename(world.path("c"), world.path("saved")).unwrap();
+    assert_eq!(world.roll_back(1).unwrap().gone, [world.path("a")].into());
+    assert!(!world.path("a").exists() && world.path("saved").exists());
+}
+
+#[test]
 fn a_file_that_comes_back_as_a_copy_is_marked() {
     let (mut world, _) = model(false);
     world.run(&[UseAsScratch("a")]);

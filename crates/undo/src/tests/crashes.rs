@@ -161,16 +161,16 @@ fn ranks_may_race_for_the_same_bytes_and_names() {
         std::thread::scope(|scope| {
             for rank in 0..4 {
                 let (mut keeper, start) = (world.keeper(), &start);
-                let [a, b, c] = ["a", "b", "c"].map(|name| world.path(name));
+                let [a, b, own] = ["a", "b", &format!("own{rank}")].map(|name| world.path(name));
                 let file = OpenOptions::new().write(true).open(&b).unwrap();
                 scope.spawn(move || {
                     start.wait();
                     keeper.before_writing(file.as_fd(), 0..10).unwrap();
                     file.write_all_at(&[rank; 10], 0).unwrap();
-                    for (from, to) in [(&a, &c), (&b, &a), (&c, &b)] {
-                        keeper.before_moving(at(from), at(to)).unwrap();
-                        let _ = fs::rename(from, to);
-                    }
+                    keeper.before_moving(at(&b), at(&own)).unwrap();
+                    let _ = fs::rename(&b, &own);
+                    keeper.before_removing(at(&a)).unwrap();
+                    let _ = fs::remove_file(&a);
                     keeper.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
                     file.set_len(rank.into()).unwrap();
                 });
