@@ -38,6 +38,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
 | [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
 | [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
+| [Slurm and ssh](slurm.md) | one job step, with each of its ways of ending early turned off; deputies for a dead batch host |
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |

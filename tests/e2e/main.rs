@@ -1,6 +1,7 @@
 //! Whole jobs, with real processes, sockets and files. They are one executable so that they can share out the cores.
 
 mod archives;
+mod batch;
 mod children;
 mod clocks;
 mod coast;
@@ -21,6 +22,7 @@ mod promises;
 mod recovery;
 mod scripts;
 mod sender_log;
+mod ssh;
 mod toolchains;
 mod undoing;
 mod watching;

@@ -219,6 +219,10 @@ impl Job {
         }
     }
 
+    pub(crate) fn give_cores_back(&mut self) {
+        self._cores = Reservation::wait_for(0);
+    }
+
     pub(crate) fn has_ended(&mut self) -> bool {
         self.console.as_mut().is_some_and(|console| console.try_wait().unwrap().is_some())
     }

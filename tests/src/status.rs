@@ -9,6 +9,7 @@ pub struct Status {
     pub k: u32,
     pub archive: Option<Archive>,
     pub archiving: Option<u64>,
+    pub resumes: u32,
     pub machines: Vec<Machine>,
     pub ranks: Vec<Rank>,
 }

@@ -75,7 +75,7 @@ impl User {
         succeed(self.take_over(&mut mpiexec, directory))
     }
 
-    fn take_over<'a>(&self, command: &'a mut Command, directory: &Path) -> &'a mut Command {
+    pub(crate) fn take_over<'a>(&self, command: &'a mut Command, directory: &Path) -> &'a mut Command {
         hand_over(directory);
         if is_root() {
             command.uid(NOBODY).gid(NOBODY);

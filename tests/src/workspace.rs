@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 /// Whatever a test starts inherits this variable, and can be found by it after it has detached.
-const MARK: &str = "REGROW_TEST";
+pub const MARK: &str = "REGROW_TEST";
 
 pub struct Workspace {
     pub directory: PathBuf,

@@ -73,8 +73,8 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
 
 fn check(path: &Path) -> Result<i32> {
     let job = match JobDir::open(path) {
-        Err(error @ regrow_job::Error::NotAJob(_)) => {
-            say(error);
+        Err(regrow_job::Error::NotAJob(path)) => {
+            say(format_args!("there is no job in {} yet, so there is nothing to resume", path.display()));
             return Ok(NO_ARCHIVE);
         }
         job => job?,

@@ -1,0 +1,48 @@
+#!/bin/bash
+# Submit this again to go on from the newest archive. Its arguments are passed to the model.
+#SBATCH --job-name=tide
+#SBATCH --nodes=8 --ntasks-per-node=2 --exclusive
+#SBATCH --time=24:00:00
+#SBATCH --no-kill               # a node that fails does not end the job
+#SBATCH --signal=B:USR1@900     # tell this script 15 minutes before the time limit
+#SBATCH --requeue --open-mode=append
+
+job=$SLURM_JOB_NAME                           # the job directory, which every node must reach
+store=$(mktemp -u -t regrow-store-XXXXXXXX)   # on each node's own disk
+options=(--spares 2 --store "$store" --archive-every "${ARCHIVE_EVERY:-1h}")
+
+# After a requeue, nodes that another allocation had lent take some minutes to give up.
+while regrow resume --check "$job"; state=$?; ((state == 2 && SLURM_RESTART_COUNT && SECONDS < 900)); do
+    sleep 15
+done
+case $state in
+0)  regrow resume "$job" "${options[@]}" & ;;
+1)  # There is no archive: this is the first attempt, or the last one did not get that far.
+    [ -e "$job" ] && mv "$job" "$job.$(date +%s)"
+    regrow run --job "$job" "${options[@]}" -- ./coast --tides 60 --history "$job-history" "$@" & ;;
+3)  exit 0 ;;   # it has finished
+*)  exit 2 ;;   # it is still running, or its archives are damaged
+esac
+launcher=$!
+
+# Regrow is in the background so that the shell can act on the signal at once.
+stop_and_requeue() {
+    regrow stop "$job"
+    (($? == 75)) && requeue=yes
+    wait $launcher
+    code=$?
+    [ "$requeue" ] && scontrol requeue "$SLURM_JOB_ID"
+    exit $code
+}
+requeue=
+trap stop_and_requeue USR1
+
+wait $launcher
+code=$?
+if ((code == 137)); then   # only the launcher was killed, and the job goes on
+    regrow attach "$job" &
+    launcher=$!
+    wait $launcher
+    code=$?
+fi
+exit $code

@@ -1,0 +1,65 @@
+# Starting daemons under Slurm
+
+A job must outlive any node, and Slurm is built to end a job when a node fails. We ran Debian's Slurm 22.05.8 with
+`scripts/private-slurm`, broke it, and built on what it did. All of this is from one shared computer, with `SlurmdTimeout=10` and no
+cgroups. `tests/e2e/batch/` repeats most of it.
+
+## What Slurm did
+
+The first experiments ran a shell loop under srun, on three nodes.
+
+| Case | What Slurm did |
+|---|---|
+| A node is killed; `--no-kill` on sbatch and srun | Took it out of the job 26 s later. The other tasks ran on |
+| ... on srun only | Sent SIGTERM to everything, and requeued the job |
+| ... on sbatch only | Killed the step, and the script went on to its end |
+| A node resets its connection to srun; `--no-kill` on both | **srun killed the whole step at once:** "aborting, io error with slurmstepd" |
+| A node is dead, but not yet noticed, when the step starts | After 10 s, **srun killed the whole step** |
+| The batch host is killed, and stays down | **Left the job RUNNING,** with its step and without its script. It still was 2 minutes later, when we cancelled it |
+| The batch host is killed, and is back at once | Requeued the job: "missing from batch node". With a job only seconds old, that took most of a minute |
+| A job that has lost a node is given a new time limit | Refused: "the DB index is being set". This Slurm kept no accounts |
+| ... is requeued | Gave it its first number of nodes again |
+| Another node is back at once | Kept it in the job, with no task on it |
+| A step ends after one of its nodes has died | Kept the job COMPLETING on its first node for 60 s |
+
+We had expected that Slurm ends a job whose batch host fails, and that `--no-kill` on both commands is enough. Both were wrong.
+
+## One step, or one for each node
+
+With an srun for each node, no failure could reach another node's daemon. But an srun here has 8 MiB resident and four threads, and forks a second process. For
+512 nodes that is 1,024 processes and up to 4 GiB on the batch host (calculated), with as many steps to create through the controller. We did not build it.
+One step does as well once each of its ways of ending early is turned off (`cli/src/slurm/allocation.rs`):
+
+- `--no-kill`, `--kill-on-bad-exit=0` and `--wait=0`, since a site may set other defaults. `SLURM_OOM_KILL_STEP=0` is for newer releases, and untested.
+- `SLURM_PTY_PORT`. The reset is what a node does that has rebooted, when anything next comes on an old connection. srun's source spares the step only if
+  this variable is set, for the sake of `srun --pty`. It is not documented. Without it, `the_job_outlives_nodes_and_its_launcher...` fails.
+- A roll call: a step of `echo` goes first, and the daemons start only where it answered. Starting the daemons twice would not do, since a daemon's
+  second life is a spare's. At one failure in six hours and 300 s to notice, 1.4% of starts would meet a dead node (calculated).
+  The roll call also brings each node's `SLURM_TOPOLOGY_ADDR`, which saves parsing a topology in each of its formats.
+- Daemons write their own logs. Through srun those would end with the batch host.
+- srun reads some dozens of `SLURM_*` variables as options, and sbatch sets several. All are removed, and the job is named by `--jobid`.
+
+What remains is that killing srun ends the step. We accept that: the archive covers it.
+
+## Deputies
+
+A job without its batch host went on computing, as it should. But it would then have held its nodes until the time limit, and at the limit nobody
+would have got the signal. One choice was to stop and requeue at once. That puts 512 nodes back in the queue for the loss of one, which is
+what Regrow is there to avoid. So four nodes run a deputy, in a step of their own. Each asks `squeue` once a minute, and the first that Slurm
+still counts takes over. Slurm's list of nodes is the election, so there is none of ours.
+
+## The time limit
+
+At the limit, on `scancel` and on preemption, Slurm sends SIGTERM to every process of the job, ranks included. No archive can be made of
+ranks that are dying, so SIGTERM keeps its meaning: end now. The stop has to come earlier, from `--signal=B:USR1`. The trap is in the batch script
+and not in `regrow run`, because the script has to tell that stop, after which it requeues, from a user's, after which it must not.
+
+## Knowing of `--no-kill`
+
+Two jobs, with it and without, had the same environment and the same `scontrol show job -d`. So Regrow looks where the option can have been written. Without
+accounting, this release does not show sbatch's command line, and there the warning admits its doubt. A needless warning costs a line, and a missing one costs the job.
+
+## ssh
+
+The launcher passed its first tests with a real sshd, which runs in a second network namespace: quoting, environment, a refused key, an absent host, the death of
+every ssh, and an interrupt with no quorum. Before those we added `BatchMode` and a limit on connecting, and turned off terminals, whatever the user's configuration says.

@@ -1,0 +1,40 @@
+//! Failures that the allocation outlives.
+
+use super::{example, finish, incarnations, machines_of_ranks};
+
+#[test]
+fn the_job_outlives_nodes_and_its_launcher_and_a_second_allocation_makes_up_for_them() {
+    let (slurm, mut job) = example(8, "");
+    slurm.shell(&job, "sbatch --no-kill --nodes=2 --wrap 'regrow join job'");
+    let status = job.wait_until("the spares", |status| status.is_up("n7") && status.is_up("n8"));
+    assert_eq!(status.machine("n8").unwrap().rack.as_deref(), Some("rack4"));
+
+    slurm.kill("n5");
+    slurm.reboot("n6");
+    job.wait_until("the repair", |status| {
+        status.is_repaired(&["n1", "n2", "n3", "n4", "n7", "n8"].map(String::from))
+    });
+    slurm.freeze("n2");
+    slurm.poke_through_srun(&job);
+    let status = job.wait_until("the recovery", |status| status.ranks[1].incarnation > 0);
+    assert!(["n7", "n8"].contains(&machines_of_ranks(&status)[1]), "{status:?}");
+    slurm.kill("n2");
+    slurm.kill_launcher(&job);
+    // Slurm notices last. It keeps the node that came back at once.
+    slurm.wait_for(&mut job, 1, "NodeList", "n[1,3-4,6]");
+
+    assert_eq!(incarnations(&finish(&slurm, job).status), [0, 1, 0, 0]);
+    assert_eq!([slurm.field(1, "JobState"), slurm.field(2, "JobState")], ["COMPLETED", "COMPLETED"]);
+}
+
+#[test]
+fn without_its_batch_host_the_job_goes_on_and_gives_its_nodes_back_at_the_end() {
+    let (slurm, mut job) = example(6, "");
+    slurm.kill_and_report(&job, "n1");
+    job.wait_for_warning("n1 has failed, and the batch script with it");
+    let outcome = finish(&slurm, job);
+    assert_eq!(incarnations(&outcome.status), [1, 0, 0, 0]);
+    assert!(outcome.read("job/logs/console.log").contains("RESULT coast"));
+    assert!(outcome.stderr.contains("the job has ended with code 0"), "{}", outcome.stderr);
+    assert_eq!([slurm.field(1, "JobState"), slurm.field(1, "Restarts")], ["CANCELLED", "0"]);
+}

@@ -1,0 +1,76 @@
+//! Finding an allocation's machines, and starting daemons on them.
+
+use super::{MODEL, finish, incarnations, machines_of_ranks};
+use regrow_tests::{Program, Slurm};
+use std::fs;
+
+#[test]
+fn ranks_follow_the_tasks_of_uneven_nodes() {
+    let slurm = Slurm::start(6);
+    let mut job = slurm.prepare(7);
+    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    // None of these is meant for the daemons' step.
+    let hostile =
+        "SLURM_KILL_BAD_EXIT=1 SLURM_WAIT=1 SLURM_EXPORT_ENV=NONE SRUN_CPUS_PER_TASK=9 SLURM_LABELIO=1";
+    let script = format!(
+        "#!/bin/sh\n#SBATCH --no-kill --nodes=6 --ntasks=9\n\
+         echo $SLURM_TASKS_PER_NODE >tasks; mpiexec -l ./coast --tides 1 --cells 96 >all-tasks\n\
+         {hostile} regrow run -n 7 --job job ./coast --cells 64 --history job-history --until stop"
+    );
+    fs::write(job.path("script"), script).unwrap();
+    slurm.submit(&mut job, "sbatch script");
+    let status = job.status();
+    assert_eq!(fs::read_to_string(job.path("tasks")).unwrap(), "2(x3),1(x3)\n");
+    assert_eq!(machines_of_ranks(&status), ["n1", "n1", "n2", "n2", "n3", "n3", "n4"]);
+    let racks: Vec<_> =
+        ["n1", "n2", "n6"].iter().map(|name| status.machine(name).unwrap().rack.clone().unwrap()).collect();
+    assert_eq!(racks, ["rack1", "rack1", "rack3"]);
+
+    job.kill_machines(&["n2"]).wait_for_recovery();
+    let outcome = finish(&slurm, job);
+    assert_eq!(incarnations(&outcome.status), [0, 0, 1, 1, 0, 0, 0]);
+    assert!(outcome.read("all-tasks").contains("RESULT coast"));
+    for line in ["9 ranks on 6 nodes, with 0 spares, in 3 racks", "7 ranks on 4 nodes, with 2 spares"] {
+        assert!(outcome.stderr.contains(line), "{}", outcome.stderr);
+    }
+    assert!(!outcome.stderr.contains("--no-kill"), "{}", outcome.stderr);
+    assert_eq!(slurm.field(1, "JobState"), "COMPLETED");
+}
+
+#[test]
+fn mistakes_are_explained() {
+    let slurm = Slurm::start(2);
+    let job = slurm.prepare(2);
+    slurm.shell(&job, "make");
+    for (line, explanation) in [
+        ("srun --ntasks=2 ./coast", "without srun: regrow run -n 2 --"),
+        ("srun --nodes=2 regrow run ./coast", "Leave out srun"),
+        ("salloc --nodes=2 regrow run ./coast", "too few machines"),
+        ("salloc --nodes=2 regrow run --spares 2 ./coast", "leaves no node"),
+        ("regrow init b ./coast; regrow join b", "not inside one"),
+        ("salloc regrow join b", "not running"),
+    ] {
+        let said = slurm.shell(&job, &format!("({line}) 2>&1; echo code $?"));
+        assert!(said.contains(explanation) && said.ends_with("code 2\n"), "{line}: {said}");
+    }
+    let run = "regrow run -k 1 ./coast --tides 1 --cells 64 2>&1";
+    assert!(slurm.shell(&job, &format!("salloc --nodes=2 {run}")).contains("was not given --no-kill"));
+    assert!(!slurm.shell(&job, &format!("salloc --nodes=2 --no-kill {run}")).contains("--no-kill"));
+}
+
+#[test]
+fn a_node_that_died_before_the_start_is_left_out() {
+    let slurm = Slurm::start(7);
+    let mut job = slurm.prepare(5);
+    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    let run = format!("regrow run --job job --spares 2 ./coast {MODEL} --history job-history");
+    slurm.submit(
+        &mut job,
+        &format!("sbatch -k -N7 --wrap 'touch begun; until [ -e go ]; do sleep 0.1; done; {run}'"),
+    );
+    job.wait_for_file("begun");
+    slurm.kill("n2");
+    assert_eq!(machines_of_ranks(&job.tell("go").status()), ["n1", "n3", "n4", "n5", "n6"]);
+    slurm.kill_and_report(&job, "n2");
+    finish(&slurm, job);
+}

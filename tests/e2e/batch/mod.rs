@@ -1,0 +1,54 @@
+//! Jobs under a real Slurm, submitted by a user without privilege. Most use the batch script of docs/slurm.md.
+//!
+//! They spend most of their time waiting for Slurm, so the name of this module has them start first.
+
+mod failures;
+mod launching;
+mod requeueing;
+
+use regrow_tests::{Job, Outcome, Program, Slurm, Status, repository};
+use std::fs;
+
+/// A small bay, so that one rank can soon check a job that ran for as long as Slurm kept it waiting.
+const MODEL: &str = "--cells 64 --until stop";
+
+/// Slurm job 1 is the example on `n1` to `n6`, with a rank each on the first four. `n1` is the batch host.
+fn example(nodes: usize, before: &str) -> (Slurm, Job) {
+    let slurm = Slurm::start(nodes);
+    let mut job = slurm.prepare(4);
+    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    slurm.submit(&mut job, &format!("{before} sbatch --nodes=6 --ntasks-per-node=1 coast.sbatch {MODEL}"));
+    job.wait_for_line("hour");
+    (slurm, job)
+}
+
+fn machines_of_ranks(status: &Status) -> Vec<&str> {
+    status.ranks.iter().map(|rank| rank.machine.as_deref().unwrap()).collect()
+}
+
+fn incarnations(status: &Status) -> Vec<u64> {
+    status.ranks.iter().map(|rank| rank.incarnation).collect()
+}
+
+/// Lets the model end, and compares its result and files with those of one undisturbed rank under MPICH.
+fn finish(slurm: &Slurm, mut job: Job) -> Outcome {
+    slurm.wait_for_end(job.tell("stop"));
+    let output = slurm.shell(&job, "regrow attach job 2>/dev/null | tail -n 1");
+    let records =
+        slurm.shell(&job, "ncdump -h job-history/gauge.nc | grep -o '[0-9]* currently' | grep -o '[0-9]*'");
+    let tides = records.trim().parse::<usize>().unwrap() / 12;
+    fs::copy(Program::coast("").path, job.path("undisturbed")).unwrap();
+    let answer = slurm.shell(&job, &format!("./undisturbed --cells 64 --tides {tides} --history reference"));
+    assert_eq!(output.lines().last(), answer.lines().last());
+    slurm.shell(&job, "diff --recursive job-history reference");
+    let outcome = job.finish_with(0);
+    assert_eq!(outcome.status.state, "finished");
+    outcome.assert_regrow_ran_unprivileged();
+    outcome
+}
+
+#[test]
+fn the_guide_gives_the_script_that_is_tested() {
+    let read = |path| fs::read_to_string(repository().join(path)).unwrap();
+    assert!(read("docs/slurm.md").contains(&read("examples/coast/coast.sbatch")));
+}

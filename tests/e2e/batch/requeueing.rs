@@ -1,0 +1,84 @@
+//! The ways in which an allocation ends before its job does, which then goes on from an archive.
+
+use super::{MODEL, example, finish, machines_of_ranks};
+use regrow_tests::{Job, Slurm, Status};
+
+const OFTEN: &str = "ARCHIVE_EVERY=2s";
+
+fn wait_for_resumption(job: &mut Job) -> Status {
+    job.wait_until("the job to resume", |status| status.resumes == 1)
+}
+
+fn finish_after_one_requeue(slurm: &Slurm, mut job: Job) {
+    slurm.wait_for_requeue(&mut job);
+    assert_eq!(wait_for_resumption(&mut job).machines.len(), 6);
+    finish(slurm, job);
+    assert_eq!([slurm.field(1, "JobState"), slurm.field(1, "Restarts")], ["COMPLETED", "1"]);
+}
+
+#[test]
+fn the_example_is_built_submitted_and_recovers_and_is_stopped_and_resumed_on_other_nodes() {
+    let slurm = Slurm::start(16);
+    let mut job = slurm.prepare(12);
+    slurm.submit(&mut job, &format!("make && sbatch coast.sbatch {MODEL}"));
+    job.wait_for_line("hour").status();
+    slurm.kill_and_report(&job, "n2");
+    job.wait_until("the recovery", |status| status.ranks[2].incarnation > 0);
+
+    assert_eq!(slurm.shell(&job, "regrow stop job; echo $?").lines().last(), Some("75"));
+    slurm.wait_for_end(&mut job);
+    assert_eq!([slurm.field(1, "ExitCode"), slurm.field(1, "Restarts")], ["75:0", "0"]);
+
+    slurm.submit(&mut job, "sbatch --exclude=n[1-8] coast.sbatch");
+    let status = wait_for_resumption(&mut job);
+    assert_eq!([machines_of_ranks(&status)[0], machines_of_ranks(&status)[11]], ["n9", "n14"]);
+    slurm.wait_for_end(job.tell("stop"));
+    // Once more changes nothing.
+    slurm.submit(&mut job, "sbatch coast.sbatch");
+    finish(&slurm, job);
+    assert_eq!([slurm.field(2, "JobState"), slurm.field(3, "JobState")], ["COMPLETED", "COMPLETED"]);
+}
+
+#[test]
+fn near_the_time_limit_the_job_stops_and_is_requeued() {
+    let (slurm, mut job) = example(6, "");
+    slurm.shell(&job, "scontrol update JobId=1 TimeLimit=15");
+    slurm.wait_for_requeue(&mut job);
+    slurm.shell(&job, "scontrol update JobId=1 TimeLimit=60");
+    finish_after_one_requeue(&slurm, job);
+}
+
+#[test]
+fn without_its_batch_host_a_deputy_does_that() {
+    // The limit is near from the start, so the script itself must not hear of it.
+    let (slurm, mut job) = example(7, "sed -i /--signal/d coast.sbatch; SBATCH_TIMELIMIT=15");
+    slurm.kill_and_report(&job, "n1");
+    job.wait_for_warning("the job has stopped, and goes back into the queue");
+    finish_after_one_requeue(&slurm, job);
+}
+
+#[test]
+fn slurm_requeues_a_job_whose_batch_host_reboots() {
+    let hurry = "sed -i 's/--spares 2/& --wait-for-machines 20s/' coast.sbatch";
+    let (slurm, mut job) = example(7, &format!("{hurry}; {OFTEN}"));
+    // This spare outlives the allocation, and the requeued script has to wait for it to give up.
+    slurm.shell(&job, "sbatch --wrap 'regrow join job'");
+    job.wait_until("the spare", |status| status.is_up("n7"));
+    job.wait_for_archive();
+    // Slurm takes the script of a younger job to be still starting, and looks again only a minute later.
+    slurm.shell(
+        &job,
+        "until ((10#$(squeue --noheader --jobs=1 --format=%M | tr -d :) >= 14)); do sleep 0.5; done",
+    );
+    slurm.reboot("n1");
+    finish_after_one_requeue(&slurm, job);
+}
+
+#[test]
+fn without_no_kill_there_is_a_warning_and_slurm_requeues_the_job_when_a_node_fails() {
+    let (slurm, mut job) = example(7, &format!("sed -i /--no-kill/d coast.sbatch; {OFTEN}"));
+    job.wait_for_warning("Slurm will end the whole job when any one node fails");
+    job.wait_for_archive();
+    slurm.kill_and_report(&job, "n3");
+    finish_after_one_requeue(&slurm, job);
+}

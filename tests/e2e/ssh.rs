@@ -1,0 +1,79 @@
+//! `--hosts`, with a real sshd. 10.0.0.1 is the launcher's own address.
+
+use regrow_tests::{Program, Sshd};
+use std::fs;
+
+const HOSTS: &str = "10.0.0.1,10.0.0.2,10.0.0.3,10.0.0.4,10.0.0.5";
+
+fn coast() -> (Program, String) {
+    let coast = Program::coast("--tides 1 --cells 96");
+    let line = format!("{} --cells 96", coast.path.display());
+    (coast, line)
+}
+
+#[test]
+fn ranks_get_the_launchers_environment_directory_and_arguments() {
+    let (coast, line) = coast();
+    let (sshd, mut job) = Sshd::start(5);
+    fs::create_dir(job.path("a b")).unwrap();
+    let script = format!("#!/bin/sh\necho \"$TIDE|${{PWD##*/}}|$1\" >&2\nexec {line} --tides 1\n");
+    fs::write(job.path("a b/model"), script).unwrap();
+    let name = r#""../it's a \$job;""#;
+    let run = format!(r#"regrow run --job {name} --store ../store --host-list {HOSTS} ./model "'x' \$y *""#);
+    sshd.run(
+        &mut job,
+        &format!("ln -s \"it's a \\$job;\" job; cd 'a b'; chmod +x model; TIDE='n \"e' exec {run}"),
+    );
+    let outcome = job.finish();
+    outcome.assert_same_as(&coast.mpich_answer(1));
+    assert_eq!(outcome.stderr.matches("n \"e|a b|'x' $y *\n").count(), 5, "{}", outcome.stderr);
+    assert_eq!(
+        fs::read_to_string(outcome.file("sshd.err")).unwrap().matches("Accepted publickey").count(),
+        4
+    );
+}
+
+#[test]
+fn the_job_outlives_a_machine_and_the_launcher() {
+    let (sshd, mut job) = Sshd::start(5);
+    let options = format!("--store store --checkpoint-every 500ms --host-list '{HOSTS},10.0.0.6 spare'");
+    sshd.run(&mut job, &format!("exec regrow run --job job {options} {} --until stop", coast().1));
+    job.wait_for_checkpoints(1).kill_machines(&["10.0.0.3"]).wait_for_recovery();
+    job.kill_launcher();
+    sshd.cut_connections(&job);
+    job.attach().kill_machines(&["10.0.0.4"]).wait_for_recovery();
+    assert!(job.stop().stdout.contains("RESULT coast"));
+}
+
+#[test]
+fn an_interrupt_leaves_no_daemon_behind_even_without_a_quorum() {
+    let (sshd, mut job) = Sshd::start(5);
+    sshd.run(
+        &mut job,
+        &format!("exec regrow run --job job --store store --host-list {HOSTS} {} --until never", coast().1),
+    );
+    job.wait_for_line("hour").kill_machines(&["10.0.0.1", "10.0.0.2", "10.0.0.3"]).terminate_launcher();
+    job.finish_with(143);
+}
+
+#[test]
+fn a_host_that_cannot_be_used_is_named_and_nothing_is_left_running() {
+    let (sshd, job) = Sshd::start(1);
+    // With three of five hosts bad, the job cannot start without them, however late ssh gives up.
+    for (name, bad, reason) in [
+        ("refused", "10.0.0.7 port=7001,10.0.0.7 port=7002,10.0.0.7 port=7003", "Permission denied"),
+        ("absent", "10.0.0.97,10.0.0.98,10.0.0.99", "No route to host"),
+    ] {
+        let line =
+            format!("regrow run --job {name} --store store --host-list '10.0.0.2,10.0.0.3,{bad}' true");
+        let stderr = sshd.refusal(&job, &line);
+        assert!(
+            stderr.contains(&format!("ssh could not run a daemon on {}", &bad[..8]))
+                && stderr.contains(reason),
+            "{stderr}"
+        );
+    }
+    let stderr =
+        sshd.refusal(&job, "regrow run --job disk --store /proc/store -k 1 --host-list 10.0.0.2 true");
+    assert!(stderr.contains("machine 10.0.0.2 cannot start: cannot use the store"), "{stderr}");
+}
