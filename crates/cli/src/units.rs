@@ -18,7 +18,7 @@ pub fn date_and_time(unix_ms: u64) -> String {
     local(unix_ms).strftime("%F %T").to_string()
 }
 
-/// "4.2 s", "12 min 3 s", "5 h 20 min" or "21 d 4 h".
+/// "40 ms", "4.2 s", "12 min 3 s", "5 h 20 min" or "21 d 4 h".
 pub fn duration(ms: u64) -> String {
     let (seconds, minutes, hours) = (ms / 1000, ms / 60_000, ms / 3_600_000);
     let both = |large, unit: &str, small, small_unit: &str| match small {
@@ -26,6 +26,7 @@ pub fn duration(ms: u64) -> String {
         _ => format!("{large} {unit} {small} {small_unit}"),
     };
     match seconds {
+        0 if (1..100).contains(&ms) => format!("{ms} ms"),
         ..60 => format!("{:.1} s", ms as f64 / 1000.0),
         60..3600 => both(minutes, "min", seconds % 60, "s"),
         3600..172_800 => both(hours, "h", minutes % 60, "min"),
@@ -61,8 +62,8 @@ mod tests {
     #[test]
     fn numbers_keep_two_or_three_figures() {
         assert_eq!(
-            [4200, 60_000, 723_000, 19_200_000, 1_828_800_000].map(duration),
-            ["4.2 s", "1 min", "12 min 3 s", "5 h 20 min", "21 d 4 h"]
+            [40, 4200, 60_000, 723_000, 19_200_000, 1_828_800_000].map(duration),
+            ["40 ms", "4.2 s", "1 min", "12 min 3 s", "5 h 20 min", "21 d 4 h"]
         );
         assert_eq!([940.0, 40_240.0, 999_900.0, 163.8e6].map(quantity), ["940", "40.2k", "1.0M", "164M"]);
         assert_eq!(

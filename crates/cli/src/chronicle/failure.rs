@@ -79,7 +79,7 @@ impl Failure {
         let crashed = (!self.crashed.is_empty()).then(|| format!("{} crashed", story::ranks(&self.crashed)));
         let silent = self.awaited.iter().filter(|name| !self.machines.contains_key(*name));
         let silent = BTreeSet::from_iter(silent.map(String::as_str));
-        let silent = (!silent.is_empty()).then(|| format!("waited for {}", story::names(silent)));
+        let silent = (!silent.is_empty()).then(|| format!("{} silent", story::names(silent)));
         Vec::from_iter([lost, crashed, silent].into_iter().flatten()).join("; ")
     }
 }

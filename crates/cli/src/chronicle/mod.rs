@@ -84,8 +84,16 @@ impl Chronicle {
         self.failures.iter().map(Failure::lost_ms).sum()
     }
 
+    /// Without the time that is counted as lost already.
     pub fn redone_ms(&self) -> u64 {
-        self.runs.iter().filter_map(|run| Some(run.ended_ms - run.undone_ms?)).sum()
+        let redone = |run: &Run| {
+            let (from, to) = (run.undone_ms?, run.ended_ms);
+            let stalls = self.failures.iter().filter(|failure| failure.lost_ms() > 0);
+            let lost =
+                stalls.map(|failure| failure.ended_ms.min(to).saturating_sub(failure.began_ms.max(from)));
+            Some((to - from).saturating_sub(lost.sum()))
+        };
+        self.runs.iter().filter_map(redone).sum()
     }
 
     pub fn survived(&self) -> impl Iterator<Item = &Failure> {
@@ -272,9 +280,20 @@ mod tests {
     fn work_is_done_again_after_a_halt_and_not_after_a_stop() {
         let mut story = Story::start(8);
         story.wait(50_000).archive().wait(100).end(75).wait(9000).resume(8);
-        story.wait(20_000).archive().wait(7000).end(70).wait(9000).resume(8).wait(1000).end(0);
+        story
+            .wait(20_000)
+            .archive()
+            .wait(6000)
+            .lose(1..2)
+            .wait(1000)
+            .end(70)
+            .wait(9000)
+            .resume(8)
+            .wait(1000)
+            .end(0);
         let chronicle = Chronicle::of(&story.events, Present::Unknown);
-        assert_eq!((chronicle.runs.len(), chronicle.ran_ms(), chronicle.redone_ms()), (3, 78_100, 7000));
+        assert_eq!((chronicle.runs.len(), chronicle.ran_ms(), chronicle.redone_ms()), (3, 78_100, 3000));
+        assert_eq!(chronicle.lost_ms(), 4000);
     }
 
     #[test]

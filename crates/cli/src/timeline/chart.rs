@@ -83,7 +83,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
             } }
             .lane.job {
                 .name { "Job" }
-                @for run in &chronicle.runs { (self::run(run, &axis)) }
+                @for run in &chronicle.runs { (self::run(run, run.began_ms < last.began_ms, &axis)) }
                 @for (number, failure) in failures().filter(|(_, failure)| failure.lost_ms() > 0) {
                     a.mark.stall href={ "#failure-" (number) } title=(tip(failure))
                         style=(axis.place(failure.began_ms, failure.ended_ms)) {
@@ -159,13 +159,14 @@ fn label(failure: &Failure, among: usize) -> Option<String> {
     }
 }
 
-fn run(run: &Run, axis: &Axis) -> Markup {
+fn run(run: &Run, has_successor: bool, axis: &Axis) -> Markup {
     let word = run.end.as_ref().map(|end| match end.code {
         _ if end.halted => "halted",
         0 => "finished",
         regrow_control::STOPPED => "stopped",
         _ => "ended",
     });
+    let word = word.or(has_successor.then_some("last heard of"));
     html! {
         .mark.running style=(axis.place(run.began_ms, run.ended_ms))
             title={ (date_and_time(run.began_ms)) " to " (date_and_time(run.ended_ms)) } {
@@ -173,7 +174,7 @@ fn run(run: &Run, axis: &Axis) -> Markup {
         }
         @if let Some(undone_ms) = run.undone_ms {
             .mark.undone style=(axis.place(undone_ms, run.ended_ms))
-                title={ "Done again: " (duration(run.ended_ms - undone_ms)) } {}
+                title={ "Done again, from the archive of " (date_and_time(undone_ms)) } {}
         }
     }
 }

@@ -86,7 +86,7 @@ impl Page<'_> {
             (total("Failures survived", survived, chronicle.toll()))
             (total("Time lost", duration(chronicle.lost_ms()), format!("{} of the time", percent(chronicle.share_lost()))))
             @if let Some(newest) = chronicle.archives.last() {
-                (total("Archives", chronicle.archives.len().to_string(), format!("the newest of {}", date_and_time(newest.unix_ms))))
+                (total("Archives", chronicle.archives.len().to_string(), format!("newest {}", date_and_time(newest.unix_ms))))
             }
             @if chronicle.redone_ms() > 0 {
                 (total("Done again", duration(chronicle.redone_ms()), "after resuming from archives".into()))
@@ -158,7 +158,8 @@ fn row(number: usize, failure: &Failure, scale_ms: u64) -> Markup {
                 Outcome::Open => span.state.recovering { "recovering" },
                 Outcome::Fatal => span.state.halted { "not recovered" },
             }
-            " " span.faint { @if let Some((_, rack)) = rack { "in " (rack) ": " } (failure.reason) }
+            @if let Some((_, rack)) = rack { span.faint { " in " (rack) } }
+            @if !failure.reason.is_empty() { span.faint { " (" (failure.reason) ")" } }
         }
         td.ranks { @if failure.ranks.is_empty() { "–" } @else { (story::ranks(&failure.ranks)) } }
         @for ms in failure.phases() { td.number { (time(ms)) } }
