@@ -27,7 +27,7 @@ pub fn heading(picture: &Picture, look: Look, width: usize) -> Vec<Line<'static>
     let rows = [
         ("Can lose", is_running.then(|| can_lose(picture))),
         ("Failures", failures(picture)),
-        ("Recovery", recovery(picture, look).filter(|_| is_running)),
+        ("Recovery", recovery(picture, look, width).filter(|_| is_running)),
         ("Messages", messages(picture)),
         ("Waiting", waiting(picture, width)),
         ("Log", log(picture, look).filter(|_| is_guarded)),
@@ -42,6 +42,10 @@ pub fn heading(picture: &Picture, look: Look, width: usize) -> Vec<Line<'static>
     let notice = textwrap::wrap(&notice, width.max(1)).into_iter().filter(|line| !line.is_empty());
     let notice = notice.map(|line| Line::styled(line.into_owned(), style));
     [title(picture, width)].into_iter().chain(notice).chain(rows.into_iter().filter_map(row)).collect()
+}
+
+fn fits(spans: &Spans, width: usize) -> bool {
+    LABEL + spans.iter().map(Span::width).sum::<usize>() <= width
 }
 
 fn title(picture: &Picture, width: usize) -> Line<'static> {
@@ -117,7 +121,7 @@ fn failures(Picture { chronicle, .. }: &Picture) -> Option<Spans> {
     Some(vec![text.into()])
 }
 
-fn recovery(picture: &Picture, look: Look) -> Option<Spans> {
+fn recovery(picture: &Picture, look: Look, width: usize) -> Option<Spans> {
     let Recovery { ref ranks, restoring, replaying, progress, repairing } = picture.recovery;
     let open = picture.chronicle.failures.last().filter(|failure| failure.outcome == Outcome::Open);
     let since = open.map_or(String::new(), |failure| format!(", {}", duration(failure.lost_ms())));
@@ -140,6 +144,9 @@ fn recovery(picture: &Picture, look: Look) -> Option<Spans> {
     spans.push(Span::styled(format!(" {:.0}%", (100.0 * progress).min(99.0)), BUSY));
     spans.push(format!("{since}: {}", Vec::from_iter(stages).join(", ")).into());
     spans.push(Span::styled(format!(" ({})", story::ranks(ranks)), FAINT));
+    if !fits(&spans, width) {
+        spans.pop();
+    }
     Some(spans)
 }
 
@@ -182,7 +189,7 @@ fn waiting(picture: &Picture, width: usize) -> Option<Spans> {
         Vec::from_iter([total.clone()].into_iter().chain(parts.flat_map(|part| [",".into(), part]).skip(1)))
     };
     let all = spans(0.0);
-    Some(if LABEL + all.iter().map(Span::width).sum::<usize>() <= width { all } else { spans(NO_WAIT) })
+    Some(if fits(&all, width) { all } else { spans(NO_WAIT) })
 }
 
 fn log(picture: &Picture, look: Look) -> Option<Spans> {

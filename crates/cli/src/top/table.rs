@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 const LONGEST_CELL: usize = 20;
+const LONGEST_RANKS: usize = 14;
 const GAP: &str = "  ";
 /// The rack, the name, the state and the ranks. Numbers follow.
 const WORDS: usize = 4;
@@ -65,6 +66,7 @@ pub fn table(picture: &Picture, order: Order, first: usize, rows: usize, width: 
         Vec::from_iter((0..headings.len()).map(|column| widest(column).unwrap_or(0).min(LONGEST_CELL)));
     // Columns would otherwise shift whenever a machine's state changes.
     widths[2] = Condition::Recovering.word().len();
+    widths[3] = widths[3].min(LONGEST_RANKS);
     widths[WORDS..].iter_mut().for_each(|width| *width = (*width).max(6));
     widths[headings.len() - 1] = "1023.9 MiB".len();
     let fits = |columns: &usize| {
