@@ -46,3 +46,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
+| [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |

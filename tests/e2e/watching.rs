@@ -82,3 +82,27 @@ fn a_port_for_metrics_that_is_taken_costs_the_job_nothing() {
     assert_no_orphans(&outcome);
     assert!(outcome.stderr.contains("with no failures"), "{}", outcome.stderr);
 }
+
+#[test]
+fn the_summary_and_the_report_span_a_stop_and_a_resume() {
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 500ms", &Program::new("idler.c", ""));
+    job.wait_for_checkpoints(1).kill_rank(2).wait_for_recovery();
+    job.stop_with_archive();
+    job.resume("--machines 6 --store store").wait_for_recovery();
+    assert!(job.regrow("top job").lines().any(|line| line.starts_with("Archive") && line.contains("number")));
+    job.tell("enough");
+
+    let outcome = job.finish_with(0);
+    assert!(
+        outcome.stderr.contains("in 2 runs, and survived 1 failure (1 rank crashed)"),
+        "{}",
+        outcome.stderr
+    );
+    assert!(
+        !outcome.stderr.contains("done again") && !outcome.stderr.contains("recovered"),
+        "{}",
+        outcome.stderr
+    );
+    let report = outcome.regrow("report job --output -");
+    assert!(["rank 2 crashed", ">stopped<", ">finished<"].iter().all(|part| report.contains(part)));
+}

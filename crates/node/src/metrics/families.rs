@@ -97,10 +97,16 @@ fn of_job(view: &View) -> Vec<MetricFamily> {
         state.with_label_values(&[each.to_string()]).set(f64::from(each == view.state));
     }
     let live = view.roster.machines.values().filter(|machine| !machine.lost).count();
+    let archived_ms = view.roster.archives.kept.last().map_or(0, |archive| archive.unix_ms);
     let first = view.roster.first_incarnation();
     let restarts = view.roster.ranks.iter().map(|rank| rank.incarnation.saturating_sub(first) as f64);
     vec![
         family(&state),
+        gauge(
+            "job_archive_timestamp_seconds",
+            "When the newest archive was cut, or 0.",
+            archived_ms as f64 / 1000.0,
+        ),
         gauge(
             "job_can_lose",
             "How many more machines may fail now, whichever they are.",

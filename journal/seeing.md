@@ -1,0 +1,80 @@
+# Seeing what a job does
+
+A job that is left alone for three weeks has to say what it is doing, and what its failures cost. Before this there were only totals
+in `regrow status`, and lines without times. All figures here are from a shared computer of 32 cores, with a load average of 17 to 58.
+
+## What "time lost" is
+
+Events gave the time from a restart until its ranks had caught up, and the log printed that. For a machine that falls silent it
+leaves out most of the stall: 1.6 s in one run whose program stood still for 4.9 s.
+
+| Option | For and against |
+|---|---|
+| From the verdict | needs nothing new, and is too short by the whole detection |
+| Add `--failure-timeout` | wrong for a crash that closes its connections, which is found in a few tenths of a second |
+| The longest gap in survivors' progress | is what the program sees. But a program that computes for a minute between messages has gaps of its own, and the machines that know die too |
+| Have the verdict carry its onset | one number in a decision that is made anyway |
+
+The last was built. The leader knows how old its inquest is, and what opened it: a broken connection at once, or a watcher after ten
+ticks of silence. `Silence::silent_ms` carries the sum into the event. It decides nothing.
+
+The yardstick prints its own longest step. With 6 ranks on 6 machines (`-s 12000 -w 200000 -m 32`), and checkpoints every 5 s:
+
+| Fault | The program's longest step, s | Time lost, s |
+|---|---|---|
+| a rank killed | 1.09, 0.60, 0.84 | 1.1, 0.6, 0.8 |
+| a machine killed | 2.12, 1.27, 0.56 | 2.2, 1.3, 0.6 |
+| a machine silent | 5.93, 4.46 | 6.0, 4.3 |
+| two silent, with wildcards | 4.71, 3.92 | 4.9, 3.9 |
+| a machine silent, 8 ranks, during an archive | 5.38 | 5.6 |
+
+Two more runs ended before their faults. The definition is an upper bound for a program whose ranks can work on without each other,
+and the documents say so.
+
+Two things were wrong at first, and showed only in real runs. A job that lost its quorum halted with no event at all, so its log was
+silent for the whole wait, and its summary did not count the failure that had ended it. The console now tells of that, and writes
+it down. And after a resume, the wait before the halt was counted both as lost and as done again.
+
+## Time spent waiting
+
+A rank here seldom waits for its loggers. Its *sends* are held, and someone else waits for a message. So no rank can know the whole cause.
+
+Sampling a flag from the daemon would have cost the rank least. But where cores are short a daemon runs mostly while its ranks
+yield, and would find them waiting too often. That was reasoned, not measured. So each rank keeps four stopwatches in shared memory,
+one word each, which can be read in the middle of a wait (`shm/src/stopwatch.rs`). A wait read the clock at its start already. It now
+reads it at its end too, and makes two stores. Only the division of waits for messages into three causes is sampled, once a tick.
+
+Microseconds for the median step, against the same build without the stopwatches and their reading, in alternating order:
+
+| Yardstick | Runs of each | With: least, quartiles, most | Without |
+|---|---|---|---|
+| 2 ranks, 8 B, no work | 67 | 7.2; 7.6, 8.8, 10.1; 17.6 | 6.8; 7.6, 8.6, 9.7; 16.8 |
+| 10 ranks on 5 machines, `-w 20000` | 21 | 91; 142, 186, 236; 523 | 92; 138, 195, 235; 532 |
+
+In the worst case, a step that is nothing but eight tiny messages, it may cost 0.2 to 0.4 us. That is well inside the spread, and
+nothing shows in the second. An earlier set of six runs each had medians of 8.8 against 8.5, and 108 against 117. One of its runs with
+stopwatches took 10.9 s, where all others took 1.3 to 3.0 s. Nothing like it came again.
+
+The stopwatch for captures first showed 0.2 ms where the rank's own count of its pauses had 34 ms: it was started in a hook that
+runs after the copy. The two now agree to 0.2%. With `--log-memory 1MiB` and messages of 60 kB, *log* is 52% of the time. With
+`--receipts after`, *receipts* is 18%. That understates, since a rank whose own sends have left goes on waiting for its peers'.
+
+## `top` repeats the survey of `status`
+
+It could have kept connections open, as the console does, and needed the console's handling of lost relays too. A new survey for each
+frame has no state to go stale, and follows a resume for nothing. With 360 daemons, two surveys and a frame took 25 ms of CPU time.
+They run on their own thread, so keys work while a survey waits up to 1.4 s for silent machines.
+
+## History on disk
+
+Daemons keep 4,096 events, and 84 machines of 16 ranks make more. Keeping more would enlarge every view that is sent. So the console that
+collects output appends events to a file, and readers merge that with the daemons' latest. A gap needs thousands of events with no
+console, and is then reported.
+
+## Metrics
+
+Each daemon serves its own, so nothing is central and a dead machine is just a target that is down. The port is open to strangers, in
+a process that the job depends on. A server crate with a thread for each connection, or an async runtime, would bring more than is
+needed and bound less. So `httparse` reads requests, `prometheus` writes the text, and one loop of about a hundred lines has a bound on everything.
+While four threads made 1,168 idle, partial and malformed calls in 8 s, 25 real scrapes all succeeded, the slowest in 0.16 s, and the
+thread used 30 ms of CPU time. `promtool check metrics` passes, and a real Prometheus found all machines by either kind of discovery.
