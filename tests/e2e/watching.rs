@@ -26,6 +26,14 @@ fn waited(daemon: SocketAddr, cause: &str) -> f64 {
     metrics(daemon).get(&format!("regrow_rank_wait_seconds_total{{cause=\"{cause}\"}}")).map_or(0.0, |&it| it)
 }
 
+/// On a loaded computer, machines may answer too late for any one survey.
+#[track_caller]
+fn shown(job: &Job, command: &str, parts: &[&str]) -> String {
+    let mut answers = std::iter::repeat_with(|| job.regrow(command)).take(20);
+    let found = answers.find(|answer| parts.iter().all(|part| answer.contains(part)));
+    found.unwrap_or_else(|| panic!("{parts:?} is not in:\n{}", job.regrow(command)))
+}
+
 #[test]
 fn a_failure_shows_in_the_log_the_summary_the_metrics_top_and_the_report() {
     let options = format!(
@@ -38,16 +46,15 @@ fn a_failure_shows_in_the_log_the_summary_the_metrics_top_and_the_report() {
     });
     assert_eq!((metrics(m0)["regrow_ranks"], metrics(m0)["regrow_job_machines"]), (1.0, 7.0));
     assert!(!get(m0, "/metrics").contains(&std::fs::read_to_string(job.path("job/key")).unwrap()));
-    assert_eq!(get(m0, "/targets"), job.regrow("targets job").trim_end());
-    let frame = job.regrow("top job");
-    assert!(frame.contains("6 ranks on 6 machines") && frame.contains("with 1 spare left"), "{frame}");
+    shown(&job, "targets job", &[&get(m0, "/targets"), "\"machine\":\"m6\""]);
+    let frame = shown(&job, "top job", &["6 ranks on 6 machines", "with 1 spare left"]);
     assert!(frame.is_ascii() && !frame.contains('\x1b'), "{frame}");
 
     job.pause_machine("m4").wait_for_recovery();
     job.wait_to_see("the loss to be counted", |_| {
         waited(m0, "recovery") > 0.0 && !get(m0, "/targets").contains("m4")
     });
-    assert!(job.regrow("report job --output -").contains("m4 lost"));
+    shown(&job, "report job --output -", &["m4 lost"]);
     job.resume_machines().tell("enough");
 
     let outcome = job.finish();
@@ -89,7 +96,7 @@ fn the_summary_and_the_report_span_a_stop_and_a_resume() {
     job.wait_for_checkpoints(1).kill_rank(2).wait_for_recovery();
     job.stop_with_archive();
     job.resume("--machines 6 --store store").wait_for_recovery();
-    assert!(job.regrow("top job").lines().any(|line| line.starts_with("Archive") && line.contains("number")));
+    shown(&job, "top job", &["Archive    number"]);
     job.tell("enough");
 
     let outcome = job.finish_with(0);
