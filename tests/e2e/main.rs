@@ -6,6 +6,7 @@ mod children;
 mod clocks;
 mod coast;
 mod commands;
+mod doctor;
 mod drain;
 mod endings;
 mod faults;

@@ -62,6 +62,19 @@ pub enum Command {
     Drain(DrainArgs),
     /// Make ranks, machines or racks fail, to rehearse a recovery
     Kill(KillArgs),
+    /// Check a program and its machines before running it. It takes the options of `run`
+    Doctor(DoctorArgs),
+    #[command(name = "__examine", hide = true)]
+    Examine { name: Option<String> },
+}
+
+#[derive(Debug, Args)]
+pub struct DoctorArgs {
+    /// How much memory one rank uses [default: only the program's static data is counted]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub rank_memory: Option<u64>,
+    #[command(flatten)]
+    pub run: RunOptions,
 }
 
 #[derive(Debug, Args)]

@@ -24,7 +24,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 /// How long a daemon gets to act on a signal.
 const GRACE: Duration = Duration::from_secs(2);
 /// Enough for the console, even while it searches for the job.
-const OWN_DESCRIPTORS: u64 = 512;
+pub const OWN_DESCRIPTORS: u64 = 512;
 
 /// Dropping it ends every daemon that is still running.
 #[derive(Default)]
@@ -234,7 +234,7 @@ impl Started {
 
 /// Each ssh takes one, so the usual limit of 1,024 is too few for 1,000 machines. It is raised no
 /// further than need be, because daemons and their ranks inherit it.
-fn allow_descriptors(needed: u64) {
+pub fn allow_descriptors(needed: u64) {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     if current.is_some_and(|current| current < needed) {
         // If this fails, whatever does not fit fails with an error of its own.

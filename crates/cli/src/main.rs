@@ -8,6 +8,7 @@ mod client;
 mod compiler;
 mod console;
 mod daemons;
+mod doctor;
 mod drain;
 mod events;
 mod hosts;
@@ -78,6 +79,8 @@ fn dispatch() -> Result<i32> {
             Command::Top { job, once, every } => top::top(&job, once, every),
             Command::Report { job, output } => timeline::report(&job, output.as_deref()),
             Command::Targets { job } => targets::targets(&job),
+            Command::Doctor(args) => doctor::doctor(&args),
+            Command::Examine { name } => doctor::examine(name),
             Command::Drain(args) => drain::drain(&args),
             Command::Kill(args) => kill::kill(&args),
             Command::Events(question) => events::events(&question),

@@ -64,7 +64,7 @@ pub fn check(path: &Path) -> Result<()> {
 }
 
 /// The MPI that `library` belongs to, if its ABI is not MPICH's.
-fn other_mpi(library: &str) -> Option<&'static str> {
+pub fn other_mpi(library: &str) -> Option<&'static str> {
     let (name, version) = library.split_once(".so")?;
     match (name, version) {
         ("libmpi" | "libmpich", "" | ".12") => None,

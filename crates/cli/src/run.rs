@@ -132,7 +132,7 @@ fn interrupted(signal: i32) -> Ending {
     Ending { end: End { code: 128 + signal, halted: false, report }, committed: false }
 }
 
-fn default_directory(program: &str, id: u64) -> PathBuf {
+pub fn default_directory(program: &str, id: u64) -> PathBuf {
     let program = Path::new(program).file_name().unwrap_or_default();
     format!("regrow-{}-{:08x}", program.display(), id as u32).into()
 }

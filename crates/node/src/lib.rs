@@ -38,6 +38,7 @@ mod warming;
 mod watchdog;
 
 pub use life::run;
+pub use platform::{Linkage, inspect};
 pub use process::restore;
 pub use script::finish;
 pub use start::{NodeOptions, StartError};

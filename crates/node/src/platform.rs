@@ -5,7 +5,8 @@
 
 use crate::process::Launcher;
 use regrow_job::{Description, Ingredients};
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -32,6 +33,39 @@ pub fn platform(ingredients: &Ingredients) -> u64 {
     digest.update(&ingredients.cpu.to_le_bytes());
     ingredients.files.iter().for_each(|(_, file)| digest.update(&file.to_le_bytes()));
     digest.digest()
+}
+
+/// How the loader would put a rank together on this machine. It is empty for a script.
+#[derive(Default)]
+pub struct Linkage {
+    pub libraries: Vec<PathBuf>,
+    /// Libraries that it cannot find.
+    pub missing: Vec<String>,
+    /// Symbols that nothing defines.
+    pub undefined: Vec<String>,
+}
+
+/// For one who is no daemon. None of the program's code is run.
+pub fn inspect(job: &Description) -> io::Result<(Ingredients, Linkage)> {
+    let launcher = Launcher::new()?;
+    let mut loader = launcher.command(job, Path::new(LOADER));
+    loader.envs(["LD_TRACE_LOADED_OBJECTS", "LD_WARN", "LD_BIND_NOW"].map(|variable| (variable, "1")));
+    let traced = loader.arg(&job.program).stdin(Stdio::null()).output()?;
+    let mut linkage = Linkage::default();
+    for line in String::from_utf8_lossy(&[traced.stdout, traced.stderr].concat()).lines() {
+        if let Some(name) = line.trim().strip_suffix(" => not found") {
+            linkage.missing.push(name.to_owned());
+        } else if let Some(rest) = line.strip_prefix("undefined symbol: ") {
+            linkage.undefined.extend(rest.split(['\t', ',']).next().map(String::from));
+        } else if let Some((_, version)) = line.split_once(": version ") {
+            linkage
+                .missing
+                .extend(version.split_once(" not found").map(|(name, _)| format!("version {name}")));
+        } else {
+            linkage.libraries.extend(library(line).map(|path| job.cwd.join(path)));
+        }
+    }
+    Ok((ingredients(job, &launcher), linkage))
 }
 
 /// The path in `name => path (address)` or `path (address)`.
