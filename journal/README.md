@@ -39,6 +39,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
 | [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
 | [Slurm and ssh](slurm.md) | one job step, with each of its ways of ending early turned off; deputies for a dead batch host |
+| [Draining](draining.md) | a planned restart from a checkpoint that leaves nothing to replay; rehearsals go through consensus |
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |

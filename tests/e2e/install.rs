@@ -41,6 +41,17 @@ fn an_installed_regrow_builds_and_runs_c_cpp_and_fortran() {
     assert_eq!(succeed(mpiexec.args(["-n", "2"]).arg(&hello.path).current_dir(&scratch)), "of 2\nof 2\n");
 }
 
+#[test]
+fn bash_completes_commands_and_their_options() {
+    let script = regrow_tests::staged_build().join("share/bash-completion/completions/regrow");
+    let complete = |words: &str| {
+        let ask = r#"source "$0"; COMP_WORDS=(regrow $1); COMP_CWORD=$((${#COMP_WORDS[@]} - 1))
+                     _regrow regrow "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[@]}""#;
+        succeed(Command::new("bash").args(["-c", ask]).arg(&script).arg(words))
+    };
+    assert_eq!(["d", "_", "kill tide --si"].map(complete), ["drain doctor\n", "\n", "--silent\n"]);
+}
+
 const HELLO_CPP: &str = r#"
 #include <iostream>
 #include <mpi.h>

@@ -64,6 +64,8 @@ pub enum Command {
     Kill(KillArgs),
     /// Check a program and its machines before running it. It takes the options of `run`
     Doctor(DoctorArgs),
+    /// Print the script that makes a shell complete these commands
+    Completions { shell: clap_complete::Shell },
     #[command(name = "__examine", hide = true)]
     Examine { name: Option<String> },
 }

@@ -16,6 +16,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Returns when the job has ended, so that the allocation does too.
 pub fn join(path: &Path) -> Result<i32> {
     let job = JobDir::open(path)?;
+    let survey = Survey::take(&job)?;
+    survey.require_unended(&job)?;
     let allocation = Allocation::find()?.ok_or_else(|| {
         refusal!(
             "`join` lends the nodes of a Slurm allocation, and this is not inside one. Try: sbatch --no-kill --nodes=2 --wrap 'regrow join {0}'. \
@@ -23,13 +25,7 @@ pub fn join(path: &Path) -> Result<i32> {
             path.display()
         )
     })?;
-    let survey = Survey::take(&job)?;
-    if survey.end.is_some() || survey.answered.is_empty() {
-        return Err(refusal!(
-            "the job in {0} is not running, so there is nothing to join. See: regrow status {0}",
-            path.display()
-        ));
-    }
+    survey.require_running(&job)?;
 
     let first = job.description().hosts[0].address;
     let mut machines = allocation.machines(first.port(), job.description().id, first.ip().is_loopback())?;

@@ -49,7 +49,9 @@ pub fn kill(args: &KillArgs) -> Result<i32> {
     decided.map_err(|reason| refusal!("will not kill {listed}: {reason}."))?;
     say(format_args!("killing {listed}. `regrow events {}` will tell of the recovery", args.job.display()));
     if args.ranks.is_empty() {
-        say("a machine that was killed stays out until `regrow node` is started on it again");
+        say(
+            "a machine that was killed stays out until `regrow node`, or under Slurm `regrow join`, brings it back",
+        );
     }
     Ok(0)
 }

@@ -11,6 +11,7 @@ mod daemons;
 mod doctor;
 mod drain;
 mod events;
+mod help;
 mod hosts;
 mod init;
 mod input;
@@ -18,6 +19,7 @@ mod installation;
 mod join;
 mod kill;
 mod machines;
+mod mismatch;
 mod mpiexec;
 mod news;
 mod node;
@@ -40,7 +42,6 @@ mod units;
 mod way_on;
 
 use args::Command;
-use clap::Parser;
 use compiler::Language;
 use report::{Result, refusal};
 use std::env;
@@ -66,7 +67,7 @@ fn dispatch() -> Result<i32> {
         "mpicc" => compiler::compile(Language::C, &arguments()?),
         "mpicxx" | "mpic++" | "mpiCC" => compiler::compile(Language::Cxx, &arguments()?),
         "mpifort" | "mpif90" | "mpif77" => compiler::compile(Language::Fortran, &arguments()?),
-        _ => match Command::parse() {
+        _ => match help::parse() {
             Command::Run(options) => run::run(&options, run::Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),
             Command::Node(args) => node::node(&args),
@@ -81,6 +82,7 @@ fn dispatch() -> Result<i32> {
             Command::Targets { job } => targets::targets(&job),
             Command::Doctor(args) => doctor::doctor(&args),
             Command::Examine { name } => doctor::examine(name),
+            Command::Completions { shell } => help::completions(shell),
             Command::Drain(args) => drain::drain(&args),
             Command::Kill(args) => kill::kill(&args),
             Command::Events(question) => events::events(&question),

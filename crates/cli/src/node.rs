@@ -3,7 +3,7 @@
 use crate::args::NodeArgs;
 use crate::installation::Installation;
 use crate::report::{Result, refusal};
-use crate::{address, init};
+use crate::{address, init, mismatch};
 use regrow_job::JobDir;
 use regrow_node::NodeOptions;
 use rustix::process::{Signal, getpid, kill_process};
@@ -27,7 +27,14 @@ fn serve(args: &NodeArgs) -> Result<i32> {
     }
     let job = JobDir::open(&args.job)?;
     Installation::find()?.check_library()?;
+    if let Some(end) = job.committed_end() {
+        return Err(refusal!(
+            "the job has ended, with code {}, so there is nothing to join. See `regrow status`.",
+            end.code
+        ));
+    }
     let address = choose_address(&job, args)?;
+    mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !job.is_claimed(&args.name))?;
     let store = args.store.as_deref().map(init::absolute).transpose()?;
     if job.description().hosts.iter().all(|host| host.address != address) {
         job.announce(address)?;

@@ -3,11 +3,11 @@
 //! A few are called, and one of them gives the view. In a large job the rest are asked through that
 //! one, along the connections that daemons keep open. Whoever is still missing then is called too.
 
-use crate::address;
 use crate::chronicle::{Chronicle, Present};
 use crate::client::Client;
 use crate::news::News;
 use crate::report::{Result, refusal};
+use crate::{address, mismatch};
 use regrow_control::{Event, JobState, View};
 use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
 use regrow_protocol::roster::End;
@@ -35,6 +35,8 @@ pub struct Survey {
     pub left: BTreeMap<String, Costs>,
     /// Addresses that could not be reached, and whether that is because nothing listens there.
     pub failed: HashMap<SocketAddr, bool>,
+    /// A daemon that would not talk to this command, and why.
+    pub mismatch: Option<(SocketAddr, String)>,
 }
 
 impl Survey {
@@ -67,6 +69,17 @@ impl Survey {
         if survey.view.events.is_empty() {
             survey.view.events = job.events_on_disk().into();
         }
+        // Once the job is known to be over, another may well have its ports.
+        if let Some((address, why)) = &survey.mismatch
+            && survey.answered.is_empty()
+            && job.committed_end().is_none()
+        {
+            return Err(refusal!(
+                "cannot talk to the job in {}: the daemon at {address} {why}",
+                job.path().display()
+            ));
+        }
+
         let all_refuse = addresses.iter().all(|address| survey.failed.get(address) == Some(&true));
         survey.view.state = match &survey.end {
             Some(_) if survey.view.roster.end.is_some() => survey.view.state,
@@ -80,22 +93,28 @@ impl Survey {
         Ok(survey)
     }
 
+    pub fn require_unended(&self, job: &JobDir) -> Result<()> {
+        let Some(End { code, .. }) = self.end else { return Ok(()) };
+        Err(refusal!(
+            "the job in {} has ended ({}, with code {code}). Nothing was done. `regrow events` tells its story.",
+            job.path().display(),
+            self.view.state
+        ))
+    }
+
     /// For a command that can do nothing with a job that has not started, or is over.
     pub fn require_running(&self, job: &JobDir) -> Result<()> {
-        let (path, state) = (job.path().display(), self.view.state);
-        match &self.end {
-            Some(End { code, .. }) => Err(refusal!(
-                "the job in {path} has ended: it {state} with code {code}. Nothing was done. \
-                 `regrow events` tells its story."
-            )),
-            None if state == JobState::Starting => Err(refusal!(
-                "the job in {path} has not started yet. Nothing was done. Try again once it runs."
-            )),
-            None if self.answered.is_empty() || self.view.roster.ranks.is_empty() => Err(refusal!(
+        self.require_unended(job)?;
+        let path = job.path().display();
+        if self.view.state == JobState::Starting {
+            Err(refusal!("the job in {path} is not running yet. Nothing was done. Try again once it is."))
+        } else if self.answered.is_empty() || self.view.roster.ranks.is_empty() {
+            Err(refusal!(
                 "no machine of the job in {path} answers: they are gone, or this one cannot reach them. \
                  Nothing was done. See `regrow status`."
-            )),
-            None => Ok(()),
+            ))
+        } else {
+            Ok(())
         }
     }
 
@@ -197,6 +216,9 @@ impl Survey {
     fn note_failures(&mut self, client: &mut Client) {
         for failure in client.mesh.drain_failures() {
             self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
+            if let Some(mismatch) = failure.address.zip(mismatch::explain(&failure.error)) {
+                self.mismatch = Some(mismatch);
+            }
             let hung_up = failure.peer.filter(|peer| !self.answered.contains_key(peer));
             if let Some(machine) = hung_up.and_then(|peer| self.view.roster.machines.get(&peer)) {
                 self.failed.insert(machine.address, true);

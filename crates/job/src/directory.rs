@@ -142,6 +142,10 @@ impl JobDir {
             .is_ok()
     }
 
+    pub fn is_claimed(&self, name: &str) -> bool {
+        self.leg_path.join(STARTED).join(name).exists()
+    }
+
     /// Whether any daemon has started from this directory. One that has its own copy leaves no mark here.
     pub fn has_started(&self) -> bool {
         files::published(&self.leg_path.join(STARTED)).next().is_some()

@@ -9,7 +9,9 @@ pub enum Error {
     InUse(PathBuf),
     #[error("{0} is not empty, so it cannot become a job directory. Name a new or an empty one.")]
     NotEmpty(PathBuf),
-    #[error("{0} is not a job directory. Make one with `regrow init`, or copy it to this machine.")]
+    #[error(
+        "{0} is not a job directory. Name the one that `regrow run` or `regrow init` made, or copy that to this machine."
+    )]
     NotAJob(PathBuf),
     #[error(
         "{path} has format {found}, and this Regrow reads {}. Use the Regrow that wrote it.",

@@ -14,6 +14,9 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+/// The size of the scratch files that a capture works in.
+const LEAST_FILE_LIMIT: u64 = 1 << 28;
+
 /// What the daemon starts every rank with.
 pub struct Launcher {
     pub executable: PathBuf,
@@ -58,6 +61,14 @@ impl Launcher {
             let least = fd::LEAST_LIMIT;
             let advice = format!("it may open only {most} files. Raise `ulimit -Hn` to {least} or more");
             return Err(io::Error::other(advice));
+        }
+        // Files in memory count too, and the kernel would end the daemon without a word.
+        if let Some(most) =
+            rustix::process::getrlimit(Resource::Fsize).current.filter(|&most| most < LEAST_FILE_LIMIT)
+        {
+            return Err(io::Error::other(format!(
+                "its files may have only {most} bytes. Make `ulimit -f` unlimited"
+            )));
         }
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: descriptors.maximum, ..descriptors })?;
         let current = descriptors.current.map(|current| current.max(fd::LEAST_LIMIT));

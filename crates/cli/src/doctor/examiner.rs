@@ -25,6 +25,8 @@ pub fn examine(name: Option<String>) -> Result<i32> {
     let findings = &mut Findings::default();
 
     limits::check(job, me, findings);
+    // One of them may end this process.
+    findings.take().map(Answer::Finding).for_each(tell);
     disks::look_for_marks(&plan, findings);
     let computer = read("/proc/sys/kernel/random/boot_id");
     let (store, mark) = disks::try_store(job, &name, &computer, findings).unzip();

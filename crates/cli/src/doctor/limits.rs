@@ -10,6 +10,8 @@ use std::path::Path;
 
 /// A daemon refuses to start with fewer.
 const FEWEST_DESCRIPTORS: u64 = 1024;
+/// Likewise, if it may not make a file of this size in memory.
+const SCRATCH: u64 = 1 << 28;
 /// Generous, for the daemon's threads and each rank's.
 const THREADS: (u64, u64) = (64, 8);
 const RAISE: &str = "Raise it in the shell that starts the job, in limits.conf, or in the scheduler.";
@@ -36,14 +38,17 @@ pub fn check(job: &Description, me: usize, findings: &mut Findings) {
         findings.warn(Topic::Limits, text);
     }
     // A sender log is a file in memory, and all of them are mapped by the daemon.
-    let sizes = [("-f", Resource::Fsize, job.log_memory), ("-v", Resource::As, job.log_memory * ranks)];
+    let sizes = [
+        ("-f", Resource::Fsize, (2 * job.log_memory).max(SCRATCH)),
+        ("-v", Resource::As, job.log_memory * ranks),
+    ];
     for (flag, resource, least) in sizes {
         let Some(most) = getrlimit(resource).current else { continue };
         let text = format!(
             "`ulimit {flag}` is {}, and applies to checkpoints and sender logs too. Make it unlimited.",
             ByteSize(most)
         );
-        if most <= least { findings.fatal(Topic::Limits, text) } else { findings.warn(Topic::Limits, text) }
+        if most < least { findings.fatal(Topic::Limits, text) } else { findings.warn(Topic::Limits, text) }
     }
 }
 

@@ -87,14 +87,14 @@ fn check_memory(
     let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
     if facts.memory < least {
         let text = format!(
-            "{available} is available, and {ranks} with their checkpoints need {}. Use more machines, or ask \
+            "{available} is available, and {} is needed for {ranks}, checkpoints included. Use more machines, or ask \
              the scheduler for more memory.",
             ByteSize(least)
         );
         findings.on(name).fatal(Topic::Memory, text);
     } else if facts.memory < full {
         let text = format!(
-            "{available} is available, and {ranks} need {} once their sender logs fill. Lower --log-memory, or \
+            "{available} is available, and {} is needed for {ranks} once the sender logs fill. Lower --log-memory, or \
              ask the scheduler for more memory.",
             ByteSize(full)
         );

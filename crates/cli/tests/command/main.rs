@@ -4,3 +4,4 @@ mod bad_input;
 mod console;
 mod sandbox;
 mod terminal;
+mod wrong_job;
