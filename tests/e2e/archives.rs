@@ -185,3 +185,39 @@ fn resume_refuses_a_changed_program_a_rival_and_a_finished_job() {
     job.assert_refuses("resume job", "has finished").assert_refuses("stop job", "has ended");
     assert_eq!(job.command("resume job --check").0, 3);
 }
+
+#[test]
+fn a_rank_that_has_exited_stays_so_and_an_unfinished_line_is_printed_whole() {
+    let mut job = Job::run("-n 3 --machines 3 -k 2", &Program::new("stragglers.c", ""));
+    job.wait_to_see("the last rank to exit", |status| {
+        status.ranks.get(2).is_some_and(|it| it.exit.is_some())
+    });
+    let before = job.wait_for_progress().stop_with_archive();
+    job.resume("--machines 1").wait_for_progress();
+    let printed = before + &job.stop().stdout;
+
+    let lines_of = |start| Vec::from_iter(printed.lines().filter(|line| line.starts_with(start)));
+    let rounds = 0..lines_of("round").len();
+    assert_eq!(
+        lines_of("round"),
+        Vec::from_iter(rounds.clone().map(|round| format!("round {round} is whole")))
+    );
+    assert_eq!(lines_of("rank 1"), Vec::from_iter(rounds.map(|round| format!("rank 1 passed {round}"))));
+    assert_eq!(lines_of("the last").len(), 1);
+}
+
+#[test]
+fn a_rank_that_never_reaches_the_cut_holds_the_others_only_for_a_while() {
+    let mut job = orphans("-n 3 --machines 3 -k 2 --checkpoint-every 1s --wait-for-machines 1s");
+    job.wait_for_checkpoints(1).pause_rank(1).assert_refuses("stop job", "rank 1 has not called MPI");
+    job.kill_rank(1).wait_for_recovery();
+    end_orphans(job);
+}
+
+#[test]
+fn a_job_that_could_not_be_brought_back_is_not_stopped() {
+    let mut job = Job::run("-n 1", &Program::new("limits.c", "nothing").through("beside.sh"));
+    job.status();
+    job.assert_refuses("stop job", "beside the rank");
+    job.stop();
+}

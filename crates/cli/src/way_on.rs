@@ -16,6 +16,12 @@ pub fn after(end: &End, is_stopped: bool, job: &JobDir) -> String {
 }
 
 pub fn after_failure(job: &JobDir) -> String {
+    if job.is_superseded().unwrap_or(false) {
+        return format!(
+            "The job has been resumed since. Watch it with: regrow attach {}",
+            job.path().display()
+        );
+    }
     from_archive(job).unwrap_or_else(|| {
         "There is no archive to go on from, so the job must be started again. --archive-every writes them.".into()
     })

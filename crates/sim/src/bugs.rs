@@ -56,6 +56,8 @@ pub enum Bug {
     VerdictUnasked,
     /// A source that is itself waiting does not pass the question on.
     NeverPassOn,
+    /// The ranks are let past an archive's cut as soon as one machine's have captured.
+    CutEarly,
     /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
     SkipFence,
 }
@@ -81,6 +83,7 @@ impl Bug {
             Bug::PrintRepeats => Promise::OutputOnce,
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
+            Bug::CutEarly => Promise::OneCut,
             Bug::NeverSettle => Promise::RedundancyReturns,
         }
     }

@@ -6,7 +6,7 @@ use crate::daemon;
 use crate::env::{self, Env, Packet, trace};
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::{Message, Want};
-use regrow_protocol::{Destination, Life, Mark, Rank};
+use regrow_protocol::{Destination, Life, Mark, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Debug)]
@@ -39,6 +39,22 @@ pub struct Console {
 impl Console {
     pub fn new() -> Console {
         Console { is_alive: true, streams: BTreeMap::new(), will_sync: false, left: Vec::new() }
+    }
+
+    /// The least that an earlier leg's journal holds: what the archive's tails leave out.
+    pub fn carry_over(&mut self, origin: &daemon::Archive, env: &mut Env) {
+        for (&rank, (_, checkpoint)) in &origin.parts {
+            let record = &checkpoint.program.record;
+            for (to, printed) in
+                [(Destination::Stdout, &record.stdout), (Destination::Stderr, &record.stderr)]
+            {
+                let Some(tail) = checkpoint.manifest.tails.iter().find(|tail| tail.stream == to) else {
+                    continue;
+                };
+                self.stream((rank, to)).accept(ORIGIN, &printed[..(tail.base.position - ORIGIN) as usize]);
+            }
+        }
+        self.sync(env);
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {

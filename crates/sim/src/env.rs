@@ -8,8 +8,9 @@ use crate::network::{Network, Node, node};
 use crate::{Bug, Moment, Scenario, consensus, console, daemon, faults};
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
-use regrow_protocol::{Rank, Time};
+use regrow_protocol::{CheckpointId, Rank, Time};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -21,6 +22,8 @@ pub enum Event {
     Faults(faults::Event),
     /// Time to see whether the job is stuck, or has come to rest.
     Inspection,
+    /// The user runs `regrow stop`.
+    Stop,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +54,9 @@ pub struct Env {
     pub fails_next_start: bool,
     /// Whether lingering ranks may exit.
     pub may_finish: bool,
+    /// In a job that is archived: every checkpoint that has reached a vault.
+    pub stored: BTreeMap<CheckpointId, Rc<daemon::Checkpoint>>,
+    pub archives: BTreeMap<u64, daemon::Archive>,
     /// How often each noteworthy thing has happened.
     pub tally: BTreeMap<&'static str, u64>,
 }
@@ -79,6 +85,8 @@ impl Env {
             ambush: None,
             fails_next_start: false,
             may_finish: false,
+            stored: BTreeMap::new(),
+            archives: BTreeMap::new(),
             tally: BTreeMap::new(),
             scenario,
         }

@@ -21,6 +21,7 @@ mod env;
 mod faults;
 mod meter;
 mod network;
+mod resuming;
 pub mod scale;
 mod scenario;
 mod sim;

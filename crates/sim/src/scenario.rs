@@ -1,5 +1,6 @@
 //! Everything that a run depends on, and how a seed draws it.
 
+use crate::daemon::Archive;
 use crate::dice::Dice;
 use crate::workload::{Op, Workload};
 use crate::{Bug, Fault, Trigger, Weather, faults};
@@ -31,6 +32,11 @@ pub struct Scenario {
     pub inbox_size: usize,
     pub log_size: usize,
     pub checkpoint_every: Duration,
+    pub archive_every: Option<Duration>,
+    /// When the user asks the job to stop.
+    pub stop_after: Option<Duration>,
+    /// The archive that the job goes on from.
+    pub origin: Option<Archive>,
     pub failure_timeout: Duration,
     pub wait_for_machines: Duration,
 
@@ -90,6 +96,9 @@ pub struct Focus {
     /// Order machines drained before some of the faults, and aim those at the drain
     #[arg(long, conflicts_with = "forecasts")]
     pub drains: bool,
+    /// Write archives in every run, stop some, and go on from an archive in a second run
+    #[arg(long)]
+    pub archives: bool,
 }
 
 impl Scenario {
@@ -112,6 +121,9 @@ impl Scenario {
             inbox_size: 1 << 20,
             log_size: 1 << 20,
             checkpoint_every: Duration::from_secs(1 << 20),
+            archive_every: None,
+            stop_after: None,
+            origin: None,
             failure_timeout: Duration::from_millis(600),
             wait_for_machines: Duration::from_secs(20),
             latency: Duration::from_micros(100),
@@ -137,7 +149,12 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let dice = &mut Dice::new(seed);
-        if focus.forecasts {
+        if focus.archives {
+            let scenario = Scenario::draw_with(seed, Focus { archives: false, ..focus });
+            let dice = &mut Dice::new(seed.rotate_left(32));
+            let (every, stop_after) = (dice.millis(20, 5000), dice.one_in(3).then(|| dice.millis(10, 5000)));
+            return Scenario { archive_every: scenario.protected.then_some(every), stop_after, ..scenario };
+        } else if focus.forecasts {
             return Scenario::draw_for_forecasts(seed, dice, focus);
         }
         let replicas = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);

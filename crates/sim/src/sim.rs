@@ -10,8 +10,8 @@ use crate::faults::{self, Nemesis};
 use crate::network::{Health, NODE_BITS, Node, Plane, node};
 use crate::workload::Op;
 use crate::{Bug, Scenario, consensus};
-use regrow_control::{Command, Ledger, Standing};
-use regrow_protocol::roster::{self, End, Proposal};
+use regrow_control::{Command, Ledger, STOPPED, Standing};
+use regrow_protocol::roster::{self, End, Proposal, Step};
 use regrow_protocol::{Life, MachineId, Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -67,7 +67,13 @@ impl Sim {
             let (name, rack, address) = (founder.name, founder.rack, founder.address);
             sim.boot(roster::Machine { name, rack, address, pid: 0, platform, lost: false }, true);
         }
+        if let Some(origin) = sim.env.scenario.origin.clone() {
+            sim.console.carry_over(&origin, &mut sim.env);
+        }
         sim.env.after(INSPECTION, Event::Inspection);
+        if let Some(delay) = sim.env.scenario.stop_after {
+            sim.env.after(delay, Event::Stop);
+        }
         sim.arm();
         sim
     }
@@ -88,6 +94,7 @@ impl Sim {
         }
         self.env.count(match &end {
             Some(End { code: 0, .. }) => "end: finished",
+            Some(End { code: STOPPED, .. }) => "end: stopped",
             Some(End { halted: true, report, .. }) if report.contains("diverged") => "end: halted, diverged",
             Some(End { halted: true, .. }) => "end: halted, too much lost",
             Some(_) => "end: the program failed",
@@ -95,6 +102,17 @@ impl Sim {
         });
         if self.model.is_none() {
             self.env.count("runs with the real control plane");
+        }
+        if let Some(resumed) = self.env.checkers.violation.is_none().then(|| self.resume()).flatten() {
+            let after_resuming =
+                |it: Violation| Violation { what: format!("after resuming, {}", it.what), ..it };
+            self.env.checkers.violation = resumed.violation.map(after_resuming);
+            let has_finished = resumed.end.is_some_and(|end| end.code == 0);
+            self.env.count(if has_finished {
+                "resumed runs that finished"
+            } else {
+                "resumed runs that failed"
+            });
         }
         self.env.tally.extend(self.env.checkers.tally());
         let (violation, tally) = (self.env.checkers.violation.clone(), self.env.tally.clone());
@@ -123,6 +141,10 @@ impl Sim {
             Event::Consensus(event) => self.handle_consensus(event),
             Event::Faults(event) => self.handle_fault(event),
             Event::Inspection => self.inspect(),
+            Event::Stop => match self.home(0) {
+                Some(node) => self.propose(node, Proposal::Archive(Step::Stop { refused: 0 })),
+                None => self.env.after(INSPECTION, Event::Stop),
+            },
         }
         true
     }
@@ -181,6 +203,7 @@ impl Sim {
                 wait_for_machines: scenario.wait_for_machines,
                 wait_for_founders: Duration::from_secs(10),
                 failure_timeout: scenario.failure_timeout,
+                past: scenario.past(),
                 ..regrow_control::Config::new(id, description, ranks, scenario.replicas, founders)
             };
             daemon.member = Some(Box::new(Member::new(config, env)));

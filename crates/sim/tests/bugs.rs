@@ -5,7 +5,8 @@ use regrow_sim::{Bug, Focus, Promise, Scenario, Sim};
 use std::collections::BTreeSet;
 
 fn assert_caught(bug: Bug) {
-    let focus = Focus { forecasts: bug == Bug::NeverPassOn, ..Focus::default() };
+    let focus =
+        Focus { forecasts: bug == Bug::NeverPassOn, archives: bug == Bug::CutEarly, ..Focus::default() };
     let is_caught = |seed| {
         let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
@@ -56,4 +57,5 @@ caught! {
     sending_before_a_forecast_is_saved_is_caught: IgnoreForeseen,
     a_verdict_without_asking_is_caught: VerdictUnasked,
     a_cycle_that_is_never_found_is_caught: NeverPassOn,
+    letting_ranks_past_a_cut_early_is_caught: CutEarly,
 }

@@ -2,6 +2,7 @@
 
 use super::{Common, Fact, Verdict, ensure};
 use crate::workload::Op;
+use regrow_control::STOPPED;
 use regrow_protocol::machine::Exit;
 use regrow_protocol::roster::End;
 
@@ -42,6 +43,9 @@ fn judge(end: Option<&End>, is_beyond_limits: bool, common: &Common) -> Verdict 
         let is_excused = is_beyond_limits || common.diverges && end.report.contains("diverged");
         ensure!(is_excused, "the job halted within its limits: {}", end.report);
         ensure!(end.code == HALTED && !end.report.is_empty(), "the job halted without a report: {end:?}");
+        return Ok(());
+    }
+    if end.code == STOPPED && common.scenario.stop_after.is_some() {
         return Ok(());
     }
     let own_code = |op: &Op| match *op {

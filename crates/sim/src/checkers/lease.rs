@@ -11,7 +11,7 @@ pub struct Leases {
 
 impl Leases {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
-        let &Fact::Leased { life, until } = fact else { return Ok(()) };
+        let &Fact::Leased { life, until, .. } = fact else { return Ok(()) };
         let (holder, expiry) = self.latest.entry(life.rank).or_insert((life, until));
         ensure!(
             *holder == life || *holder < life && *expiry <= common.now,

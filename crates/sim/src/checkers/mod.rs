@@ -4,6 +4,7 @@
 //! a disk, a rank or the console, and what the programs themselves say that they sent and received.
 
 mod answer;
+mod cut;
 mod durable;
 mod ground;
 mod halting;
@@ -22,7 +23,7 @@ pub use memory::weigh;
 
 use crate::Scenario;
 use crate::workload::{Entry, Record};
-use regrow_protocol::machine::Tail;
+use regrow_protocol::machine::{Manifest, Tail};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{End, Roster};
 use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, MachineId, Rank, Time};
@@ -54,6 +55,8 @@ pub enum Promise {
     BoundedMemory,
     OneLeaseHolder,
     RedundancyReturns,
+    /// An archive is a state that the whole job was in, files included.
+    OneCut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -154,6 +157,13 @@ pub enum Fact<'a> {
     Leased {
         life: Life,
         until: Time,
+        /// The cut that its changes are marked with.
+        cut: u64,
+    },
+    /// It has been made valid, with these checkpoints in order of rank.
+    Archived {
+        number: u64,
+        parts: &'a [(CheckpointId, &'a Manifest)],
     },
     /// The console has synced these.
     Printed {
@@ -221,6 +231,7 @@ pub struct Checkers {
     memory: memory::Memory,
     lease: lease::Leases,
     redundancy: redundancy::Redundancy,
+    cut: cut::Cut,
 }
 
 impl Checkers {
@@ -249,6 +260,7 @@ impl Checkers {
             memory: Default::default(),
             lease: Default::default(),
             redundancy: Default::default(),
+            cut: Default::default(),
         }
     }
 
@@ -271,6 +283,15 @@ impl Checkers {
 
     fn check(&mut self, fact: &Fact) -> Result<(), Violation> {
         let common = &self.common;
+        self.cut.observe(fact, common).map_err(Promise::OneCut.broken())?;
+        // The others judge a rank by all that it has done since the program's start.
+        if common.scenario.origin.is_some() {
+            self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;
+            self.progress.observe(fact, common).map_err(Promise::NeverHangs.broken())?;
+            self.halting.observe(fact, common).map_err(Promise::HaltsOnlyBeyondLimits.broken())?;
+            self.answer.observe(fact, common).map_err(Promise::SameAnswer.broken())?;
+            return self.output.observe(fact, common).map_err(Promise::OutputOnce.broken());
+        }
         if common.scenario.protected {
             let relied = self.saved.observe(fact, common).map_err(Promise::SavedFirst.broken())?;
             self.inherited.observe(fact, relied, common).map_err(Promise::SavedForGood.broken())?;
@@ -301,7 +322,12 @@ impl Checkers {
     pub fn is_at_rest(&self, survey: &Survey) -> Result<bool, Violation> {
         let common = &self.common;
         let scenario = &common.scenario;
-        if common.is_beyond_limits || common.diverges || scenario.odd_platform || !scenario.protected {
+        if common.is_beyond_limits
+            || common.diverges
+            || scenario.odd_platform
+            || !scenario.protected
+            || scenario.origin.is_some()
+        {
             return Ok(true);
         }
         let verdict = (self.redundancy.inspect(survey, common).map_err(Promise::RedundancyReturns.broken()))

@@ -1,5 +1,6 @@
 //! A simulated daemon: the driver around a real [`Machine`], with its ranks' processes and its vault.
 
+mod archivist;
 mod link;
 mod process;
 mod relay;
@@ -11,6 +12,7 @@ use crate::checkers::Fact;
 use crate::consensus::member::{self, Member};
 use crate::env::{Env, Packet, trace};
 use crate::network::Node;
+pub use archivist::Archive;
 pub use process::{Process, State};
 use regrow_protocol::machine::{Config, Machine, Peer, TICK};
 use regrow_protocol::message::Message;
@@ -19,7 +21,7 @@ use regrow_protocol::{Life, MachineId, Mark, Rank, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-pub use vault::Vault;
+pub use vault::{Checkpoint, Vault};
 use world::Surroundings;
 
 /// Just over the time after which a logger counts as late.
@@ -41,6 +43,7 @@ pub enum Event {
     /// The daemon looks at what the rank has done.
     Relay(Life),
     Vault(vault::Event),
+    Archive(archivist::Event),
     Roster(Arc<Roster>),
     NewConsole,
     Member(member::Event),
@@ -79,7 +82,7 @@ impl Daemon {
             replicas: scenario.replicas,
             protected: scenario.protected,
             checkpoint_every: scenario.checkpoint_every,
-            archive_every: None,
+            archive_every: scenario.archive_every,
             wait_for_machines: scenario.wait_for_machines,
             limits: scenario.limits.clone(),
         };
@@ -126,6 +129,7 @@ impl Daemon {
                 return self.here.process(life).into_iter().for_each(|process| process.run(turn, env));
             }
             Event::Relay(life) => self.relay(life, env),
+            Event::Archive(event) => self.handle_archive(event, env),
             Event::Vault(event) => self.handle_vault(event, env),
             Event::Roster(_) if env.uninformed == Some(self.here.node) => {
                 env.tell(self.here.node, TICK, event)

@@ -155,6 +155,9 @@ impl Daemon {
                     let reason = if is_whole { "no space left on device" } else { UNREACHABLE }.into();
                     return time_out(node(from), VaultEvent::DepositFailed { id, to: here.id, reason }, env);
                 }
+                env.stored.extend(
+                    env.scenario.archive_every.map(|_| (id, Rc::new(Checkpoint::clone(&checkpoint)))),
+                );
                 here.vault.copies.insert(id, Copy::Intact(checkpoint));
                 env.observe(Fact::Stored { vault: here.id, id });
                 env.reach(Moment::Stored, node(from), id.rank);

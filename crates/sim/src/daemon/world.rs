@@ -8,7 +8,7 @@ use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
 use regrow_protocol::machine::{LEASE, Manifest, Peer, Task, World};
 use regrow_protocol::message::Message;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Basis, CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
 use std::ops::Range;
 use std::rc::Rc;
@@ -156,9 +156,10 @@ impl World for Surroundings<'_> {
 
     fn permit_effect(&mut self, rank: Rank, until: Time) {
         let excess = if self.env.has(Bug::LongLease) { 2 * LEASE } else { Duration::ZERO };
+        let cut = self.here.roster.archives.cut;
         let until = until + excess - self.here.clock;
         let process = hosted(self.here, rank);
-        self.env.observe(Fact::Leased { life: process.life, until });
+        self.env.observe(Fact::Leased { life: process.life, until, cut });
         self.env.count("leases");
         process.wake(State::AwaitingLease, self.env);
         self.reach(Moment::Lease, rank);
@@ -242,7 +243,9 @@ impl World for Surroundings<'_> {
         }
     }
 
-    fn archive(&mut self, _: Task) {}
+    fn archive(&mut self, task: Task) {
+        self.here.take_on(task, self.env);
+    }
 
     fn propose(&mut self, proposal: Proposal) {
         match proposal {
@@ -262,6 +265,17 @@ impl World for Surroundings<'_> {
                 self.reach(Moment::Commit, rank);
             }
             Proposal::Movable { life, .. } => self.reach(Moment::Movable, life.rank),
+            Proposal::Archive(Step::Done { number, phase: phase @ Phase::Cutting, .. })
+                if self.env.has(Bug::CutEarly) =>
+            {
+                for &by in self.here.roster.hosts.iter() {
+                    let forged = Proposal::Archive(Step::Done { number, phase, by });
+                    self.env.after(
+                        Duration::ZERO,
+                        Event::Consensus(consensus::Event::Propose(self.here.node, forged)),
+                    );
+                }
+            }
             Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
             _ => {}
         }

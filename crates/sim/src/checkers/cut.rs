@@ -1,0 +1,76 @@
+//! An archive is a state that the whole job was in, and each change to a file knows which side of it it is on.
+
+use super::{Common, Fact, Verdict, ensure};
+use regrow_protocol::machine::Manifest;
+use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, ORIGIN, Rank};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Cut {
+    /// Counts captures and changes, which may share an instant.
+    order: u64,
+    captures: BTreeMap<(Rank, Incarnation, u64), u64>,
+    /// Who made each change, when, and which cut it was told had been passed.
+    changes: Vec<(Life, u64, u64)>,
+    latest: u64,
+}
+
+impl Cut {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        self.order += 1;
+        match *fact {
+            _ if common.scenario.archive_every.is_none() => {}
+            Fact::Pinned { id, .. } => {
+                drop(self.captures.insert((id.rank, id.incarnation, id.number), self.order))
+            }
+            Fact::Leased { life, cut, .. } if common.is_current(life) => {
+                ensure!(
+                    cut >= self.latest,
+                    "{life:?} changed a file as if archive {} were to come",
+                    self.latest
+                );
+                self.changes.push((life, self.order, cut));
+            }
+            Fact::Archived { number, parts } => {
+                self.latest = self.latest.max(number);
+                self.check_changes(number, parts)?;
+                check_streams(parts)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_changes(&self, number: u64, parts: &[(CheckpointId, &Manifest)]) -> Verdict {
+        let captured = |id: CheckpointId| self.captures[&(id.rank, id.incarnation, id.number)];
+        let last = parts.iter().map(|&(id, _)| captured(id)).max().unwrap_or(0);
+        for &(life, at, cut) in &self.changes {
+            let own = captured(parts[life.rank as usize].0);
+            ensure!(
+                if cut < number { at < own } else { at > last },
+                "{life:?} changed a file, marked with cut {cut}, in the midst of the captures for archive {number}"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn check_streams(parts: &[(CheckpointId, &Manifest)]) -> Verdict {
+    for &(sender, manifest) in parts {
+        for &(receiver, Manifest { taken, exit, .. }) in parts {
+            let tail = manifest.tails.iter().find(|tail| tail.stream == Destination::Rank(receiver.rank));
+            let (base, end) = tail.map_or((ORIGIN, ORIGIN), |tail| (tail.base.position, tail.end));
+            let taken = taken
+                .iter()
+                .find(|&&(from, _)| from == sender.rank)
+                .map_or(ORIGIN, |(_, mark)| mark.position);
+            ensure!(base <= taken || exit.is_some(), "{receiver:?} needs bytes that {sender:?} has left out");
+            // A restarted sender may still be following the forecasts by which its predecessor sent them.
+            ensure!(
+                taken <= end || sender.incarnation > 0,
+                "{receiver:?} has what was sent after {sender:?}"
+            );
+        }
+    }
+    Ok(())
+}
