@@ -22,7 +22,7 @@ const DOUBLINGS: u32 = 4;
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 /// A job directory that takes longer than this to write to is taken to be stuck.
 const WRITE_PATIENCE: Duration = Duration::from_secs(4 * 3600);
-/// The rest between two attempts is at least this fraction of the interval.
+/// The rest between two attempts is at least this fraction of the interval. It grows to all of it with failures.
 const REST: u32 = 4;
 
 /// What [`World::archive`] is asked to do in the job directory.
@@ -66,7 +66,7 @@ impl Archiving {
         if old.map(|it| it.number) != new.map(|it| it.number) {
             // One that the job's end has overtaken may be whole, and is left for a resume to judge.
             if let Some(Attempt { number: archive, .. }) = old.filter(|_| cx.roster.end.is_none()) {
-                self.due = cx.now + every / REST;
+                self.due = cx.now + every / REST * archives.failures.clamp(1, REST);
                 if !archives.keeps(archive) {
                     cx.world.archive(Task::Discard { archive, all: is_root(cx) });
                 } else {

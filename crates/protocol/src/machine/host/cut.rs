@@ -48,7 +48,8 @@ impl Host {
     /// Does what it can of `phase`, and says whether that was all.
     pub fn advance_archive(&mut self, phase: Phase, cx: &mut Context<impl World>) -> bool {
         match (self.cut.progress, self.cut.archive) {
-            (Progress::Unprepared, _) if !self.replaying && !self.storing.is_busy() => {
+            // The cut gives the open round up, and a capture that was meant for that would keep its whole tails.
+            (Progress::Unprepared, _) if !self.replaying && !self.storing.is_busy() && !self.is_joining() => {
                 self.cut.progress = Progress::Prepared;
             }
             // It has exited, or was not free when the cut's round was called.

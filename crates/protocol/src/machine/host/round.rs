@@ -75,6 +75,11 @@ impl Host {
         self.part.stage == Stage::Absent
     }
 
+    /// Whether it is about to capture in the open round. One that takes long ceases to be.
+    pub(super) fn is_joining(&self) -> bool {
+        self.part.stage == Stage::Capturing
+    }
+
     pub(super) fn is_listening(&self) -> bool {
         matches!(self.part.stage, Stage::Listening { .. })
     }
