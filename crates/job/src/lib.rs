@@ -1,7 +1,7 @@
 //! The job directory, and the protocol between a daemon and the `regrow` command.
 //!
 //! The directory may be shared between machines, also over NFS, or each may have a copy. Nothing
-//! that recovery needs is kept in it.
+//! that recovery needs is kept in it, unless the job has been resumed.
 //!
 //! ```text
 //! JOB/                 mode 0700

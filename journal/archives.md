@@ -1,0 +1,71 @@
+# Archives
+
+**Problem.** Checkpoints and receipts die with the machines. A halt, a power cut or a time limit must leave something to go on from, and
+the program's files must be put back to match it, although the job may have run on for an hour.
+
+## The cut
+
+| Option | Why not, or why |
+|---|---|
+| Each rank's latest durable checkpoint, with receipts up to a later line | No pause. But files are then at no single state: replay touches none, so they would have to match the end of the receipts, and two ranks that append to one file may straddle that line |
+| Markers in the streams (Chandy and Lamport) | Consistent for messages, and needs no receipts. One rank's append after its capture may still come before another's append before its own, and no truncation undoes that |
+| Freeze every rank until the archive is written | Simple, and stalls the job for as long as a TiB takes |
+| **Hold what a rank does after its capture, until all have captured** | Chosen |
+
+Only the last was built. The others were rejected by argument, and not measured.
+
+Everything that leaves a rank already waits in one queue for its receipts, changes to files included. The cut is one more entry in that
+queue, which consensus releases. So the cut is a real instant, and the rank itself never waits unless it needs what another has sent since.
+A stop is the same cut, never released.
+
+**An archive holds no receipts.** Nothing that a rank did after its capture has reached anyone before the cut. So the archive is the state
+of a job in which every rank crashed just after a checkpoint, with no later receipt saved, and ordinary recovery handles that: a
+resumed rank is incarnation 1, and the archive stands where the program's start would. The cut waits for replays to end, but not for a
+restarted rank to stop following forecasts. Those are in its image, and it follows them again.
+
+**It is copied from a vault, and not from staging.** Staging is needed for the next checkpoint, and at the target's rate a sender log fills in
+under half a minute (calculated). The cut's captures become durable in an ordinary round, which also leaves their tails out. A rank takes no
+later checkpoint until its daemon has opened the vault's copy, and is free after that, however slow the job directory is.
+
+**There is a phase before the cut,** in which ranks finish storing earlier checkpoints. Without it all would be held for the slowest disk.
+
+**Consensus counts the machines' reports,** three each. A tree like that of rounds would be cheaper, but would need its own repair, and
+the same path already carries a proposal from every rank at each job's end.
+
+## Legs
+
+A resume does not clear the job directory. It makes a new directory within it, with a new key, by one rename. A daemon of the old leg
+that wakes up then writes where nobody reads. That leaves the program's files: paused machines may wake with a quorum of their own, and grant
+leases. So once a job has passed a cut, a lease also runs from the daemon's last look for a newer leg. It looks only while ranks ask for leases,
+and otherwise every 10 s.
+
+Output after the cut need not come out the same again, and the console's digests would then halt the job. So each leg starts with a copy of
+the journal, cut back to the archive. To suppress repeated lines instead would hide up to an hour of progress, and cannot work for lines that differ.
+
+## What it costs
+
+Measured on one computer of 32 cores that others were using. The yardstick, 8 ranks of 64 MiB on 5 machines, k = 3, one disk for everything:
+
+    regrow run -n 8 --machines 5 --checkpoint-every 4s [--archive-every 4s] -- halo -s 20000 -w 200000 -m 64
+
+| Load average | Without archives, s | With, s | First capture to the cut, ms | Cut to valid, s |
+|---|---|---|---|---|
+| 26 to 33 | 14.5, 13.2, 13.9 | 13.6, 12.8, 15.4 | 0 to 8 | 1.1 to 1.6 |
+| 55 to 73 | 17.1, 25.4 | 23.2, 34.9 | 1 to 45 | 0.9 to 1.3 |
+
+The first row is from before the fix below, and shows no difference beyond its noise. In the second the runs with archives are slower by a third,
+but the computer was overloaded twice over and the runs without differ by more than that. An archive every 4 s is 900 times as often as one an hour.
+
+With 256 ranks on 128 machines of that computer, one run: 0.25 s from asking to the cut, 1.4 s more until 544 MiB were valid, and `regrow stop`
+returned after 2.5 s. It went on to the right answer on 100 machines. Nothing has been measured on separate machines, or on a network file system.
+
+## What went wrong
+
+- Seven of the first eight archives were 785 to 892 MiB, and not 524. When one fell due together with a round, ranks that had been asked to
+  capture counted as prepared. The cut then gave up their round, and those captures kept their whole tails. A rank that is joining a round now finishes it first.
+
+## How it is checked
+
+`regrow-sim --archives` archives every run, stops a third of them, and goes on from one of the archives in a second run under the same faults. The
+checker `cut` looks at streams and at changes to files, and the second run must have the right answer, messages and output. 73,100 seeds, some
+with `--forecasts`, `--drains`, `--real-control` or `--marathon`, broke no promise. The model check does not cover archives.
