@@ -63,6 +63,9 @@ returned after 2.5 s. It went on to the right answer on 100 machines. Nothing ha
 
 - Seven of the first eight archives were 785 to 892 MiB, and not 524. When one fell due together with a round, ranks that had been asked to
   capture counted as prepared. The cut then gave up their round, and those captures kept their whole tails. A rank that is joining a round now finishes it first.
+- At first every archive ended by syncing the whole file system of the working directory, for what children and scripts write. With other programs
+  writing to that disk, archives of 20 MB took 33 and 48 s, and four tests ran out of time. It is now done only on a machine that has a rank with
+  children or a script, or one that has exited. Those can still wait that long.
 
 ## How it is checked
 

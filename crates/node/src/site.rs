@@ -359,6 +359,9 @@ impl World for Surroundings<'_> {
                 if let Some(flaw) = site.tenants.get(&id.rank).and_then(|tenant| tenant.flaw.as_ref()) {
                     return site.archivist.give_up(archive, format!("rank {} {flaw}", id.rank), true);
                 }
+                if site.tenants.get(&id.rank).is_some_and(|it| it.has_left_unsynced || !it.is_running()) {
+                    site.archivist.sync_own_disk(archive);
+                }
                 site.archivist.expect(archive, id);
                 self.fetch(id, from);
             }

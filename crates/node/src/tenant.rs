@@ -81,6 +81,7 @@ pub struct Tenant {
     pub pinned: Option<Arc<Pinned>>,
     /// Why the latest capture could not be restored.
     pub flaw: Option<String>,
+    pub has_left_unsynced: bool,
     /// Something has happened to the process or its pipes, which has not been looked at.
     pub stirred: bool,
     /// Until the first capture.
@@ -175,6 +176,7 @@ impl Tenant {
             staging,
             pinned: checkpoint.map(Fetched::pin),
             flaw: None,
+            has_left_unsynced: false,
             stirred: false,
             has_unread: false,
             printed: [0; 2],
@@ -349,6 +351,7 @@ impl Tenant {
             }
             Record::Stamp(written) => self.unsaved.stamp(written),
             Record::Paused => (self.flaw, self.rooted) = (None, None),
+            Record::LeftUnsynced => self.has_left_unsynced = true,
             Record::Flawed(flaw) => self.flaw = Some(flaw),
             Record::Rooted(reason) => {
                 self.rooted = Some(reason.clone());

@@ -65,6 +65,9 @@ impl Checkpointer {
                 if let Some(flaw) = flaw {
                     daemon.tell(&Record::Flawed(flaw));
                 }
+                if outside.has_had_helpers {
+                    daemon.tell(&Record::LeftUnsynced);
+                }
                 daemon.finish_capture(capture, len);
                 daemon.tell(&Record::Resumed { after: clock() - began });
                 if let Some(flaw) = flaw_of(&unrestorable).filter(|_| unrestorable != self.reported) {

@@ -47,6 +47,8 @@ pub enum Record {
     Taken(Vec<(Rank, Mark)>),
     /// Why the capture that is being finished could not be restored. This completes a sentence about the rank.
     Flawed(String),
+    /// Files may have been written for the rank that its captures do not sync.
+    LeftUnsynced,
     /// The same, or else why it could not be restored on another machine.
     Rooted(String),
 }

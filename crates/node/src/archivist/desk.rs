@@ -18,6 +18,7 @@ use std::sync::mpsc::Receiver;
 /// They are done in order, so nothing is written after it has been discarded.
 pub enum Chore {
     Write { archive: u64, id: CheckpointId, checkpoint: File },
+    SyncOwnDisk { archive: u64 },
     Publish(Index),
     Discard { archive: u64, all: bool },
     Prune(Vec<Archived>),
@@ -42,6 +43,13 @@ impl Desk {
                     parts.retain(|&(of, _)| of == archive);
                     parts.push((archive, id.rank));
                     self.write(archive, id, checkpoint);
+                    continue;
+                }
+                Chore::SyncOwnDisk { archive } => {
+                    if let Err(cause) = self.sync_own_disk() {
+                        self.fail(archive, format!("cannot sync the working directory: {cause}"));
+                        self.discarded.fetch_max(archive, Ordering::Relaxed);
+                    }
                     continue;
                 }
                 Chore::Publish(index) => {
@@ -114,7 +122,7 @@ impl Desk {
 
     fn publish(&self, index: Index) {
         let (number, path) = (index.archived.number, self.job.path().display());
-        match self.sync_own_disk().and_then(|()| self.job.own_archive(number).publish(index)) {
+        match self.job.own_archive(number).publish(index) {
             Ok(bytes) => self.member.propose(Proposal::Archive(Step::Published { number, bytes })),
             Err(cause) if cause.kind() == ErrorKind::NotFound => self.fail(
                 number,
@@ -128,7 +136,8 @@ impl Desk {
     }
 
     /// A capture syncs what its rank has written. What children, scripts and ranks that have ended wrote to this
-    /// computer's own disk is left in its cache, which is safe enough until the power fails.
+    /// computer's own disk is left in its cache, which is safe enough until the power fails. This also waits for
+    /// all that other programs have written there, which has taken most of a minute, so it is done only for those.
     fn sync_own_disk(&self) -> io::Result<()> {
         match File::open(&self.job.description().cwd) {
             Ok(directory) if regrow_undo::is_on_own_disk(directory.as_fd()) => {

@@ -32,6 +32,8 @@ pub struct Archivist {
     ingredients: Ingredients,
     /// The checkpoints that are being fetched from vaults, and for which archive.
     awaited: BTreeMap<CheckpointId, u64>,
+    /// The latest archive for which the disk has been synced. Once is enough, since that comes after the cut.
+    synced_for: u64,
 }
 
 impl Archivist {
@@ -47,7 +49,14 @@ impl Archivist {
         let (chores, queue) = mpsc::channel();
         let worker = desk.clone();
         std::thread::Builder::new().name("archivist".into()).spawn(move || worker.work(queue))?;
-        Ok(Archivist { desk, chores, ingredients, awaited: BTreeMap::new() })
+        Ok(Archivist { desk, chores, ingredients, awaited: BTreeMap::new(), synced_for: 0 })
+    }
+
+    /// Call before `expect`, for a rank that has exited, or has had children or a script.
+    pub fn sync_own_disk(&mut self, archive: u64) {
+        if std::mem::replace(&mut self.synced_for, archive) != archive {
+            self.assign(Chore::SyncOwnDisk { archive });
+        }
     }
 
     pub fn expect(&mut self, archive: u64, id: CheckpointId) {

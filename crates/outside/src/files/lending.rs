@@ -38,6 +38,7 @@ impl Session<'_> {
 
     /// `lent` is `None` if an earlier incarnation ran the child.
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
+        self.outside.has_had_helpers = true;
         let used: Vec<(RawFd, Extent)> = self.remember(question, |session| {
             let lent = lent.unwrap_or_else(|| session.halt_for_child());
             sync_working_directory();
