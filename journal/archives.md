@@ -61,7 +61,7 @@ returned after 2.5 s. It went on to the right answer on 100 machines. Nothing ha
 
 ## What went wrong
 
-- Seven of the first eight archives were 785 to 892 MiB, and not 524. When one fell due together with a round, ranks that had been asked to
+- Six of the first eight archives were 785 to 892 MiB, and not 524. When one fell due together with a round, ranks that had been asked to
   capture counted as prepared. The cut then gave up their round, and those captures kept their whole tails. A rank that is joining a round now finishes it first.
 - At first every archive ended by syncing the whole file system of the working directory, for what children and scripts write. With other programs
   writing to that disk, archives of 20 MB took 33 and 48 s, and four tests ran out of time. It is now done only on a machine that has a rank with
@@ -70,5 +70,5 @@ returned after 2.5 s. It went on to the right answer on 100 machines. Nothing ha
 ## How it is checked
 
 `regrow-sim --archives` archives every run, stops a third of them, and goes on from one of the archives in a second run under the same faults. The
-checker `cut` looks at streams and at changes to files, and the second run must have the right answer, messages and output. 73,100 seeds, some
+checker `cut` looks at streams and at changes to files, and the second run must have the right answer, messages and output. 87,100 seeds, some
 with `--forecasts`, `--drains`, `--real-control` or `--marathon`, broke no promise. The model check does not cover archives.

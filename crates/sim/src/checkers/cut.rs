@@ -21,7 +21,7 @@ impl Cut {
         match *fact {
             _ if common.scenario.archive_every.is_none() => {}
             Fact::Pinned { id, .. } => {
-                drop(self.captures.insert((id.rank, id.incarnation, id.number), self.order))
+                self.captures.insert((id.rank, id.incarnation, id.number), self.order);
             }
             Fact::Leased { life, cut, .. } if common.is_current(life) => {
                 ensure!(
