@@ -22,7 +22,7 @@ pub enum Record {
     Exiting,
     /// A capture is complete, and no thread runs. All output so far belongs to it.
     Paused,
-    /// Follows `Paused`, with nothing but `Rooted`, `Flawed` and `Taken` in between. Together they are a `Capture`.
+    /// Follows `Paused`, with only facts about the capture in between. Together they are a `Capture`.
     Captured {
         unreplayed: u64,
         deliveries: u64,
