@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -62,6 +63,8 @@ class Job:
         self.began = time.monotonic()
         self.console = None
         self.paused = {}
+        # Records of an earlier run, which say nothing of this one's progress.
+        self.past = set()
         (folder / "failed").touch()
 
     def note(self, text):
@@ -73,6 +76,30 @@ class Job:
         with open(self.folder / stdout, mode) as out, open(self.folder / "stderr", "a") as err:
             return subprocess.Popen([self.regrow, *map(str, arguments)], cwd=self.folder,
                                     stdin=subprocess.DEVNULL, stdout=out, stderr=err)
+
+    def begin(self, verb, *arguments, directory=None):
+        """Starts a command beside the job. `answer` waits for it."""
+        self.note(f"regrow {verb} " + " ".join(map(str, arguments)))
+        said = tempfile.TemporaryFile("w+", errors="replace")
+        command = subprocess.Popen([self.regrow, verb, directory or self.directory, *map(str, arguments)],
+                                   cwd=self.folder, stdin=subprocess.DEVNULL, stdout=said, stderr=said)
+        command.said = said
+        return command
+
+    def answer(self, command):
+        """Its exit code, and all that it said."""
+        try:
+            code = command.wait(PATIENCE)
+        except subprocess.TimeoutExpired:
+            raise Hung(f"`regrow {command.args[1]}` did not return within {PATIENCE} s") from None
+        with command.said as file:
+            file.seek(0)
+            said = " ".join(file.read().split())
+        self.note(f"`{command.args[1]}` gave {code}: {said[:600]}")
+        return code, said
+
+    def ask(self, verb, *arguments, directory=None):
+        return self.answer(self.begin(verb, *arguments, directory=directory))
 
     def start(self, options, program, *arguments, script=None):
         (self.folder / "program").write_text(program)
@@ -117,10 +144,10 @@ class Job:
                 raise Hung(f"waited {PATIENCE} s in vain until {what}")
             time.sleep(every)
 
-    def recorded(self, rank, kind):
+    def recorded(self, rank, kind, within=""):
         """The arguments of the latest events of this kind, from each incarnation that has one near its end."""
         found = []
-        for path in self.folder.glob(f"{rank}.*.record"):
+        for path in set(self.folder.glob(f"{within}{rank}.*.record")) - self.past:
             with open(path, "rb") as file:
                 file.seek(max(0, path.stat().st_size - 16384))
                 rows = [line.split() for line in file.read().decode().split("\n")[:-1]]
@@ -130,8 +157,13 @@ class Job:
     def step(self):
         return max((int(arguments[0]) for arguments in self.recorded(0, "step")), default=0)
 
+    def furthest_step(self):
+        """Counts those that a resume undid."""
+        return max([self.step()] + [int(arguments[0]) for arguments in self.recorded(0, "step", within="leg.*/")])
+
     def ranks(self):
-        return len({path.name.split(".")[0] for path in self.folder.glob("*.record")})
+        paths = [*self.folder.glob("*.record"), *self.folder.glob("leg.*/*.record")]
+        return len({path.name.split(".")[0] for path in paths})
 
     def advance(self, steps=20):
         """Steps are collective, so a few new ones prove that every rank has caught up."""
@@ -150,20 +182,30 @@ class Job:
         with open(self.folder / "failed", "a") as failed:
             failed.writelines(f"{os.uname().nodename}:{pid}\n" for pid in pids)
 
+    def blame_ranks(self, ranks):
+        """Every process that they have had so far."""
+        self.blame(path.suffixes[-2][1:] for rank in ranks for path in self.folder.glob(f"{rank}.*.record"))
+
+    def owns(self, pid):
+        return pid in descendants(os.getpid())
+
     def processes(self, name):
         daemon = self.machine(name)["pid"]
         return [daemon, *descendants(daemon)]
 
-    def pause(self, *names, status=None):
+    def pause(self, *names, status=None, unless_gone=False):
+        """Returns those that were paused, which with `unless_gone` leaves out any whose daemon is not running."""
         daemons = {machine["name"]: machine["pid"] for machine in (status or self.status())["machines"]}
         mine = descendants(os.getpid())
-        if strangers := [name for name in names if daemons[name] not in mine]:
+        if (strangers := [name for name in names if daemons[name] not in mine]) and not unless_gone:
             raise Broken(f"`status` gives pids for {strangers} that are not the job's")
+        names = [name for name in names if name not in strangers]
         send([daemons[name] for name in names], signal.SIGSTOP)
         self.note(f"paused {names}")
         for name in names:
             self.paused[name] = [daemons[name], *descendants(daemons[name])]
             send(self.paused[name], signal.SIGSTOP)
+        return names
 
     def resume(self, *names):
         self.note(f"resumed {names}")
@@ -171,18 +213,19 @@ class Job:
         for name in names:
             send([pid for pid in self.paused.pop(name) if pid in mine], signal.SIGCONT)
 
-    def silence(self, *names, status=None):
+    def silence(self, *names, status=None, unless_gone=False):
         """A pause after which the machines' ranks may rightly be restarted."""
         status = status or self.status()
-        self.pause(*names, status=status)
+        names = self.pause(*names, status=status, unless_gone=unless_gone)
         # A rank that has already exited is no longer among the machine's processes, but goes with it.
         self.blame(rank["pid"] for rank in status["ranks"] if rank["machine"] in names)
         for name in names:
             self.blame(self.paused[name])
+        return names
 
-    def destroy(self, *names, status=None):
+    def destroy(self, *names, status=None, unless_gone=False):
         """All stop before any dies, and their disks go first, so that none can help another."""
-        self.silence(*names, status=status)
+        names = self.silence(*names, status=status, unless_gone=unless_gone)
         for name in names:
             shutil.rmtree(self.store / name, ignore_errors=True)
         doomed = {pid for name in names for pid in self.paused.pop(name)}

@@ -1,17 +1,28 @@
-"""Reads a folder of records, and checks it against promises 1 to 5.
+"""Reads a folder of records, and checks it against promises 1 to 5, and 36.
 
 The folder holds, at any depth, the `*.record` files of programs/record.h, and beside them:
 
     stdout    the job's output
     exit      its exit code
     failed    what was failed on purpose, one HOST or HOST:PID a line
+    resumes   the time of each `regrow resume`, in nanoseconds, if there were any
+    stdout.N  what was shown before the Nth of those, from 0. `stdout` is then what `attach` gave in the end
+    out/      the files of programs/scribe.c
+
+A resume begins a *leg*, and rightly undoes what came after its archive. So what was seen in a leg is held against the
+history as it stood at that leg's end.
 
 Each checker yields one sentence for each violation, and raises Unchecked if it lacks evidence.
 """
 
+from bisect import bisect
 from collections import Counter, defaultdict, namedtuple
 from itertools import chain
 from pathlib import Path
+
+import files
+
+FILES = 36
 
 Event = namedtuple("Event", "number before after kind args")
 Incarnation = namedtuple("Incarnation", "rank host pid began events")
@@ -45,10 +56,10 @@ def before_gap(incarnations, number):
     return None
 
 
-def lasting_history(incarnations):
+def lasting_history(incarnations, leg):
     """The events that led to the rank's last state, by number. Those whose file is gone are left out."""
     known = {(event.number, event.after): event for life in incarnations for event in life.events}
-    ended = [life for life in incarnations if life.events[-1].kind == "end"]
+    ended = [life for life in incarnations if life.events[-1].kind == "end" and leg(life) == leg(incarnations[-1])]
     event = (ended or incarnations)[-1].events[-1]
     history = {}
     while event:
@@ -69,6 +80,9 @@ class Record:
 
         self.stdout, self.failed, code = optional("stdout"), optional("failed"), optional("exit")
         self.finished = code is None or int(code) == 0
+        self.resumes = [int(time) for time in (optional("resumes") or "").split()]
+        self.shown_earlier = [optional(f"stdout.{leg}") for leg in range(len(self.resumes))]
+        self.files = files.found_in(folder / "out") if (folder / "out").is_dir() else None
         self.incarnations = defaultdict(list)
         lives = [read_incarnation(path) for path in folder.rglob("*.record")]
         for life in sorted(lives, key=lambda life: life.began):
@@ -77,8 +91,17 @@ class Record:
         self.settle()
 
     def settle(self):
-        self.history = {rank: lasting_history(lives) for rank, lives in self.incarnations.items()}
+        self.history = {rank: lasting_history(lives, self.leg) for rank, lives in self.incarnations.items()}
         self.whole = {rank for rank, history in self.history.items() if len(history) == max(history)}
+
+    def leg(self, life):
+        return bisect(self.resumes, life.began)
+
+    def history_after(self, leg):
+        if leg == len(self.resumes):
+            return self.history
+        so_far = {rank: [life for life in lives if self.leg(life) <= leg] for rank, lives in self.incarnations.items()}
+        return {rank: lasting_history(lives, self.leg) for rank, lives in so_far.items() if lives}
 
     def every(self, *kinds):
         """Events of all incarnations, whether they lasted or not."""
@@ -100,6 +123,8 @@ class Record:
         again = sum(len(life.events) for life in lives) - sum(kinds.values())
         text = (f"{self.steps()} steps, {kinds['recv']} messages, {kinds['chose']} choices, "
                 f"{len(lives) - len(self.history)} restarts, {again} events done again")
+        text += f", {kinds['file']} uses of files" if kinds["file"] else ""
+        text += f", {len(self.resumes)} resumes" if self.resumes else ""
         gaps = sorted(set(self.history) - self.whole)
         return text + (f"; the records of ranks {gaps} have gaps, which are not checked" if gaps else "")
 
@@ -175,14 +200,17 @@ def blocks(record):
 
 def choices(record):
     """Whatever anyone saw of a rank, even someone who died since, is part of the history that lasted."""
-    seen = [(f"rank {life.rank} (pid {life.pid})", event.args[0], *event.args[-2:])
-            for life, event in record.every("recv", "saw")]
-    if record.stdout is not None:
-        seen += [("stdout", *line[1:4]) for line in record.lines() if is_printed(line)]
-    for witness, rank, number, state in seen:
-        event = record.history.get(int(rank), {}).get(int(number))
-        if event.after != state if event else record.finished and int(rank) in record.whole:
-            yield f"{witness} saw rank {rank} in state {state} at event {number}, which replay did not repeat"
+    seen = defaultdict(list)
+    for life, event in record.every("recv", "saw"):
+        seen[record.leg(life)].append((f"rank {life.rank} (pid {life.pid})", event.args[0], *event.args[-2:]))
+    for leg, shown in enumerate([*record.shown_earlier, record.stdout]):
+        is_last, history = leg == len(record.resumes), record.history_after(leg)
+        lines = [line.split(" ") for line in (shown or "").split("\n")[:-1]]
+        seen[leg] += [("stdout", *line[1:4]) for line in lines if is_printed(line)]
+        for witness, rank, number, state in seen[leg]:
+            event = history.get(int(rank), {}).get(int(number))
+            if event.after != state if event else is_last and record.finished and int(rank) in record.whole:
+                yield f"{witness} saw rank {rank} in state {state} at event {number}, which replay did not repeat"
 
 
 def result(record, reference):
@@ -206,8 +234,8 @@ def survivors(record):
         raise Unchecked("there is no file `failed` to say who should have survived")
     failed = record.failed.split()
     for rank, lives in record.incarnations.items():
-        for life in lives[:-1]:
-            if life.host not in failed and f"{life.host}:{life.pid}" not in failed:
+        for life, successor in zip(lives, lives[1:]):
+            if record.leg(life) == record.leg(successor) and life.host not in failed and f"{life.host}:{life.pid}" not in failed:
                 yield f"rank {rank} (pid {life.pid} on {life.host}) was restarted, though nothing was done to it"
 
 
@@ -239,11 +267,19 @@ def output(record):
             yield f"the job ended with 0, but rank {rank} never reached its end"
 
 
+def written(record):
+    if not record.finished or len(record.whole) < len(record.history):
+        raise Unchecked("the job did not finish, or its record has gaps")
+    yield from files.complaints(record.history, record.files)
+
+
 def violations(record, reference):
     """For each promise, a list of violations, or an Unchecked."""
     found = {}
     checkers = {1: chain(messages(record), matching(record), blocks(record)), 2: choices(record),
                 3: result(record, reference), 4: survivors(record), 5: output(record)}
+    if record.files is not None:
+        checkers[FILES] = written(record)
     for promise, checker in checkers.items():
         found[promise] = []
         try:

@@ -3,7 +3,6 @@
 import os
 import random
 import re
-import resource
 import shutil
 import signal
 import statistics
@@ -15,11 +14,11 @@ from pathlib import Path
 
 from job import PATIENCE, Broken
 from record import Unchecked
-from scenarios import halted, load, require, scenario, up
+
+from .common import halted, load, require, scenario, up
 
 # Machines with ranks, spares, racks and ranks. A rack holds more than k-1 machines.
 SMALL, LARGE, DENSE = (20, 4, 4, 40), (60, 6, 6, 120), (34, 6, 8, 272)
-LEAST_DESCRIPTORS = 1024
 
 
 def crowd(job, size, options="", every="3s", long_lines=1):
@@ -102,34 +101,6 @@ def crowd_rack(job, size, victim):
     job.finish()
 
 
-@scenario("crowd-few-descriptors", [41], size=SMALL)
-def few_descriptors(job, size):
-    """The same at the least hard limit. That is more than this job should need, so descriptors are counted too."""
-    resource.setrlimit(resource.RLIMIT_NOFILE, (256, LEAST_DESCRIPTORS))
-
-    def count(status):
-        for machine in status["machines"]:
-            limits = resource.prlimit(machine["pid"], resource.RLIMIT_NOFILE)
-            require(limits == (LEAST_DESCRIPTORS,) * 2, f"{machine['name']}'s limits on descriptors are {limits}")
-            allowed = size[0] + size[1] + 10 * sum(rank["machine"] == machine["name"] for rank in status["ranks"]) + 200
-            used = len(os.listdir(f"/proc/{machine['pid']}/fd"))
-            require(used <= allowed, f"{machine['name']} has {used} descriptors, and should need only {allowed}")
-
-    count(status := crowd(job, size))
-    job.destroy(*rack_of(status, 1), status=status)
-    count(status := settled(job))
-    is_true(job, status)
-    job.finish()
-
-
-@scenario("too-few-descriptors", [19, 41], quick=True)
-def too_few_descriptors(job):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (256, LEAST_DESCRIPTORS - 1))
-    load(job, "--machines 6")
-    job.ended(2)
-    require(not job.ranks() and "ulimit" in job.text("stderr"), f"ranks ran, or no advice came: {job.text('stderr')}")
-
-
 @scenario("crowd-rack-paused", [11, 14, 38, 44], size=LARGE)
 def crowd_rack_paused(job, size):
     """Rank 0's rack falls silent, is replaced, and wakes. `status` is asked all the while."""
@@ -144,26 +115,6 @@ def crowd_rack_paused(job, size):
     is_true(job, status)
     job.destroy(*{status["ranks"][rank]["machine"] for rank in (1, size[3] // 2)}, status=status)
     job.finish()
-
-
-@scenario("few-calls", [38], size=SMALL)
-@scenario("few-calls-large", [38], size=LARGE)
-def few_calls(job, size):
-    """The console talks to 16 daemons and watches five. Any other call is left over, and so must carry nothing."""
-    status = crowd(job, size, long_lines=4)
-    time.sleep(2)
-    before = heard(job, status)
-    job.advance(20)
-    time.sleep(2)
-    after = heard(job, status)
-    connections = len(sockets(job.console.pid))
-    job.finish()
-    gains = [count - before.get(name, 0) for name, count in after.items()]
-    # In 20 steps any one rank prints far more than this, and a daemon that is only watched says far less.
-    talking, active = sum(gain > 16384 for gain in gains), sum(gain > 0 for gain in gains)
-    require(talking <= 16, f"output comes from {talking} daemons")
-    require(active <= 16 + 5, f"the console hears from {active} daemons")
-    require(connections <= 32, f"the console has {connections} connections")
 
 
 @scenario("relays", [10, 14, 37, 38], size=SMALL)

@@ -2,8 +2,8 @@
 
 import time
 
-from crowds import SMALL, crowd, settled
-from scenarios import require, scenario
+from .common import require, scenario
+from .crowds import SMALL, crowd, settled
 
 
 class BadLinks:

@@ -7,7 +7,8 @@ import time
 import clock
 from job import send
 from record import Unchecked
-from scenarios import RANKS, load, redundant, require, scenario, up
+
+from .common import RANKS, load, redundant, require, scenario, up
 
 SLACK = 0.010
 MOST_UNSAVED_RECEIVES = 25000

@@ -7,7 +7,8 @@ import time
 
 from job import send
 from record import Unchecked
-from scenarios import MIB, RANKS, copies, load, redundant, require, scenario, up
+
+from .common import MIB, RANKS, copies, load, redundant, require, scenario, up
 
 # With bulk, rank 2 sends most of its bytes to rank 5.
 SENDER, RECEIVER, BULK = 2, 5, 32768

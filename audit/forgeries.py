@@ -3,7 +3,7 @@
 import copy
 
 import clock
-from record import Unchecked, violations
+from record import FILES, Unchecked, violations
 
 
 def receives(record):
@@ -86,6 +86,28 @@ def cut_line_short(record):
     record.stdout += "long 0 199 a a\n"
 
 
+def keep_undone_line(record):
+    record.files["log.1"] += record.files["log.1"][-32:]
+
+
+def lose_shared_line(record):
+    record.files["shared.log"] = record.files["shared.log"][32:]
+
+
+def leave_file_behind(record):
+    record.files["parcel.99"] = b""
+
+
+def lose_input(record):
+    del record.files["input.99"]
+
+
+def read_from_the_future(record):
+    events = record.incarnations[1][0].events
+    place = max(i for i, event in enumerate(events) if event.kind == "file" and event.args[1] == "read")
+    events[place] = events[place]._replace(args=(*events[place].args[:-1], "0"))
+
+
 FORGERIES = [
     (lose_message, 1, "was lost"),
     (repeat_message, 1, "duplicate"),
@@ -102,6 +124,13 @@ FORGERIES = [
     (lose_line, 5, "missing"),
     (cut_line_short, 5, "no rank printed"),
 ]
+FILE_FORGERIES = [
+    (keep_undone_line, FILES, "log.1 has"),
+    (lose_shared_line, FILES, "shared.log has"),
+    (leave_file_behind, FILES, "should not be there"),
+    (lose_input, FILES, "is missing"),
+    (read_from_the_future, FILES, "read other bytes"),
+]
 
 # What each shows for the nth tick.
 FALSE_CLOCKS = {
@@ -113,14 +142,18 @@ FALSE_CLOCKS = {
 
 def forgeries_caught(clean):
     """Yields each forgery's name, and whether it was caught. `clean` is a short run without failures."""
-    for forge, promise, complaint in FORGERIES:
+    for forge, promise, complaint in FILE_FORGERIES if clean.files else FORGERIES:
         record = copy.copy(clean)
+        record.files = copy.copy(clean.files)
         record.incarnations = {rank: [life._replace(events=list(life.events)) for life in lives]
                                for rank, lives in clean.incarnations.items()}
         forge(record)
         record.settle()
         found = violations(record, clean)[promise]
         yield forge.__name__, not isinstance(found, Unchecked) and any(complaint in text for text in found)
+
+
+def false_clocks_caught():
     for name, (shown, complaint) in FALSE_CLOCKS.items():
         readings = [clock.Reading(n, n / 1e4, shown(n) / 1e4, n / 1e4) for n in range(1000)]
         yield name, any(complaint in text for text in clock.complaints([readings], slack=0.010))
