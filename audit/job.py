@@ -221,6 +221,8 @@ class Job:
         self.blame(rank["pid"] for rank in status["ranks"] if rank["machine"] in names)
         for name in names:
             self.blame(self.paused[name])
+            with open(self.folder / "frozen", "a") as frozen:
+                frozen.writelines(f"{pid} {time.time_ns()}\n" for pid in self.paused[name])
         return names
 
     def destroy(self, *names, status=None, unless_gone=False):

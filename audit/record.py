@@ -5,6 +5,7 @@ The folder holds, at any depth, the `*.record` files of programs/record.h, and b
     stdout    the job's output
     exit      its exit code
     failed    what was failed on purpose, one HOST or HOST:PID a line
+    frozen    `PID NANOSECONDS` of processes that were paused. One may record nothing until its successor has
     resumes   the time of each `regrow resume`, in nanoseconds, if there were any
     stdout.N  what was shown before the Nth of those, from 0. `stdout` is then what `attach` gave in the end
     out/      the files of programs/scribe.c
@@ -85,6 +86,9 @@ class Record:
         self.files = files.found_in(folder / "out") if (folder / "out").is_dir() else None
         self.incarnations = defaultdict(list)
         lives = [read_incarnation(path) for path in folder.rglob("*.record")]
+        for pid, time in map(str.split, (optional("frozen") or "").splitlines()):
+            lives = [life._replace(began=min(life.began, int(time)))
+                     if life.pid == pid and self.leg(life) == bisect(self.resumes, int(time)) else life for life in lives]
         for life in sorted(lives, key=lambda life: life.began):
             if life.events:
                 self.incarnations[life.rank].append(life)
@@ -232,10 +236,10 @@ def survivors(record):
                     yield f"rank {rank} (pid {life.pid}) went from event {earlier.number} to {later.number}"
     if record.failed is None:
         raise Unchecked("there is no file `failed` to say who should have survived")
-    failed = record.failed.split()
+    failed = set(record.failed.split())
     for rank, lives in record.incarnations.items():
         for life, successor in zip(lives, lives[1:]):
-            if record.leg(life) == record.leg(successor) and life.host not in failed and f"{life.host}:{life.pid}" not in failed:
+            if record.leg(life) == record.leg(successor) and not {life.host, f"{life.host}:{life.pid}"} & failed:
                 yield f"rank {rank} (pid {life.pid} on {life.host}) was restarted, though nothing was done to it"
 
 

@@ -5,7 +5,7 @@
  * It works in FOLDER/out, and records each change and each reading as `file STEP WHAT NAME ...`, for files.py. Within a
  * step the changes of different ranks commute, apart from the order of their appends to `shared.log`.
  * The last two ranks leave after a few steps, and what they sent last is received only at the very end.
- * With $CHILDREN, children append to files too.
+ * With $CHILDREN, children append to files too. With $LEAVE_LINKS, files that have two names are left alone.
  * While FOLDER/hush exists, ranks stop short of their files. While FOLDER/linger does, odd ranks write after MPI_Finalize. */
 #include "load.h"
 #include <errno.h>
@@ -157,7 +157,7 @@ static void write_own_files(void) {
     case 1: rotate_restarts(); break;
     case 2:
         append(stream, named("stream.%d", rank), 1 + history % 300);
-        if (rank % 4 == 1) shuffle_names((step - 1) / 6);
+        if (rank % 4 == 1 && !getenv("LEAVE_LINKS")) shuffle_names((step - 1) / 6);
         break;
     case 3: keep_directories((step - 1) / 6); break;
     case 4: make(named("summary.%d", rank), O_TRUNC, 1 + history % 5000); break;

@@ -1,13 +1,17 @@
 """Power cuts, and machines that fail during an archive, a stop or a resume."""
 
 import os
+import signal
 import time
 from collections import Counter
 
 import files
+from job import send
+from record import Unchecked
 
 from .common import RANKS, redundant, require, scenario, up
 from .legs import SHAPES, SPARES, Legs
+from .rounds import Gates
 
 RACKS = SHAPES[3]
 
@@ -20,7 +24,8 @@ def any_time(legs):
 
 
 def in_archive(legs):
-    legs.archiving()
+    """Finding every process can take longer than an archive does, so the daemons stop first."""
+    send([machine["pid"] for machine in legs.archiving()["machines"] if machine["state"] == "up"], signal.SIGSTOP)
 
 
 def in_stop(legs):
@@ -69,6 +74,20 @@ def in_roll_back(legs):
         legs.dither(0.02)
 
 
+def in_storm(legs):
+    """Ranks die all the while, so archives are cut beside restores and replays."""
+    for _ in range(6):
+        legs.job.kill_rank(legs.choose.randrange(RANKS - 2))
+        legs.job.advance(3)
+        legs.dither(0.3)
+
+
+def in_drain_and_stop(legs):
+    in_drain(legs)
+    code, said = legs.job.ask("stop")
+    require(code == 75, f"during a drain, `stop` gave {code}: {said}", 25)
+
+
 MOMENTS = [any_time, in_archive, in_stop, in_resume, in_recovery, in_drain]
 
 
@@ -78,6 +97,10 @@ MOMENTS = [any_time, in_archive, in_stop, in_resume, in_recovery, in_drain]
 @scenario("power-cuts-stopping", [46, 47, 48], moments=[in_stop] * 10, seed=33)
 @scenario("power-cuts-rolling-back", [46, 47, 48], moments=[in_roll_back] * 4, seed=34)
 @scenario("power-cuts-unwatched", [21, 46, 49], moments=[unwatched] * 3, seed=29)
+@scenario("power-cuts-storm", [12, 46, 48, 50], moments=[in_storm] * 3, seed=28, archive_every="100ms", every="200ms")
+@scenario("power-cuts-storm-forecasts", [30, 46, 50], moments=[in_storm] * 6, seed=27, archive_every="100ms",
+          program="regular", pause=1500)
+@scenario("drains-and-stops", [25, 48, 55], moments=[in_drain_and_stop] * 5, seed=26)
 @scenario("power-cuts-wildcards", [46, 47], moments=MOMENTS, seed=35, program="traffic")
 @scenario("power-cuts-forecasts", [30, 46, 47], moments=MOMENTS, seed=36, program="regular", pause=1500)
 @scenario("power-cuts-spilling", [46, 47], moments=MOMENTS, seed=37, options=SPARES + " --log-memory 4MiB", bulk=262144)
@@ -87,7 +110,7 @@ def power_cuts(job, moments, **settings):
         # Half of the time, the archive that is needed is still that of an earlier leg.
         if number == 0 or legs.choose.random() < 0.5:
             legs.archived()
-        if moment in (in_recovery, in_drain):
+        if moment in (in_recovery, in_drain, in_drain_and_stop):
             redundant(job)
         job.note(f"next: `{moment.__name__}`")
         moment(legs)
@@ -125,16 +148,36 @@ def children_and_script(job, seed):
 def no_archive(job):
     """The power fails during the first."""
     legs = Legs(job, archive_every="1h")
+    daemons = [machine["pid"] for machine in job.status()["machines"]]
     job.begin("stop")
     job.until("an archive is begun", legs.listed, every=0.0002)
+    send(daemons, signal.SIGSTOP)
     legs.cut_power()
     code, before = job.ask("resume", "--check")[0], files.found_in(job.folder / "out")
     if code == 0:
-        legs.resume()
-        return legs.finish()
+        raise Unchecked("the archive was finished before the power failed")
     require(code == 1, f"with no archive, `resume --check` gives {code}")
     require(job.ask("resume", "--machines", 5)[0] == 2, "`resume` with no archive does not give 2")
     require(files.found_in(job.folder / "out") == before, "a resume that refused has changed the program's files")
+
+
+@scenario("archive-unsynced", [53, 61], held="5")
+@scenario("archive-unsynced-leaver", [53, 61], held="11")
+def unsynced(job, held):
+    """One rank's part hangs in its sync. Until that ends the archive must not count, and older ones must stay."""
+    gates = Gates(job)
+    legs = Legs(job)
+    legs.archived()
+    gates.close("sync", f"*/archives/*/{held}*")
+    time.sleep(1)
+    newest = legs.newest()
+    time.sleep(4)
+    legs.cut_power()
+    gates.open()
+    legs.resume()
+    used = job.events("resumed")[-1]["message"]
+    require(used.endswith(f" {newest}"), f"archive {newest} is the last that was synced, but the job {used}")
+    legs.finish()
 
 
 @scenario("ranks-have-left", [25, 46, 48], seed=44)

@@ -7,7 +7,7 @@ import time
 import files
 
 from .common import MIB, require, scenario
-from .legs import Legs
+from .legs import SPARES, Legs
 
 
 def flip(path, other):
@@ -154,7 +154,8 @@ def no_room(job, room, cut, program="scribe"):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "audit", disk], check=True)
     job.directory = disk / "job"
     try:
-        legs = Legs(job, archive_every="2s", program=program)
+        # From another file system, hard links cannot be put back. The documents say so, and `resume` warns.
+        legs = Legs(job, SPARES + " --env LEAVE_LINKS=1", archive_every="2s", program=program)
         legs.archived()
         size = shutil.disk_usage(disk).used + room
         subprocess.run(["mount", "-o", f"remount,size={size + MIB}", disk], check=True)

@@ -1,6 +1,8 @@
-"""`regrow drain` and `regrow kill`, taken at their word."""
+"""`regrow doctor`, `drain` and `kill`, taken at their word."""
 
+import os
 import random
+import resource
 import time
 
 from .common import load, redundant, require, scenario, up
@@ -13,6 +15,23 @@ def ranks_on(status, *names):
 def must(job, verb, *arguments):
     code, said = job.ask(verb, *arguments)
     require(code == 0, f"`{verb} {' '.join(arguments)}` gave {code}: {said}")
+
+
+@scenario("doctor", [63])
+def doctor(job):
+    def examine(code, options, program="traffic"):
+        job.console = job.launch("doctor", "-n", 6, *options.split(), "--", job.programs / program, job.folder, 10)
+        job.ended(code)
+        require(set(os.listdir(job.folder)) <= own, f"`doctor {options}` left {set(os.listdir(job.folder)) - own}")
+
+    own = {"exit", "failed", "faults", "stdout", "stderr"}
+    examine(0, f"--machines 6 --log-memory 16MiB --job {job.directory} --store {job.store}")
+    examine(1, "--machines 4")
+    examine(1, "--machines 6", program="missing")
+    examine(1, "--machines 6 --store /proc/store")
+    examine(1, "--machines 6 --rank-memory 10000GiB")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (256, 1023))
+    examine(1, "--machines 6")
 
 
 @scenario("drain", [55], quick=True, options="--machines 6 --spares 2", drained=["m0"], rack=None)
@@ -79,6 +98,25 @@ def drain_too_many(job):
     require(not ranks_on(status, *drained), f"{drained} were drained, but have ranks")
     job.destroy(*drained, status=status | {"machines": before["machines"]}, unless_gone=True)
     redundant(job)
+    job.finish()
+
+
+@scenario("drain-while-computing", [55])
+def drain_while_computing(job):
+    """It cannot end while its ranks take no checkpoint. It must go on without its command, which can be run again."""
+    load(job, "--machines 6 --spares 1", program="scribe", every="5s")
+    job.checkpointed()
+    job.signal("hush")
+    time.sleep(1)
+    before, command = job.status(), job.begin("drain", "m1")
+    job.until("m1 is draining", lambda: job.machine("m1")["state"] == "draining")
+    time.sleep(2)
+    require(job.status()["can_lose"] == 2, "the job can lose fewer machines during a drain", 56)
+    command.kill()
+    (job.folder / "hush").unlink()
+    job.blame(rank["pid"] for rank in before["ranks"] if rank["machine"] == "m1")
+    must(job, "drain", "m1")
+    job.destroy("m1", "m0", "m6", status=job.status() | {"machines": before["machines"]}, unless_gone=True)
     job.finish()
 
 

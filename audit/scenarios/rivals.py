@@ -3,6 +3,7 @@
 import signal
 import time
 
+from job import send
 from record import Unchecked
 
 from .common import require, scenario, up
@@ -45,6 +46,28 @@ def old_run_wakes(job, seed, asleep, console):
     legs.archived()
     legs.stop()
     legs.resume()
+    legs.finish()
+
+
+@scenario("old-run-wakes-archiving", [46, 51, 53], seed=66)
+def old_run_wakes_archiving(job, seed):
+    """It wakes with an archive half written, which must not displace those of the new leg. This load has no files."""
+    legs = Legs(job, seed=seed, program="traffic")
+    legs.only_stopped = False
+    for turn in range(4):
+        legs.archived()
+        status = legs.archiving()
+        send([machine["pid"] for machine in status["machines"]], signal.SIGSTOP)
+        job.console.kill()
+        job.console.wait()
+        job.silence(*up(status), status=status)
+        legs.resume()
+        if turn % 2:
+            legs.archived()
+        job.resume(*job.paused)
+        time.sleep(0.5)
+        legs.cut_power()
+        legs.resume()
     legs.finish()
 
 

@@ -1,7 +1,7 @@
-/* Preloaded into the daemons, this stops a round of checkpoints at a chosen point.
+/* Preloaded into the daemons, this stops a round of checkpoints, or an archive, at a chosen point.
  *
- * While $GATES/write, sync or retire is a link, each such call on a store's file waits, if the file's path matches the
- * pattern that the link holds. It leaves $GATES/reached as a sign. */
+ * While $GATES/write, sync or retire is a link, each such call on a store's or an archive's file waits, if its path
+ * matches the pattern that the link holds. It leaves $GATES/reached as a sign. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -15,7 +15,7 @@
 #define REAL(function) ((typeof(&function))dlsym(RTLD_NEXT, #function))
 
 static void pass(const char *gate, const char *path) {
-    if (!strstr(path, "/store/")) return;
+    if (!strstr(path, "/store/") && !strstr(path, "/archives/")) return;
     char link[PATH_MAX], sign[PATH_MAX], pattern[256];
     snprintf(link, sizeof link, "%s/%s", getenv("GATES"), gate);
     snprintf(sign, sizeof sign, "%s/reached", getenv("GATES"));
