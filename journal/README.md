@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, and giving way on cores and links |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
+| [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
 | [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |

@@ -34,6 +34,7 @@ fn every_kind_of_change_by_a_rank_a_child_or_a_script_is_taken_back() {
     assert!(outcome.stderr.contains("put back as at the archive: out/0/"), "{}", outcome.stderr);
     assert!(!outcome.stderr.contains("after the archive the job"), "{}", outcome.stderr);
     assert_rotation_is_right(&outcome);
+    assert!(!outcome.file("job/undo/1").exists(), "a finished job keeps what it has deleted");
 }
 
 #[test]
@@ -48,7 +49,7 @@ fn so_it_is_on_another_file_system_than_the_job_directorys() {
 }
 
 #[test]
-fn a_file_that_somebody_has_replaced_is_refused_and_a_new_one_may_be_moved_away() {
+fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_watched_is_named() {
     let mut job = rotated(Job::run(FOUR, &rotation()));
     let (finished, saved) = (job.path("out/2/finished"), job.cut_all_power().path("saved"));
     fs::rename(&finished, &saved).unwrap();
@@ -58,20 +59,21 @@ fn a_file_that_somebody_has_replaced_is_refused_and_a_new_one_may_be_moved_away(
 
     fs::rename(job.path("out/ended"), job.path("ended")).unwrap();
     fs::rename(&saved, &finished).unwrap();
-    job.resume("");
+    job.tell("unseen").resume("").wait_for_warning(RESUMED).wait_for_file("out/ended");
+    job.cut_all_power().resume("").wait_for_warning("/true, whose changes to files cannot be seen");
     assert_rotation_is_right(&job.stop());
 }
 
 #[test]
-fn what_stdio_writes_survives_kills_and_power_cuts() {
+fn what_stdio_writes_survives_kills_power_cuts_and_damage_to_the_newest_archive() {
     let mut job = Job::run(ARCHIVING, &Program::new("files.c", "0"));
     for seed in 0..2 {
         job.wait_for_archive();
-        job.kill_at_random(2, seed)
-            .wait_for_growth("out/0/appended")
-            .cut_all_power()
-            .resume("")
-            .wait_for_warning(RESUMED);
+        job.kill_at_random(2, seed).wait_for_growth("out/0/appended").cut_all_power();
+        if let [_, .., newest] = &job.archives()[..] {
+            fs::write(newest.join("0"), "damaged").unwrap();
+        }
+        job.resume("").wait_for_warning(RESUMED);
     }
     let outcome = job.stop();
     let program = Program::new("files.c", &outcome.rounds().to_string());

@@ -1,6 +1,7 @@
 /* Makes files under `out`, and says `ready`. Once there is a file called `go` it changes them in every way, itself
  * and through children, and says `changed`. It ends once there is a file called `stop`, but rank 0's neighbour ends
- * early. Most changes fail, or give other bytes, if they meet a file from their future. */
+ * early. With a file called `unseen` it runs a program that cannot be watched.
+ * Most changes fail, or give other bytes, if they meet a file from their future. */
 #include "testing.h"
 #include <errno.h>
 #include <fcntl.h>
@@ -61,6 +62,7 @@ static void change_through_children(void) {
     FILE *to = popen("cat >>piped", "w");
     REQUIRE(fputs("again\n", to) >= 0 && pclose(to) == 0, "nothing went to a child");
     if (rank == 0) RUN("python3 -c 'import subprocess; subprocess.run([\"truncate\", \"-s-1\", \"copied\"], check=True)'");
+    RUN("test ! -e ../../unseen || env -u LD_PRELOAD true");
     int status;
     if (fork() == 0) _exit(unlink("forked"));
     REQUIRE(wait(&status) > 0 && status == 0, "a child could not delete a file");

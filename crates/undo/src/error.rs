@@ -22,6 +22,11 @@ pub enum Error {
          Start the job afresh, with its files on a file system that numbers them alike everywhere."
     )]
     Ambiguous(PathBuf),
+    #[error(
+        "{0} is missing, so what the job did to its files after the archive cannot be taken back. Bring it back \
+         from a backup. If the job was stopped at that archive, or writes no files, an empty directory will do."
+    )]
+    Missing(PathBuf),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

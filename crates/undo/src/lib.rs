@@ -57,6 +57,14 @@ impl Undo {
         &self.directory
     }
 
+    /// Call before an archive is published, so that the loss of every record is not taken for there being none.
+    pub fn begin(&self) -> std::io::Result<()> {
+        match fs::create_dir(&self.directory) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => sync(&self.job),
+        }
+    }
+
     /// Frees the records that only archives before `cut` would need.
     pub fn forget_before(&self, cut: u64) -> Result<(), Error> {
         let needless: Vec<u64> = self.cuts()?.into_iter().filter(|&it| it < cut).collect();

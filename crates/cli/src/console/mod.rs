@@ -217,6 +217,10 @@ impl Console {
                 committed,
             });
         }
+        // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
+        if committed && code == 0 {
+            let _ = regrow_undo::Undo::in_job(self.job.path()).forget_before(u64::MAX);
+        }
         code
     }
 

@@ -122,7 +122,8 @@ impl Desk {
 
     fn publish(&self, index: Index) {
         let (number, path) = (index.archived.number, self.job.path().display());
-        match self.job.own_archive(number).publish(index) {
+        let prepared = Undo::in_job(self.job.path()).begin();
+        match prepared.and_then(|()| self.job.own_archive(number).publish(index)) {
             Ok(bytes) => self.member.propose(Proposal::Archive(Step::Published { number, bytes })),
             Err(cause) if cause.kind() == ErrorKind::NotFound => self.fail(
                 number,

@@ -176,6 +176,8 @@ impl Session<'_> {
                     .into(),
             );
         }
+        // `execvp` tries one path after another, and the loan for the last must not end this one.
+        self.outside.children.loan = None;
         self.outside.children.loan = self.await_lease_for_child();
     }
 

@@ -55,6 +55,15 @@ fn a_file_that_comes_back_as_a_copy_is_marked() {
 }
 
 #[test]
+fn what_has_since_been_protected_against_writing_comes_back() {
+    let (mut world, listing) = model(false);
+    world.run(&[Append("a", 10), Protect("a", 0o400), Move("d/a", "d/b"), Protect("d", 0o500)]);
+    world.run(&[MakeDirectory("e"), Move("b", "e/b"), Protect("e", 0o500)]);
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), listing);
+}
+
+#[test]
 fn keeping_old_bytes_drops_no_lock() {
     let (world, _) = model(false);
     let file = OpenOptions::new().write(true).open(world.path("a")).unwrap();
@@ -124,6 +133,14 @@ fn any_record_that_is_damaged_or_missing_is_refused() {
     }
     world.roll_back(1).unwrap();
     assert_eq!(world.listing(), listing);
+}
+
+#[test]
+fn so_is_the_loss_of_them_all() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("a", 10)]);
+    fs::remove_dir_all(world.undo().directory()).unwrap();
+    assert_refused(&mut world, "/undo is missing");
 }
 
 #[test]

@@ -98,6 +98,7 @@ impl World {
     }
 
     fn pass_cut(&mut self) -> Listing {
+        self.undo().begin().unwrap();
         self.cut += 1;
         self.listing()
     }

@@ -1,0 +1,82 @@
+# Undoing files
+
+**Decision:** after an archive's cut, whoever is about to change something first records how it was, in the job directory. The
+first record of each thing stands, and the file system decides which is first. `regrow resume` restores what the records say.
+The code is `crates/undo`, and `undoing` in `crates/outside`. What a user can rely on is in [docs/undoing-files.md](../docs/undoing-files.md).
+
+## The problem
+
+[Replay leaves files alone](files.md), because receipts say what happened to them. An archive has no receipts of what came after
+it. So resumed ranks do all that again, live, to files that have seen it once: appends double, a counter is read from its
+future, `O_EXCL` fails, and a deleted input is missing.
+
+| Option | Why not |
+|---|---|
+| Copy the files into each archive | the cost is that of all output so far, every hour, and nobody knows which files will be changed |
+| Snapshots or reflinks | they need root, or a file system that clusters seldom have |
+| Hold changes back until the next archive | ranks, children and people read the files meanwhile |
+| Keep all receipts in the job directory, and replay to the end | that is the central logger, and the last ones would still be lost |
+| Cut open files back to their old length | right only for appends to a file that stayed open |
+| **Record how things were, when they first change** | chosen: the cost is that of what is destroyed |
+
+These were reasoned, and not built.
+
+## Records that need no order
+
+An undo log is played backwards, so the logs of 4,096 ranks would need one order.
+
+| Option | Why not |
+|---|---|
+| One log, appended to by all | NFS does not make appends atomic |
+| A log for each rank, merged by time | calendars may differ by seconds, and ranks take turns on a header in microseconds |
+| Logical clocks in messages | on the data path, and blind to turns that are taken through files |
+| A lock in the job directory | a lost machine holds it |
+| **A file for each thing, linked into place only if there is none** | chosen |
+
+A record is not of a change but of a state: "at the cut, this path named nothing", or "block 5 of this file held these bytes". A process
+looks, records, and only then changes. If it has seen another's change, then the other's record was there first, and its own is refused.
+So a restarted rank has nothing to recover, a record is whole or absent, and a child can take part with no more than the directory and the number of the cut.
+Across cuts the earliest record counts, which makes the older archive no special case. The roll-back uses up no record, so it can be made again.
+
+All this needs the cut to be one instant for files, which archives provide. Otherwise one rank's append after its capture could lie before another's
+from before its own.
+
+Names are recorded by path and contents by inode. To find records by path, renaming a directory counts as renaming all that is in it.
+
+A record that is deleted would leave no trace, and scratch file systems are purged. So their names are also appended to a tally. That is never synced,
+and may lose entries, which only weakens the check.
+
+## What went wrong
+
+- **A hard link can be seen.** At first a renamed file was kept by a link, like a deleted one (0ecbc46). The first end-to-end test ended with
+  `gzip: packed has 1 other link -- file ignored`. A rename now records where the file went (7eea2d2), which also spares a copy across file systems.
+  The price: if one rank renames a file to a name in the instant in which another replaces that name, the file is lost, with a warning.
+- **Reading the old bytes would drop the program's locks,** since its descriptor may be write-only and closing another releases them. They
+  are read by a short-lived process that shares the rank's memory.
+- **Random histories found two faults that the examples had missed,** one of them only after 7,383 cases. A file with two names that came back as a copy left its
+  other name changed. And a file that was open under a name it no longer had was recorded under that name. Both are now put right or reported.
+- **A computer that is started again has a new boot id,** so a job on one workstation would have taken its own disk for a lost machine's (`files/resuming.rs`).
+
+The tests end a process between any two steps. They do not drop unsynced writes, so the order of the syncs is reasoned, and not tested.
+
+## Costs
+
+    mpicc -O2 bench/undo.c -o undo    # its first lines say how to run it
+
+Microseconds, the range of three alternating runs. A shared 32-core computer at a load average of 40 to 65, with the files and the job directory on one ext4 disk.
+No network file system has been measured.
+
+| | No archive | After one |
+|---|---|---|
+| write 8 KiB at the end | 3.8-4.0 | 6.8-8.3 |
+| write 1 MiB at the end | 240-360 | 290-440 |
+| write over 1 MiB, the first time | 170-230 | 3800-7600 |
+| and again | 180-290 | 230-350 |
+| open and append, the first time | 70-240 | 1900-2500 |
+| and again | 50-240 | 130-290 |
+| make a file | 180-340 | 1400-6300 |
+| delete a new file | 65-180 | 50-210 |
+| delete an old file | 50-90 | 1800-5000 |
+
+Without an archive a change costs one more load of a shared word. With one, a model that writes over a restart file of 1 GiB in place pays 4 to 8 s
+once for each archive (calculated). One that writes a new file and renames it pays a few milliseconds.
