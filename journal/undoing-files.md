@@ -56,6 +56,7 @@ and may lose entries, which only weakens the check.
 - **Random histories found two faults that the examples had missed,** one of them only after 7,383 cases. A file with two names that came back as a copy left its
   other name changed. And a file that was open under a name it no longer had was recorded under that name. Both are now put right or reported.
 - **A computer that is started again has a new boot id,** so a job on one workstation would have taken its own disk for a lost machine's (`files/resuming.rs`).
+- **A killed daemon can keep its port for a while.** At a load average of 140, a resume straight after a power cut found one in use, and refused. It now waits.
 
 The tests end a process between any two steps. They do not drop unsynced writes, so the order of the syncs is reasoned, and not tested.
 

@@ -18,6 +18,7 @@ use regrow_control::{Founder, JobState, Past};
 use regrow_job::{Description, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
 use regrow_undo::Undo;
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::Path;
 use std::thread;
@@ -27,8 +28,8 @@ use std::time::{Duration, Instant};
 const NO_ARCHIVE: i32 = 1;
 const FINISHED: i32 = 3;
 
-/// How long the last leg's daemons get to give up their ports, if it has only just ended.
-const PORTS_FREED_WITHIN: Duration = Duration::from_secs(15);
+/// How long the last leg's daemons get to give up their ports. Even a killed one keeps them while it waits for a disk.
+const PORTS_FREED_WITHIN: Duration = Duration::from_secs(60);
 
 /// Why there is nothing to resume, and what `--check` then exits with.
 struct Nothing(i32, String);
@@ -52,7 +53,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         description.hosts.iter().any(|host| address::is_local(host.address.ip())),
     )?;
     if !options.no_start {
-        await_ports(&description, survey.end.is_some())?;
+        await_ports(&description, last.description())?;
     }
 
     let job = begin_leg(&last, &survey, &choice, description)?;
@@ -145,8 +146,10 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     })
 }
 
-fn await_ports(description: &Description, has_just_ended: bool) -> Result<()> {
-    let deadline = Instant::now() + if has_just_ended { PORTS_FREED_WITHIN } else { Duration::ZERO };
+fn await_ports(description: &Description, last: &Description) -> Result<()> {
+    let had: HashSet<_> = last.hosts.iter().map(|host| host.address).collect();
+    let were_ours = description.hosts.iter().any(|host| had.contains(&host.address));
+    let deadline = Instant::now() + if were_ours { PORTS_FREED_WITHIN } else { Duration::ZERO };
     while run::check_ports(description).is_err() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(100));
     }
