@@ -19,7 +19,7 @@ case $state in
 0)  regrow resume "$job" "${options[@]}" & ;;
 1)  # There is no archive: this is the first attempt, or the last one did not get that far.
     [ -e "$job" ] && mv "$job" "$job.$(date +%s)"
-    regrow run --job "$job" "${options[@]}" -- ./coast --tides 60 --history "$job-history" "$@" & ;;
+    regrow run --job "$job" "${options[@]}" -- ./coast --cells 256 --tides 50 --history "$job-history" "$@" & ;;
 3)  exit 0 ;;   # it has finished
 *)  exit 2 ;;   # it is still running, or its archives are damaged
 esac

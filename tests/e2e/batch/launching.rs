@@ -47,6 +47,10 @@ fn mistakes_are_explained() {
         ("srun --nodes=2 regrow run ./coast", "Leave out srun"),
         ("salloc --nodes=2 regrow run ./coast", "too few machines"),
         ("salloc --nodes=2 regrow run --spares 2 ./coast", "leaves no node"),
+        (
+            "mkdir full; touch full/n2; salloc --nodes=2 regrow run -k 1 --store full ./coast",
+            "n2 cannot start",
+        ),
         ("regrow init b ./coast; regrow join b", "not inside one"),
         ("salloc regrow join b", "not running"),
     ] {
