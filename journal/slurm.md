@@ -37,9 +37,11 @@ One step does as well once each of its ways of ending early is turned off (`cli/
   second life is a spare's. At one failure in six hours and 300 s to notice, 1.4% of starts would meet a dead node (calculated).
   The roll call also brings each node's `SLURM_TOPOLOGY_ADDR`, which saves parsing a topology in each of its formats.
 - Daemons write their own logs. Through srun those would end with the batch host.
+- `--cpu-bind=none`, since ranks inherit from their daemon. With `TaskPlugin=task/affinity`, a plain srun bound each task to one CPU, and our ranks were not bound.
 - srun reads some dozens of `SLURM_*` variables as options, and sbatch sets several. All are removed, and the job is named by `--jobid`.
 
 What remains is that killing srun ends the step. We accept that: the archive covers it.
+Once, on 128 nodes within this computer, a job of a third of a second took two seconds from `regrow run` to its exit. Nothing larger has been tried.
 
 ## Deputies
 
