@@ -105,11 +105,12 @@ fn power_cuts_at_any_moment_cost_no_file_and_no_line() {
 
 #[test]
 fn a_job_that_was_only_paused_cannot_harm_the_one_that_was_resumed() {
-    let mut job = Job::run(&format!("{ARCHIVED} --wait-for-machines 10s"), &Program::new("files.c", "0"));
+    // With so long a timeout, the old leg wakes up with its quorum, and notices nothing by itself.
+    let mut job = Job::run(&format!("{ARCHIVED} --failure-timeout 10m"), &Program::new("files.c", "0"));
     job.wait_for_file("out/shared").wait_for_archive();
     job.assert_refuses("resume job", "still running").assert_refuses("resume job --check", "still running");
     job.wait_for_growth("out/2/appended").pause_everything();
-    job.resume("--machines 5 --store elsewhere --wait-for-machines 5m").wait_for_archive();
+    job.resume("--machines 5 --store elsewhere").wait_for_archive();
     job.wake_everything().wait_for_archive();
     assert_files_are_right(job);
 }
