@@ -112,6 +112,13 @@ fn a_job_that_was_only_paused_cannot_harm_the_one_that_was_resumed() {
     job.wait_for_growth("out/2/appended").pause_everything();
     job.resume("--machines 5 --store elsewhere").wait_for_archive();
     job.wake_everything().wait_for_archive();
+
+    // A running leg would soon cover up what an old one wrote. So this time none runs.
+    job.wait_for_growth("out/2/appended").pause_everything();
+    assert_eq!(job.command("resume job --no-start --store store").0, 0);
+    let before = job.files();
+    assert!(job.wake_everything().files() == before, "the old leg changed files");
+    job.resume("--machines 5").wait_for_checkpoints(1);
     assert_files_are_right(job);
 }
 

@@ -19,6 +19,11 @@ impl Job {
         self.workspace.directory.join(name)
     }
 
+    /// All that is under `out` now.
+    pub fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        contents_under(&self.path("out"))
+    }
+
     pub fn wait_for_file(&mut self, name: &str) -> &mut Job {
         self.wait(&format!("the file {name}"), |job| job.path(name).exists().then_some(()));
         self
