@@ -37,7 +37,7 @@ the same path already carries a proposal from every rank at each job's end.
 A resume does not clear the job directory. It makes a new directory within it, with a new key, by one rename. A daemon of the old leg
 that wakes up then writes where nobody reads. That leaves the program's files: paused machines may wake with a quorum of their own, and grant
 leases. So once a job has passed a cut, a lease also runs from the daemon's last look for a newer leg. It looks only while ranks ask for leases,
-and otherwise every 10 s.
+and otherwise every 5 s.
 
 Output after the cut need not come out the same again, and the console's digests would then halt the job. So each leg starts with a copy of
 the journal, cut back to the archive. To suppress repeated lines instead would hide up to an hour of progress, and cannot work for lines that differ.
@@ -66,6 +66,8 @@ returned after 2.5 s. It went on to the right answer on 100 machines. Nothing ha
 - At first every archive ended by syncing the whole file system of the working directory, for what children and scripts write. With other programs
   writing to that disk, archives of 20 MB took 33 and 48 s, and four tests ran out of time. It is now done only on a machine that has a rank with
   children or a script, or one that has exited. Those can still wait that long.
+- The first test of a paused leg passed with the leases left unfenced, because the resumed job wrote over what the old one had. It now also wakes
+  the old leg while no other runs, compares the files, and fails without the fence.
 
 ## How it is checked
 

@@ -13,7 +13,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 /// How often a daemon looks while no rank changes files. It only decides how soon a stale one leaves.
-const IDLE_LOOK: Duration = Duration::from_secs(10);
+const IDLE_LOOK: Duration = Duration::from_secs(5);
 
 pub struct Fence {
     sight: Arc<Sight>,
