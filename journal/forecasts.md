@@ -49,7 +49,8 @@ CPU seconds for `named` in the last run: Open MPI 92, off 99, `after` 172, `post
 - `unforced` has almost no receipts and was still 14 to 20% slower than protection off. So what remained was not receipts, but
   the first touch of the sender log's pages.
 
-Commit 6cc0193 removed the losers. `--receipts after` stays, as the measure of the gain.
+Commit 6cc0193 removed the losers, but for `--receipts after`, which stayed for a while as the measure of the gain. Commit a7d09b4 is among the last
+that have the option. The engine can still do without forecasts: with protection off, and in the simulator.
 
 ## What is forecast
 

@@ -4,7 +4,7 @@ use regrow_tests::{Job, Program, assert_no_orphans};
 
 #[test]
 fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
-    let options = "-n 5 --machines 7 --spares 2 --receipts ahead --checkpoint-every 1s";
+    let options = "-n 5 --machines 7 --spares 2 --checkpoint-every 1s";
     let mut job = Job::run(options, &Program::new("foreseen.c", ""));
     job.wait_for_checkpoints(1).wait_for_progress().kill_machines(&["m1", "m2"]).wait_for_recovery();
     job.wait_until("redundancy to return", |status| status.can_lose > 0);
@@ -15,7 +15,7 @@ fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
 
 #[test]
 fn a_restarted_rank_stops_waiting_for_a_forecast_message_that_was_never_sent() {
-    let mut job = Job::run("-n 3 --machines 3 -k 2 --receipts ahead", &Program::new("stood_up.c", ""));
+    let mut job = Job::run("-n 3 --machines 3 -k 2", &Program::new("stood_up.c", ""));
     job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
     job.tell("enough");
     job.finish().assert_passed();

@@ -2,7 +2,6 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
-use regrow_protocol::rank::Timing;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -233,11 +232,6 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
-    /// `ahead` forecasts receipts, so that sends seldom wait for them. `after` is for measuring that gain
-    #[arg(long, value_name = "WHEN", default_value = "ahead",
-          value_parser = PossibleValuesParser::new(["ahead", "after"])
-              .map(|word| if word == "ahead" { Timing::Ahead } else { Timing::After }))]
-    pub receipts: Timing,
     /// How far MPI_Wtime may be from the true time in a fast loop. With 0 it is exact, and a send that
     /// follows a reading waits for the loggers
     #[arg(long, value_name = "TIME", default_value = "10ms", value_parser = slack)]

@@ -84,7 +84,6 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         wait_for_machines: options.wait_for_machines,
         failure_timeout: options.failure_timeout,
         protection: options.protection,
-        receipts: options.receipts,
         clock_slack: options.clock_slack,
         encrypt: options.encrypt,
         resumed: None,

@@ -3,7 +3,6 @@
 use crate::Resumed;
 use regrow_control::{Config, Founder};
 use regrow_protocol::MachineId;
-use regrow_protocol::rank::Timing;
 use regrow_protocol::roster::Machine;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -51,8 +50,6 @@ pub struct Description {
     pub failure_timeout: Duration,
     /// False for no log, receipts or checkpoints.
     pub protection: bool,
-    /// When receipts are written.
-    pub receipts: Timing,
     /// How far `MPI_Wtime` may be from the true time, so that its readings can be forecast.
     pub clock_slack: Duration,
     /// Whether connections are encrypted. They are always authenticated.

@@ -122,7 +122,6 @@ impl Tenant {
             incarnation: life.incarnation,
             ranks: job.ranks,
             protected: job.protection,
-            timing: job.receipts,
             clock_slack: job.clock_slack,
             machine: premises.machine.to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),

@@ -120,8 +120,8 @@ impl Runtime {
     fn start() -> Runtime {
         let mut link = Link::open();
         let setup = link.daemon().map(|daemon| daemon.setup().clone());
-        let timing =
-            setup.as_ref().filter(|setup| setup.protected).map_or(Timing::After, |setup| setup.timing);
+        let is_protected = setup.as_ref().is_some_and(|setup| setup.protected);
+        let timing = if is_protected { Timing::Ahead } else { Timing::After };
         let mut runtime = Runtime {
             engine: Engine::new(link.place().1, UNMATCHED_LIMIT).with_timing(timing),
             clock_slack: setup.as_ref().map_or(Duration::ZERO, |setup| setup.clock_slack),

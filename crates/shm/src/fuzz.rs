@@ -13,7 +13,6 @@ pub fn setup() -> Setup {
         incarnation: 0,
         ranks: 4,
         protected: true,
-        timing: Default::default(),
         clock_slack: Default::default(),
         daemon: 0,
         machine: String::new(),

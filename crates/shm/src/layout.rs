@@ -12,7 +12,6 @@ use crate::bell::Bell;
 use crate::ring::{Positions, Ring};
 use crate::stopwatch::Stopwatches;
 use crate::sync::{AtomicU32, AtomicU64};
-use regrow_protocol::rank::Timing;
 use regrow_protocol::{Incarnation, Rank};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -35,7 +34,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow09");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow10");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +43,6 @@ pub struct Setup {
     pub incarnation: Incarnation,
     pub ranks: u32,
     pub protected: bool,
-    pub timing: Timing,
     /// How far `MPI_Wtime` may be from the true time.
     pub clock_slack: std::time::Duration,
     pub machine: String,

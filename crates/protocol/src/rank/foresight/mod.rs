@@ -18,12 +18,12 @@ use std::collections::VecDeque;
 pub type Serial = u64;
 
 /// When a rank writes its receipts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Timing {
-    /// After what they record, so that the next send always waits for a logger.
+    /// After what they record. For a rank with no protection, which has no use for forecasts,
+    /// and for tests in which every send is to wait for a logger.
     After,
     /// Many steps ahead where the program repeats itself, and otherwise as each receive is posted.
-    #[default]
     Ahead,
 }
 
