@@ -28,7 +28,7 @@ We had expected that Slurm ends a job whose batch host fails, and that `--no-kil
 
 With an srun for each node, no failure could reach another node's daemon. But an srun here has 8 MiB resident and four threads, and forks a second process. For
 512 nodes that is 1,024 processes and up to 4 GiB on the batch host (calculated), with as many steps to create through the controller. We did not build it.
-One step does as well once each of its ways of ending early is turned off (`cli/src/slurm/allocation.rs`):
+One step does as well once each of its ways of ending early is turned off (`cli/src/launch/slurm/allocation.rs`):
 
 - `--no-kill`, `--kill-on-bad-exit=0` and `--wait=0`, since a site may set other defaults. `SLURM_OOM_KILL_STEP=0` is for newer releases, and untested.
 - `SLURM_PTY_PORT`. The reset is what a node does that has rebooted, when anything next comes on an old connection. srun's source spares the step only if

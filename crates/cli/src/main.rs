@@ -1,51 +1,34 @@
 //! The `regrow` command. Under other names it is `mpiexec`, `mpirun` and the compiler wrappers.
+//!
+//! Each directory uses those below it:
+//!
+//! ```text
+//! commands   one module for each subcommand
+//! launch     from options to running daemons: here, through ssh, or under Slurm
+//! console    collecting a job's output, and learning how it ends
+//! contact    questions and orders to a job's daemons
+//! words      all that Regrow says: refusals, events, times and numbers
+//! ```
 
-mod address;
 mod args;
-mod attach;
-mod chronicle;
-mod client;
-mod compiler;
+mod commands;
 mod console;
-mod daemons;
-mod doctor;
-mod drain;
-mod events;
-mod help;
-mod hosts;
-mod init;
-mod input;
-mod installation;
-mod join;
-mod kill;
-mod machines;
-mod mismatch;
-mod mpiexec;
-mod news;
-mod node;
-mod orders;
-mod program;
-mod report;
-mod resume;
-mod run;
+mod contact;
+mod launch;
+mod random;
 mod signals;
-mod slurm;
-mod ssh;
-mod status;
-mod stop;
-mod story;
-mod survey;
-mod targets;
-mod timeline;
-mod top;
-mod units;
-mod way_on;
+mod words;
 
-use args::Command;
-use compiler::Language;
-use report::{Result, refusal};
+use args::{Command, help};
+use commands::compiler::{self, Language};
+use commands::{
+    attach, doctor, drain, events, init, join, kill, mpiexec, node, report, resume, run, slurm_task, status,
+    stop, targets, top,
+};
+use launch::Manner;
 use std::env;
 use std::path::PathBuf;
+use words::{Result, refusal};
 
 fn main() {
     // A rank that is being restored replaces this process's memory, so no thread or handler may exist yet.
@@ -55,8 +38,8 @@ fn main() {
         _ => {}
     }
     std::process::exit(dispatch().unwrap_or_else(|refusal| {
-        report::say(refusal);
-        report::REFUSED
+        words::say(refusal);
+        words::REFUSED
     }));
 }
 
@@ -68,17 +51,17 @@ fn dispatch() -> Result<i32> {
         "mpicxx" | "mpic++" | "mpiCC" => compiler::compile(Language::Cxx, &arguments()?),
         "mpifort" | "mpif90" | "mpif77" => compiler::compile(Language::Fortran, &arguments()?),
         _ => match help::parse() {
-            Command::Run(options) => run::run(&options, run::Manner::Regrow),
+            Command::Run(options) => run::run(&options, Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),
             Command::Node(args) => node::node(&args),
             Command::Join { job } => join::join(&job),
-            Command::Slurm(task) => task.perform(),
+            Command::Slurm(task) => slurm_task::perform(&task),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
             Command::Stop { job } => stop::stop(&job),
             Command::Resume(options) => resume::resume(&options),
             Command::Status(question) => status::status(&question),
             Command::Top { job, once, every } => top::top(&job, once, every),
-            Command::Report { job, output } => timeline::report(&job, output.as_deref()),
+            Command::Report { job, output } => report::report(&job, output.as_deref()),
             Command::Targets { job } => targets::targets(&job),
             Command::Doctor(args) => doctor::doctor(&args),
             Command::Examine { name } => doctor::examine(name),

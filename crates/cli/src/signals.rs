@@ -1,6 +1,6 @@
 //! Ctrl-C and SIGTERM, as something to ask about between turns of a loop.
 
-use crate::report::{Result, refusal};
+use crate::words::{Result, refusal};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

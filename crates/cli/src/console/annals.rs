@@ -2,8 +2,8 @@
 //!
 //! The job does not depend on this. What cannot be written is tried again with the next event.
 
-use crate::chronicle::{Chronicle, Present};
-use crate::units::now_ms;
+use crate::words::chronicle::{Chronicle, Present};
+use crate::words::units::now_ms;
 use regrow_control::{Event, View, What};
 use regrow_job::JobDir;
 use regrow_protocol::roster::End;

@@ -3,8 +3,8 @@
 //! A few machines are watched. A slow round of probes shows that the job is alive, and finds news
 //! that the watched ones missed. Without a quorum, every address is tried in turn.
 
-use crate::client::Client;
-use crate::news::News;
+use crate::contact::client::Client;
+use crate::contact::news::News;
 use regrow_job::Request;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{MachineId, Time};

@@ -11,6 +11,7 @@
 mod annals;
 mod carrying;
 mod collector;
+mod conclusion;
 mod contacts;
 mod journal;
 mod lines;
@@ -24,21 +25,20 @@ pub use carrying::{await_collector, carry_over};
 pub use journal::remove_journal;
 pub use verdict::Ending;
 
-use crate::client::Client;
-use crate::news::News;
-use crate::report::Result;
-use crate::units::now_ms;
-use crate::way_on;
+use crate::contact::client::Client;
+use crate::contact::news::News;
+use crate::words::Result;
+use crate::words::units::now_ms;
 use annals::Annals;
 use collector::Collector;
 use contacts::Contacts;
 use narrator::Narrator;
 use printer::Printer;
 use regrow_control::View;
-use regrow_job::{Farewell, JobDir, Reply, Request, Resumed};
+use regrow_job::{JobDir, Reply, Request, Resumed};
 use regrow_protocol::Time;
 use regrow_protocol::message::Message;
-use regrow_protocol::roster::{End, Proposal};
+use regrow_protocol::roster::Proposal;
 use sources::Sources;
 use std::io;
 use std::net::SocketAddr;
@@ -178,69 +178,6 @@ impl Console {
     pub fn hang_up(&mut self) {
         for machine in self.sources.stop_collecting(&mut self.client.mesh) {
             self.contacts.forget(machine);
-        }
-    }
-
-    /// Completes the journal, and has the printer finish with `ending`'s report. Gives the job's code.
-    pub fn conclude(&mut self, ending: Ending) -> i32 {
-        // A guess gives way to a farewell that has only now been written.
-        let last = self.job.last_farewell();
-        let Ending { end, committed } = match &last {
-            Some(Farewell { end, committed: true, .. }) => Ending { end: end.clone(), committed: true },
-            _ => ending,
-        };
-        let code = end.code;
-        self.narrator.tell(&self.verdict.view().events).iter().for_each(|line| self.printer.say(line));
-        self.take_over();
-        if let Some(mut collector) = self.collector.take() {
-            let gathered = collector.gather_left_output(committed).and_then(|()| collector.sync());
-            self.check_journal(gathered);
-        }
-        self.hang_up();
-        let is_stopped = last.as_ref().is_some_and(|last| last.view.roster.is_stopped())
-            || self.view().roster.is_stopped();
-        let report = way_on::after(&end, is_stopped, &self.job);
-        let report = if end.halted { format!("halted: {report}") } else { report };
-        let mut last_words = self.summary(last.as_ref(), &end);
-        last_words.extend(Some(report).filter(|report| !report.is_empty()));
-        self.printer.finish(last_words, is_stopped);
-        // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
-        if last.is_none_or(|last| committed && !last.committed) {
-            let (machine, view) = ("console".to_owned(), self.view().clone());
-            // Only a later `regrow status` misses it, and says that no machine answers.
-            let _ = self.job.say_farewell(&Farewell {
-                machine,
-                view,
-                ranks: Vec::new(),
-                costs: [].into(),
-                end,
-                committed,
-            });
-        }
-        // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
-        if committed && code == 0 {
-            let _ = regrow_undo::Undo::in_job(self.job.path()).forget_before(u64::MAX);
-        }
-        code
-    }
-
-    /// Whether some output may be missing because the journal could not be written.
-    pub fn has_lost_output(&self) -> bool {
-        self.journal_has_failed
-    }
-
-    fn summary(&mut self, last: Option<&Farewell>, end: &End) -> Vec<String> {
-        let own = self.verdict.view();
-        let left = last.map(|last| &last.view).filter(|left| left.roster.version > own.roster.version);
-        let unheard = self.verdict.since_quorum(self.now).unwrap_or_default();
-        let chronicle = self.annals.close(&self.job, left.unwrap_or(own), end, unheard);
-        match (chronicle.failures.is_empty(), self.is_terse) {
-            (true, true) => Vec::new(),
-            (false, false) => {
-                let hint = format!("for a timeline: regrow report {}", self.job.path().display());
-                [chronicle.summary(), vec![hint]].concat()
-            }
-            _ => chronicle.summary(),
         }
     }
 

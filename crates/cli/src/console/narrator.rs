@@ -1,7 +1,7 @@
 //! Tells the job's events in a few lines for each failure, however many ranks it hit. Pure.
 
-use crate::story::{self, ranks};
-use crate::units::{date_and_time, duration};
+use crate::words::story::{self, ranks};
+use crate::words::units::{date_and_time, duration};
 use regrow_control::{Event, View, What};
 use regrow_protocol::{Rank, Time};
 use std::collections::BTreeSet;

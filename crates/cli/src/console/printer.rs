@@ -6,7 +6,7 @@
 use super::journal::Reader;
 use super::lines::Lines;
 use super::streams::Entry;
-use crate::report;
+use crate::words;
 use regrow_protocol::Destination;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -152,7 +152,7 @@ impl Terminal {
     fn say(&mut self, text: impl Display) {
         let (lines, out) = self.select(Destination::Stderr);
         lines.close(out);
-        out.extend_from_slice(report::line(text).as_bytes());
+        out.extend_from_slice(words::line(text).as_bytes());
     }
 
     fn select(&mut self, to: Destination) -> (&mut Lines, &mut Vec<u8>) {
@@ -170,7 +170,7 @@ impl Terminal {
             && let Err(cause) = write_all(rustix::stdio::stdout(), &self.buffer)
         {
             if cause.kind() != io::ErrorKind::BrokenPipe {
-                report::say(format_args!(
+                words::say(format_args!(
                     "cannot write to stdout: {cause}. `regrow attach` prints the output again."
                 ));
             }

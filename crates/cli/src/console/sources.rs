@@ -3,7 +3,7 @@
 //! Neither end can see a connection to the other break if relays are between them. So the console
 //! calls on every machine each second, and goes round a relay that does not answer.
 
-use crate::client::Client;
+use crate::contact::client::Client;
 use regrow_control::View;
 use regrow_job::{Request, Route, Tree};
 use regrow_protocol::{MachineId, Time};

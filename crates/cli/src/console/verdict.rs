@@ -3,7 +3,7 @@
 //! An end that the consensus group committed is certain. Any other is a guess, on which `regrow run`
 //! ends its daemons, so it is made only after a quorum has had time to contradict it.
 
-use crate::report::HALTED;
+use crate::words::HALTED;
 use regrow_control::{Standing, View};
 use regrow_job::{Farewell, Headline};
 use regrow_protocol::Time;

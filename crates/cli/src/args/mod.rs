@@ -1,0 +1,304 @@
+//! The command line of `regrow`.
+
+pub mod help;
+mod values;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
+use std::path::PathBuf;
+use std::time::Duration;
+use values::{duration, size, slack, variable};
+
+/// Runs an MPI program so that it survives the loss of machines.
+#[derive(Debug, Parser)]
+#[command(name = "regrow", version)]
+pub enum Command {
+    /// Run a program: `init`, then one `node` per machine, then `attach`
+    Run(RunOptions),
+    /// Write a job's description and secret key to the directory JOB
+    Init {
+        job: PathBuf,
+        #[command(flatten)]
+        options: JobOptions,
+    },
+    /// Be one machine of a job
+    Node(NodeArgs),
+    /// Lend the nodes of this Slurm allocation to a running job, as spares
+    Join { job: PathBuf },
+    #[command(name = "__slurm", hide = true, subcommand)]
+    Slurm(crate::launch::slurm::Task),
+    /// Print a job's output from its start, and exit with the job's code
+    Attach {
+        job: PathBuf,
+        /// Start each line with its rank
+        #[arg(long)]
+        tag_output: bool,
+    },
+    /// Write an archive and end the job. Exits with 75, as the job does, or with 2 if the job goes on
+    Stop { job: PathBuf },
+    /// Go on from a job's newest archive, on the same machines or on others
+    Resume(ResumeOptions),
+    /// Show a job's machines and ranks
+    Status(Question),
+    /// Show a job's failures and recoveries
+    Events(Question),
+    /// Watch a job: its machines by rack, its traffic, its waits and its recoveries
+    Top {
+        job: PathBuf,
+        /// Print one plain frame, as it does when stdout is no terminal
+        #[arg(long)]
+        once: bool,
+        /// How often to ask the machines [default: 1s, and up to 2s for 1,000 machines]
+        #[arg(long, value_name = "TIME", value_parser = duration)]
+        every: Option<Duration>,
+    },
+    /// Draw a job's failures and the time that they cost as a timeline, in one HTML file
+    Report {
+        job: PathBuf,
+        /// Where to write it, or `-` for stdout [default: JOB/report.html]
+        #[arg(short, long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Print a job's machines as targets for Prometheus's `file_sd_configs`
+    Targets { job: PathBuf },
+    /// Move ranks and duties off machines, and return when those can be switched off
+    Drain(DrainArgs),
+    /// Make ranks, machines or racks fail, to rehearse a recovery
+    Kill(KillArgs),
+    /// Check a program and its machines before running it. It takes the options of `run`
+    Doctor(DoctorArgs),
+    /// Print the script that makes a shell complete these commands
+    Completions { shell: clap_complete::Shell },
+    #[command(name = "__examine", hide = true)]
+    Examine { name: Option<String> },
+}
+
+#[derive(Debug, Args)]
+pub struct DoctorArgs {
+    /// How much memory one rank uses [default: only the program's static data is counted]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub rank_memory: Option<u64>,
+    #[command(flatten)]
+    pub run: RunOptions,
+}
+
+#[derive(Debug, Args)]
+pub struct DrainArgs {
+    /// The job directory
+    pub job: PathBuf,
+    /// A machine, by its name in `regrow status`
+    #[arg(value_name = "MACHINE", required_unless_present = "racks")]
+    pub machines: Vec<String>,
+    /// Every machine of this rack
+    #[arg(long = "rack", value_name = "RACK", value_delimiter = ',')]
+    pub racks: Vec<String>,
+    /// Go ahead even if fewer than three racks are left, so that the loss of a whole one would halt the job
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Debug, Args)]
+#[command(group = ArgGroup::new("victims").required(true).multiple(true))]
+pub struct KillArgs {
+    /// The job directory
+    pub job: PathBuf,
+    /// Send this rank SIGKILL
+    #[arg(long = "rank", value_name = "RANK", value_delimiter = ',', group = "victims",
+          conflicts_with_all = ["machines", "racks", "silent"])]
+    pub ranks: Vec<u32>,
+    /// Crash this machine's daemon, with all of its ranks
+    #[arg(long = "machine", value_name = "MACHINE", value_delimiter = ',', group = "victims")]
+    pub machines: Vec<String>,
+    /// Crash every machine of this rack at once
+    #[arg(long = "rack", value_name = "RACK", value_delimiter = ',', group = "victims")]
+    pub racks: Vec<String>,
+    /// Close no connection, as in a power cut, so that only the failure timeout gives it away
+    #[arg(long)]
+    pub silent: bool,
+    /// Do it even if the job may halt
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Question {
+    pub job: PathBuf,
+    /// Answer in JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct NodeArgs {
+    /// The job directory, or a copy of it
+    pub job: PathBuf,
+    /// This machine's name. Under a new name, or one that has run before, it joins as a spare
+    #[arg(long)]
+    pub name: String,
+    /// Where to listen [default: the address that the job gives this name]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub address: Option<String>,
+    /// A machine that is in the job now. A copy of the job directory knows only those that founded it
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub via: Option<String>,
+    /// This machine's rack [default: the rack that the job gives this name]
+    #[arg(long)]
+    pub rack: Option<String>,
+    /// Where to keep checkpoints and spilled log [default: the job's store]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+    /// Let `regrow run` end this daemon through stdin, since ssh and srun pass on no signals
+    #[arg(long, hide = true)]
+    pub signals_on_stdin: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct RunOptions {
+    /// The job directory [default: a new one, whose name is printed]
+    #[arg(long)]
+    pub job: Option<PathBuf>,
+    /// Start each line of output with its rank
+    #[arg(long)]
+    pub tag_output: bool,
+    #[command(flatten)]
+    pub options: JobOptions,
+}
+
+#[derive(Debug, Args)]
+pub struct ResumeOptions {
+    pub job: PathBuf,
+    /// Only say whether that can be done, and exit with: 0 yes; 1 there is no archive; 3 the job has finished; 2 no
+    #[arg(long)]
+    pub check: bool,
+    /// Only get ready, as `init` does. Then start each `regrow node`, and attach
+    #[arg(long, conflicts_with = "check")]
+    pub no_start: bool,
+    #[command(flatten)]
+    pub on: MachineOptions,
+    /// Replicas [default: as before]
+    #[arg(short, value_parser = value_parser!(u32).range(1..=16))]
+    pub k: Option<u32>,
+    /// Where each machine keeps checkpoints and spilled log [default: as before]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+    /// Write an archive this often [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub archive_every: Option<Duration>,
+    /// The longest time between a rank's checkpoints [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub checkpoint_every: Option<Duration>,
+    /// How long to wait for silent machines that hold the only copies [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub wait_for_machines: Option<Duration>,
+    /// The number of ranks, which cannot change
+    #[arg(short = 'n', long, value_name = "N", hide = true)]
+    pub ranks: Option<u32>,
+    /// Start each line of output with its rank
+    #[arg(long)]
+    pub tag_output: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct JobOptions {
+    /// Ranks, placed in blocks [default: one for each slot]
+    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub ranks: Option<u32>,
+    /// Replicas; needs 2k-1 machines, and survives k-1 failures at once [default: 3, or 1 on one machine]
+    #[arg(short, value_parser = value_parser!(u32).range(1..=16))]
+    pub k: Option<u32>,
+
+    #[command(flatten)]
+    pub on: MachineOptions,
+
+    /// Where each machine keeps checkpoints and spilled log, on its own disk
+    /// [default: under /var/tmp, or with --machines in the job directory]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+    /// The longest time between a rank's checkpoints; a filling log brings them sooner
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = duration)]
+    pub checkpoint_every: Duration,
+    /// Write an archive to the job directory this often, for `regrow resume` to go on from [default: only at `regrow stop`]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub archive_every: Option<Duration>,
+    /// The most sender log that one rank keeps in memory
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = size)]
+    pub log_memory: u64,
+    /// The most sender log that one rank spills to disk [default: 4 times --log-memory]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub log_spill: Option<u64>,
+    /// How long to wait for silent machines that hold the only copies, before halting
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = duration)]
+    pub wait_for_machines: Duration,
+    /// How long a machine may be silent before its ranks are restarted elsewhere
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = duration)]
+    pub failure_timeout: Duration,
+    /// `off` keeps no log, receipts or checkpoints: for measuring what they cost
+    #[arg(long, default_value = "on", action = ArgAction::Set,
+          value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
+    pub protection: bool,
+    /// How far MPI_Wtime may be from the true time in a fast loop. With 0 it is exact, and a send that
+    /// follows a reading waits for the loggers
+    #[arg(long, value_name = "TIME", default_value = "10ms", value_parser = slack)]
+    pub clock_slack: Duration,
+    /// Encrypt connections. They are always authenticated
+    #[arg(long)]
+    pub encrypt: bool,
+    /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    pub metrics_port: Option<u16>,
+
+    /// Add to the environment of the ranks, which is otherwise this one
+    #[arg(long = "env", value_name = "NAME=VALUE", value_parser = variable)]
+    pub variables: Vec<(String, String)>,
+    /// The working directory of the ranks [default: this one]
+    #[arg(long, value_name = "DIR")]
+    pub cwd: Option<PathBuf>,
+    /// The program and its arguments, after `--`
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    pub command: Vec<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct MachineOptions {
+    /// Lines of `host[:slots] [port=P] [rack=R] [spare]` [default: under Slurm, the allocation]
+    #[arg(long, value_name = "FILE", group = "where")]
+    pub hosts: Option<PathBuf>,
+    /// Instead of a file: those lines, separated by commas
+    #[arg(long, value_name = "LIST", group = "where")]
+    pub host_list: Option<String>,
+    /// Instead: M machines on this one, each with its own daemon, loopback address and store
+    #[arg(long, value_name = "M", group = "where", value_parser = value_parser!(u32).range(1..=2000))]
+    pub machines: Option<u32>,
+    /// With --machines: S more that start with no ranks. Under Slurm: S of the nodes
+    #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
+    pub spares: Option<u32>,
+    /// With --machines: deal them into R racks, in blocks [default: a rack each]
+    #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
+    pub racks: Option<u32>,
+    /// Give every machine this many slots
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 16))]
+    pub slots: Option<u32>,
+}
+
+impl MachineOptions {
+    pub fn names_machines(&self) -> bool {
+        self.hosts.is_some() || self.host_list.is_some() || self.machines.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_follows_the_program_is_its_own() {
+        for line in [
+            "regrow run -n 4 --protection off -- ./a -n 9 --",
+            "regrow run -n 4 --protection off ./a -n 9 --",
+        ] {
+            let Command::Run(run) = Command::parse_from(line.split(' ')) else { panic!() };
+            assert_eq!((run.options.ranks, run.options.protection), (Some(4), false));
+            assert_eq!(run.options.command, ["./a", "-n", "9", "--"]);
+        }
+    }
+}

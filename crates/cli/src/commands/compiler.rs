@@ -1,0 +1,151 @@
+//! `mpicc`, `mpicxx` and `mpifort`: the system's compiler, with Regrow's headers and library added.
+//!
+//! They answer both MPICH's and Open MPI's questions, since build systems ask either.
+
+use crate::launch::installation::Installation;
+use crate::words::{Result, answer, refusal};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Language {
+    C,
+    Cxx,
+    Fortran,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Plan {
+    Show(Vec<String>),
+    Run(Vec<String>),
+}
+
+impl Language {
+    /// The compiler's command, which may be several words, as in `ccache gcc`.
+    fn compiler(self) -> String {
+        let (suffix, default) = match self {
+            Language::C => ("CC", "gcc"),
+            Language::Cxx => ("CXX", "g++"),
+            Language::Fortran => ("FC", "gfortran"),
+        };
+        let chosen = |prefix| {
+            std::env::var(format!("{prefix}_{suffix}")).ok().filter(|value| !value.trim().is_empty())
+        };
+        chosen("REGROW").or_else(|| chosen("MPICH")).unwrap_or_else(|| default.to_owned())
+    }
+}
+
+pub fn compile(language: Language, args: &[String]) -> Result<i32> {
+    match plan(language, &language.compiler(), &Installation::find()?, args) {
+        Plan::Show(words) => {
+            // CMake understands double quotes, and only after the flag's own letters.
+            let quote = |word: &String| match word.find('/') {
+                Some(path) if word.contains(' ') => format!("{}\"{}\"", &word[..path], &word[path..]),
+                _ => word.clone(),
+            };
+            answer(words.iter().map(quote).collect::<Vec<_>>().join(" "));
+            Ok(0)
+        }
+        Plan::Run(words) => {
+            let cause = Command::new(&words[0]).args(&words[1..]).exec();
+            Err(refusal!(
+                "cannot run the compiler {}: {cause}. Install it, or name another in REGROW_CC, REGROW_CXX or REGROW_FC.",
+                words[0]
+            ))
+        }
+    }
+}
+
+fn plan(language: Language, compiler: &str, installation: &Installation, args: &[String]) -> Plan {
+    let (include, lib) = (installation.include.display().to_string(), installation.lib.display().to_string());
+    let mut compiler: Vec<String> = compiler.split_whitespace().map(String::from).collect();
+    let mut question = None;
+    let mut own = Vec::new();
+    for arg in args {
+        match arg.split_once('=') {
+            Some(("-cc" | "-cxx" | "-fc" | "-f90" | "-f77", command)) if !command.trim().is_empty() => {
+                compiler = command.split_whitespace().map(String::from).collect();
+            }
+            _ if is_question(arg) => question = Some(arg.trim_start_matches('-').replace('_', "-")),
+            _ => own.push(arg.clone()),
+        }
+    }
+
+    let mut compile = vec![format!("-I{include}")];
+    let mut libraries = vec!["mpich".to_owned()];
+    if language == Language::Fortran {
+        libraries.insert(0, "mpichfort".to_owned());
+        // Callers of `mpif.h` pass buffers of many types to one routine, which gfortran otherwise refuses.
+        if compiler.iter().any(|word| word.contains("gfortran")) {
+            compile.push("-fallow-argument-mismatch".to_owned());
+        }
+    }
+    let mut link = vec![format!("-L{lib}"), format!("-Wl,-rpath,{lib}")];
+    link.extend(libraries.iter().map(|library| format!("-l{library}")));
+
+    let stops_early =
+        own.iter().any(|arg| ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"].contains(&arg.as_str()));
+    // `mpicc -v` has nothing to link, and would fail for want of `main` if it were given libraries.
+    let has_input = own.iter().any(|arg| arg == "-" || !arg.starts_with('-'));
+    let command = |links: bool| [&compiler[..], &compile, &own, if links { &link } else { &[] }].concat();
+    let Some(question) = question else { return Plan::Run(command(has_input && !stops_early)) };
+    Plan::Show(match question.as_str() {
+        "compile-info" => command(false),
+        "link-info" => command(true),
+        "showme:compile" | "show-compile-info" => compile,
+        "showme:link" | "show-link-info" => link,
+        "showme:command" => compiler,
+        "showme:incdirs" => vec![include],
+        "showme:libdirs" => vec![lib],
+        "showme:libs" => libraries,
+        "showme:version" => vec!["Regrow".to_owned(), env!("CARGO_PKG_VERSION").to_owned()],
+        _ => command(!stops_early),
+    })
+}
+
+fn is_question(arg: &str) -> bool {
+    let name = arg.trim_start_matches('-').replace('_', "-");
+    let fixed = ["show", "showme", "compile-info", "link-info", "show-compile-info", "show-link-info"];
+    arg.starts_with('-') && (fixed.contains(&name.as_str()) || name.starts_with("showme:"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn planned(language: Language, line: &str) -> String {
+        let installation = Installation {
+            executable: "/p/bin/regrow".into(),
+            lib: "/p/lib".into(),
+            include: "/p/include".into(),
+        };
+        match plan(language, "cc", &installation, &line.split(' ').map(String::from).collect::<Vec<_>>()) {
+            Plan::Show(words) => format!("show {}", words.join(" ")),
+            Plan::Run(words) => format!("run {}", words.join(" ")),
+        }
+    }
+
+    #[test]
+    fn libraries_follow_the_users_files_and_only_when_linking() {
+        assert_eq!(
+            planned(Language::C, "a.c -o a"),
+            "run cc -I/p/include a.c -o a -L/p/lib -Wl,-rpath,/p/lib -lmpich"
+        );
+        assert_eq!(planned(Language::C, "-c a.c -cc=clang"), "run clang -I/p/include -c a.c");
+        assert_eq!(planned(Language::C, "-v"), "run cc -I/p/include -v");
+    }
+
+    #[test]
+    fn build_systems_get_answers_in_either_dialect() {
+        assert_eq!(
+            planned(Language::Cxx, "-show"),
+            "show cc -I/p/include -L/p/lib -Wl,-rpath,/p/lib -lmpich"
+        );
+        assert_eq!(planned(Language::C, "-compile_info"), "show cc -I/p/include");
+        assert_eq!(planned(Language::C, "--showme:incdirs"), "show /p/include");
+        assert_eq!(
+            planned(Language::Fortran, "-showme:link"),
+            "show -L/p/lib -Wl,-rpath,/p/lib -lmpichfort -lmpich"
+        );
+    }
+}

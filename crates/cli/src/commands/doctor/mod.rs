@@ -1,0 +1,136 @@
+//! `regrow doctor`: looks for what would stop a job, or leave it unprotected, before it is started.
+//!
+//! ```text
+//!  doctor --Plan--> an examiner on each machine: limits, libraries, disks; it listens on the daemon's port
+//!         --Call-->   it reads its clock, calls its peers, and looks for their marks in its store
+//!         --end of stdin-->   it removes its mark, and exits
+//! ```
+//!
+//! Examiners are started as daemons would be, so they get the same limits and mounts. The program is never run.
+
+mod binary;
+mod dialogue;
+mod disks;
+mod examiner;
+mod findings;
+mod limits;
+mod platforms;
+mod ports;
+mod sizing;
+mod visits;
+
+pub use examiner::examine;
+
+use crate::args::DoctorArgs;
+use crate::commands::run;
+use crate::launch::describe;
+use crate::launch::slurm::Allocation;
+use crate::random;
+use crate::words::{Result, answer, count};
+use dialogue::{Plan, Request};
+use disks::Mark;
+use findings::{Findings, Topic};
+use regrow_control::deal_ranks;
+use regrow_job::Description;
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+use visits::Visits;
+
+/// The exit code if anything is fatal.
+const UNFIT: i32 = 1;
+/// docs/limits.md says what depends on this.
+const MOST_SKEW: Duration = Duration::from_secs(5);
+
+pub fn doctor(args: &DoctorArgs) -> Result<i32> {
+    let (options, id) = (&args.run.options, random::new_id()?);
+    let path = args.run.job.clone().unwrap_or_else(|| run::default_directory(&options.command[0], id));
+    let (path, mut findings) = (describe::absolute(&path)?, Findings::default());
+    match describe::describe(options, id, &path) {
+        Ok(job) => check(job, &path, args, &mut findings)?,
+        Err(refusal) => findings.fatal(Topic::Job, format!("{refusal} Nothing else was checked.")),
+    }
+    answer(&findings);
+    Ok(if findings.has_fatal() { UNFIT } else { 0 })
+}
+
+fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findings) -> Result<()> {
+    let on = &args.run.options.on;
+    check_layout(&job, findings);
+    if let Some(warning) = Allocation::of(on)?.and_then(|allocation| allocation.warning()) {
+        findings.warn(Topic::Job, warning);
+    }
+    let static_size = binary::check(&job, findings);
+    let state = sizing::State {
+        bytes: args.rank_memory.unwrap_or(static_size),
+        is_known: args.rank_memory.is_some(),
+    };
+
+    let job_mark = disks::mark_job_directory(&job, path, state, findings);
+    let cwd_mark = Mark::leave(&job.cwd, job.id, "cwd", "").ok();
+    let [job_mark_path, cwd_mark_path] =
+        [&job_mark, &cwd_mark].map(|it| it.as_ref().map(|it| it.path().into()));
+    let plan = Plan { job: job.clone(), job_mark: job_mark_path, cwd_mark: cwd_mark_path };
+
+    let mut visits = Visits::start(&job, on)?;
+    visits.ask(&Request::Plan(Box::new(plan)), findings)?;
+    let listening = visits.listening();
+    visits.ask(&Request::Call { listening: listening.clone() }, findings)?;
+    ports::call_as_console(&job, &listening, findings);
+    let machines = visits.end();
+
+    if !machines.is_empty() {
+        platforms::compare(&job, &machines, findings);
+        sizing::check(&job, state, &machines, findings);
+        [Topic::Limits, Topic::Clocks, Topic::Ports].into_iter().for_each(|topic| findings.pass(topic));
+    }
+    for machine in machines.iter().filter(|machine| machine.skew > MOST_SKEW / 2) {
+        let text = format!(
+            "its calendar is {} s or more from this machine's. All must agree within {} s, or an append that a \
+             failure cuts short may be made twice. Have NTP set the clocks.",
+            machine.skew.as_secs(),
+            MOST_SKEW.as_secs()
+        );
+        if machine.skew > MOST_SKEW {
+            findings.on(&machine.name).fatal(Topic::Clocks, text);
+        } else {
+            findings.on(&machine.name).warn(Topic::Clocks, text);
+        }
+    }
+    Ok(())
+}
+
+fn check_layout(job: &Description, findings: &mut Findings) {
+    let (machines, k) = (job.hosts.len(), job.k as usize);
+    let racks = job.hosts.iter().map(|host| &host.rack).collect::<BTreeSet<_>>().len();
+    let spares = deal_ranks(job.ranks, &job.hosts).iter().filter(|ranks| ranks.is_empty()).count();
+    findings.note(
+        Topic::Job,
+        format!(
+            "{} on {}, with {}, in {}; k = {k}",
+            count(job.ranks as usize, "rank"),
+            count(machines - spares, "machine"),
+            count(spares, "spare"),
+            count(racks, "rack")
+        ),
+    );
+    if !job.protection {
+        return findings
+            .warn(Topic::Job, "protection is off, so any failure ends the job. Leave out --protection off.");
+    } else if k == 1 {
+        let text =
+            "with k = 1 the job survives a crashed rank, but not the loss of its machine. Use five machines.";
+        return findings.warn(Topic::Job, text);
+    }
+    if spares == 0 {
+        let text = "there is no spare, so a lost machine's ranks will be packed onto others, and slow the whole job. \
+                    Add some with --spares, or with `spare` in the hosts file.";
+        findings.warn(Topic::Job, text);
+    }
+    if racks < 3 {
+        findings.warn(Topic::Job, "the loss of a rack would halt the job. Spread it over three or more.");
+    }
+    if job.archive_every.is_none() {
+        findings.note(Topic::Job, "without --archive-every, a halt or a power cut costs the whole run");
+    }
+}

@@ -1,0 +1,136 @@
+//! Cores, memory and stores, against the formulas of docs/scale.md.
+
+use super::dialogue::{Disk, Facts};
+use super::findings::{Findings, Topic};
+use super::visits::Machine;
+use crate::words::count;
+use bytesize::ByteSize;
+use regrow_control::deal_ranks;
+use regrow_job::Description;
+use std::collections::BTreeMap;
+
+/// A rank's share of its daemon, and its own inbox and outbox.
+const OVERHEAD: u64 = 32 << 20;
+const CORES_FOR_A_DAEMON: u64 = 2;
+
+/// The memory of one rank, which is what a checkpoint holds.
+#[derive(Clone, Copy)]
+pub struct State {
+    pub bytes: u64,
+    /// If not, `bytes` is only the program's static data.
+    pub is_known: bool,
+}
+
+/// For each machine. A spare must be able to stand in for the busiest.
+pub fn ranks_to_host(job: &Description) -> Vec<u64> {
+    let dealt = Vec::from_iter(deal_ranks(job.ranks, &job.hosts).iter().map(|ranks| ranks.len() as u64));
+    let most = dealt.iter().copied().max().unwrap_or(0);
+    dealt.into_iter().map(|ranks| if ranks == 0 { most } else { ranks }).collect()
+}
+
+pub fn check(job: &Description, state: State, machines: &[Machine], findings: &mut Findings) {
+    let mut computers = BTreeMap::<_, Vec<_>>::new();
+    machines.iter().for_each(|machine| computers.entry(&machine.facts.computer).or_default().push(machine));
+    let (hosted, mut roomiest_rank) = (ranks_to_host(job), u64::MAX);
+    for sharers in computers.values() {
+        let ranks =
+            sharers.iter().map(|machine| hosted[machine.place]).sum::<u64>().clamp(1, job.ranks.into());
+        let (Machine { name, facts, .. }, daemons) = (sharers[0], sharers.len() as u64);
+        if facts.cores < ranks + CORES_FOR_A_DAEMON * daemons {
+            let text = format!(
+                "{} for {} and {}, so the job will run slower than it could. Leave each daemon two cores, \
+                 with fewer --slots.",
+                count(facts.cores as usize, "core"),
+                count(ranks as usize, "rank"),
+                count(daemons as usize, "daemon")
+            );
+            findings.on(name).warn(Topic::Cpus, text);
+        }
+        check_memory(job, state.bytes, ranks, name, facts, findings);
+        if let Some(disk) = facts.store.filter(|_| job.protection) {
+            check_store(job, state, ranks, name, disk, findings);
+            roomiest_rank = roomiest_rank.min(disk.free / (2 * u64::from(job.k) * ranks));
+        }
+        let for_state = (facts.memory / ranks).saturating_sub(job.log_memory + OVERHEAD);
+        roomiest_rank = roomiest_rank.min(for_state / copies_in_memory(job, facts));
+    }
+    [Topic::Cpus, Topic::Memory, Topic::Store].into_iter().for_each(|topic| findings.pass(topic));
+    if !state.is_known {
+        let text = format!(
+            "memory and stores have room for ranks of up to {} each, with full sender logs. Give their size \
+             with --rank-memory to have it checked",
+            ByteSize(roomiest_rank)
+        );
+        findings.note(Topic::Memory, text);
+    }
+}
+
+/// The rank itself, its capture, and two generations of checkpoints if the store is in memory.
+fn copies_in_memory(job: &Description, facts: &Facts) -> u64 {
+    match facts.store {
+        _ if !job.protection => 1,
+        Some(Disk { is_in_memory: true, .. }) => 2 + 2 * u64::from(job.k),
+        _ => 2,
+    }
+}
+
+fn check_memory(
+    job: &Description,
+    state: u64,
+    ranks: u64,
+    name: &str,
+    facts: &Facts,
+    findings: &mut Findings,
+) {
+    let least = (copies_in_memory(job, facts) * state + OVERHEAD).saturating_mul(ranks);
+    let full = least.saturating_add(job.log_memory.saturating_mul(ranks));
+    let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
+    if facts.memory < least {
+        let text = format!(
+            "{available} is available, and {} is needed for {ranks}, checkpoints included. Use more machines, or ask \
+             the scheduler for more memory.",
+            ByteSize(least)
+        );
+        findings.on(name).fatal(Topic::Memory, text);
+    } else if facts.memory < full {
+        let text = format!(
+            "{available} is available, and {} is needed for {ranks} once the sender logs fill. Lower --log-memory, or \
+             ask the scheduler for more memory.",
+            ByteSize(full)
+        );
+        findings.on(name).warn(Topic::Memory, text);
+    }
+}
+
+fn check_store(job: &Description, state: State, ranks: u64, name: &str, disk: Disk, findings: &mut Findings) {
+    let copies = u64::from(job.k) * ranks;
+    let generation = copies.saturating_mul(state.bytes);
+    let usually = generation.saturating_mul(2);
+    let tails = copies.saturating_mul(state.bytes + job.log_memory);
+    let at_worst = usually.saturating_add(tails).saturating_add(job.log_spill.saturating_mul(ranks));
+    let free = ByteSize(disk.free);
+    if disk.free < usually {
+        let text = format!(
+            "{free} is free, and checkpoints need {}. Name a larger disk with --store.",
+            ByteSize(usually)
+        );
+        findings.on(name).fatal(Topic::Store, text);
+    } else if disk.free < at_worst {
+        let text = format!(
+            "{free} is free, and full sender logs may need {} around a failure. Name a larger disk with \
+             --store, or lower --log-memory.",
+            ByteSize(at_worst)
+        );
+        findings.on(name).warn(Topic::Store, text);
+    }
+    let needed = (generation as f64 / job.checkpoint_every.as_secs_f64()) as u64;
+    if state.is_known && disk.rate < needed {
+        let text = format!(
+            "a short trial wrote {} a second, and checkpoints need {}. Raise --checkpoint-every, or name a \
+             faster disk with --store.",
+            ByteSize(disk.rate),
+            ByteSize(needed)
+        );
+        findings.on(name).warn(Topic::Store, text);
+    }
+}

@@ -1,0 +1,18 @@
+//! `regrow init`: writes a job's description and key, and starts nothing.
+
+use crate::args::JobOptions;
+use crate::contact::address;
+use crate::launch::describe::{create, describe, warn_of_one_machine};
+use crate::launch::{checks, input};
+use crate::random;
+use crate::words::Result;
+use std::path::Path;
+
+pub fn init(path: &Path, options: &JobOptions) -> Result<i32> {
+    let description = describe(options, random::new_id()?, path)?;
+    if options.store.is_some() && description.hosts.iter().all(|host| address::is_local(host.address.ip())) {
+        checks::writable(&description.store)?;
+    }
+    warn_of_one_machine(create(path, description, input::read()?)?.description());
+    Ok(0)
+}

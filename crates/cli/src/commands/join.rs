@@ -1,0 +1,69 @@
+//! `regrow join`: lends the nodes of a Slurm allocation to a running job, as spares.
+//!
+//! An allocation cannot grow, so this is how a long job makes good the nodes that it has lost.
+
+use crate::contact::survey::Survey;
+use crate::launch::daemons::Daemons;
+use crate::launch::slurm::Allocation;
+use crate::signals::Signals;
+use crate::words::{Result, count, refusal, say};
+use regrow_job::JobDir;
+use std::path::Path;
+use std::time::Duration;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Returns when the job has ended, so that the allocation does too.
+pub fn join(path: &Path) -> Result<i32> {
+    let job = JobDir::open(path)?;
+    let survey = Survey::take(&job)?;
+    survey.require_unended(&job)?;
+    let allocation = Allocation::find()?.ok_or_else(|| {
+        refusal!(
+            "`join` lends the nodes of a Slurm allocation, and this is not inside one. Try: sbatch --no-kill --nodes=2 --wrap 'regrow join {0}'. \
+             Without Slurm, run `regrow node {0} --name NAME --address HOST` on each new machine.",
+            path.display()
+        )
+    })?;
+    survey.require_running(&job)?;
+
+    let first = job.description().hosts[0].address;
+    let mut machines = allocation.machines(first.port(), job.description().id, first.ip().is_loopback())?;
+    if first.ip().is_loopback() && machines.iter().any(|machine| !machine.address.ip().is_loopback()) {
+        return Err(refusal!(
+            "the job in {} is within one computer, so other nodes cannot reach it. Stop it, and resume it on several.",
+            path.display()
+        ));
+    }
+    let members = || survey.view.roster.machines.values().filter(|machine| !machine.lost);
+    machines.retain(|machine| members().all(|member| member.name != machine.name));
+    if machines.is_empty() {
+        return Err(refusal!(
+            "every node of Slurm job {} is in the job already. Ask for others, with --exclusive or --exclude.",
+            allocation.name
+        ));
+    }
+    allocation.warning().into_iter().for_each(say);
+
+    let signals = Signals::catch()?;
+    let mut daemons = Daemons::join(&job, &allocation, &machines)?;
+    say(format_args!(
+        "Slurm job {} lends {}, until the job ends",
+        allocation.name,
+        count(machines.len(), "spare")
+    ));
+    while daemons.any_running() {
+        if let Some(signal) = signals.take() {
+            return Ok(128 + signal);
+        }
+        std::thread::sleep(LOOK_EVERY);
+        let failure = daemons.reap().into_iter().next();
+        daemons.absences().into_iter().for_each(say);
+        // If srun failed later on, then so did a node, and the job has dealt with that.
+        if let Some(failure) = failure.filter(|_| job.committed_end().is_none()) {
+            return Err(failure);
+        }
+    }
+    say("the daemons have left, and their nodes are free");
+    Ok(0)
+}

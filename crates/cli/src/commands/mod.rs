@@ -1,0 +1,20 @@
+//! One module for each subcommand of `regrow`, and for the other names that it answers to.
+
+pub mod attach;
+pub mod compiler;
+pub mod doctor;
+pub mod drain;
+pub mod events;
+pub mod init;
+pub mod join;
+pub mod kill;
+pub mod mpiexec;
+pub mod node;
+pub mod report;
+pub mod resume;
+pub mod run;
+pub mod slurm_task;
+pub mod status;
+pub mod stop;
+pub mod targets;
+pub mod top;

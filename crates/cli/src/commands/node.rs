@@ -1,0 +1,98 @@
+//! `regrow node`: one machine's daemon, in the foreground.
+
+use crate::args::NodeArgs;
+use crate::contact::{address, mismatch};
+use crate::launch::daemons::CANNOT_START;
+use crate::launch::describe;
+use crate::launch::installation::Installation;
+use crate::words::{Result, refusal};
+use regrow_job::JobDir;
+use regrow_node::NodeOptions;
+use rustix::process::{Signal, getpid, kill_process};
+use std::io::{self, IsTerminal, Read};
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use tracing_subscriber::EnvFilter;
+
+pub fn node(args: &NodeArgs) -> Result<i32> {
+    serve(args).map_err(|cause| refusal!("machine {}{CANNOT_START}{cause}", args.name))
+}
+
+fn serve(args: &NodeArgs) -> Result<i32> {
+    if !regrow_job::is_machine_name(&args.name) {
+        return Err(refusal!(
+            "that is not a machine's name. Use letters, digits, dots, dashes and underscores."
+        ));
+    }
+    let job = JobDir::open(&args.job)?;
+    Installation::find()?.check_library()?;
+    if let Some(end) = job.committed_end() {
+        return Err(refusal!(
+            "the job has ended, with code {}, so there is nothing to join. See `regrow status`.",
+            end.code
+        ));
+    }
+    let address = choose_address(&job, args)?;
+    mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !job.is_claimed(&args.name))?;
+    let store = args.store.as_deref().map(describe::absolute).transpose()?;
+    if job.description().hosts.iter().all(|host| host.address != address) {
+        job.announce(address)?;
+    }
+    if let Some(member) = &args.via {
+        job.announce(parse_address(member, job.description().hosts[0].address.port())?)?;
+    }
+
+    let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,regrow=info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed write would panic once ssh has gone, and the job must outlive it.
+        .log_internal_errors(false)
+        .init();
+    if args.signals_on_stdin {
+        std::thread::spawn(relay_signals);
+    }
+    let options =
+        NodeOptions { name: args.name.clone(), address: Some(address), rack: args.rack.clone(), store };
+    regrow_node::run(&job, options).map_err(|cause| refusal!("{cause}"))
+}
+
+fn choose_address(job: &JobDir, args: &NodeArgs) -> Result<SocketAddr> {
+    let description = job.description();
+    let listed = description.host(&args.name).map(|host| host.address);
+    let Some(text) = &args.address else {
+        return listed.ok_or_else(|| {
+            refusal!("the job lists no machine of that name. To join as a spare, give --address and --rack.")
+        });
+    };
+    parse_address(text, listed.unwrap_or(description.hosts[0].address).port())
+}
+
+fn parse_address(text: &str, default_port: u16) -> Result<SocketAddr> {
+    let (host, port) = address::split(text);
+    let ip = address::resolve(host).map_err(|cause| refusal!("cannot find the address {host}: {cause}."))?;
+    let port = match port {
+        Some(port) => port.parse::<NonZeroU16>().map_err(|_| refusal!("`{port}` is not a port."))?.get(),
+        None => default_port,
+    };
+    Ok(SocketAddr::new(ip, port))
+}
+
+/// Each byte asks for SIGTERM or SIGKILL. The end of stdin means only that the launcher has gone.
+fn relay_signals() {
+    // SAFETY: `sigfillset` initialises the set before it is read, and the mask is this thread's
+    // alone. Blocking everything leaves the daemon's own threads to take its signals.
+    unsafe {
+        let mut all = std::mem::MaybeUninit::uninit();
+        libc::sigfillset(all.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_BLOCK, all.as_ptr(), std::ptr::null_mut());
+    }
+    for byte in io::stdin().lock().bytes().map_while(io::Result::ok) {
+        if let Some(signal) =
+            [Signal::TERM, Signal::KILL].into_iter().find(|signal| signal.as_raw() == i32::from(byte))
+        {
+            let _ = kill_process(getpid(), signal);
+        }
+    }
+}

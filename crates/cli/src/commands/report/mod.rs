@@ -1,0 +1,41 @@
+//! `regrow report`: the job's history as one HTML file, which needs no network and has no script.
+
+mod chart;
+mod page;
+
+use crate::contact::survey::Survey;
+use crate::words::{Result, answer, refusal, units};
+use page::Page;
+use regrow_job::JobDir;
+use std::path::Path;
+
+pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
+    let job = JobDir::open(path)?;
+    let survey = Survey::take(&job)?;
+    let description = job.description();
+    let page = Page {
+        name: &job.name(),
+        program: &description.program.display().to_string(),
+        ranks: description.ranks,
+        k: description.k,
+        state: survey.view.state,
+        chronicle: &survey.chronicle(&job.history(&survey.view.events)),
+        waits: survey
+            .answered
+            .values()
+            .chain(survey.left.values().filter(|_| survey.answered.is_empty()))
+            .map(|costs| costs.waits)
+            .sum(),
+        written_ms: units::now_ms(),
+    };
+    let output = output.map_or_else(|| path.join("report.html"), Path::to_owned);
+    if output == Path::new("-") {
+        answer(page.html());
+        return Ok(0);
+    }
+    std::fs::write(&output, page.html()).map_err(|cause| {
+        refusal!("cannot write the report to {}: {cause}. Name another file with --output.", output.display())
+    })?;
+    answer(output.display());
+    Ok(0)
+}

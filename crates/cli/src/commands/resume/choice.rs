@@ -1,0 +1,103 @@
+//! Which archive to go on from: the newest that is whole, if it fits what is installed. Nothing here changes anything.
+
+use crate::launch::installation::Installation;
+use crate::words::way_on::when;
+use crate::words::{Result, refusal, say};
+use regrow_job::{Archive, Index, Ingredients, JobDir, Label};
+use regrow_undo::Undo;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::thread;
+
+/// An archive up to this size is read through here, so that damage is found before any file is put back.
+/// One computer would take too long over a larger one. Each machine checks its own share of it in any case.
+const READ_THROUGH: u64 = 8 << 30;
+const READERS: usize = 8;
+
+pub struct Choice {
+    pub archive: Archive,
+    pub index: Index,
+    pub labels: Vec<Label>,
+    /// The one before it, in case it turns out to be damaged after all.
+    pub fallback: Option<(Archive, Index)>,
+}
+
+/// `None` if the job has no archive at all.
+pub fn choose(job: &JobDir) -> Result<Option<Choice>> {
+    let mut archives = job.archives().into_iter();
+    let mut has_any = job.origin().is_some();
+    while let Some(archive) = archives.next() {
+        has_any = true;
+        match examine(&archive) {
+            Ok((index, labels)) => {
+                let fallback = archives.find_map(|older| older.index().ok().map(|index| (older, index)));
+                return Ok(Some(Choice { archive, index, labels, fallback }));
+            }
+            Err(finding) if matches!(finding.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
+                say(format_args!(
+                    "the archive {} is damaged, and is not used: {finding}",
+                    archive.path().display()
+                ));
+            }
+            // To go further back would throw away work for a fault that may pass.
+            Err(cause) => {
+                return Err(refusal!(
+                    "cannot read the archive {}: {cause}. Nothing was changed. Repair that, or delete it to go on from an older one.",
+                    archive.path().display()
+                ));
+            }
+        }
+    }
+    if has_any {
+        return Err(refusal!(
+            "every archive of the job in {} is damaged or gone, so it cannot go on. Nothing was changed. Bring its archives/ back from a backup, or run it again.",
+            job.path().display()
+        ));
+    }
+    Ok(None)
+}
+
+fn examine(archive: &Archive) -> io::Result<(Index, Vec<Label>)> {
+    let (index, labels) = (archive.index()?, archive.labels()?);
+    if index.archived.bytes <= READ_THROUGH {
+        let read_share = |first: usize| {
+            let mut ranks = (0..labels.len() as u32).skip(first).step_by(READERS);
+            ranks.try_for_each(|rank| archive.read_part(rank, &mut io::sink()).map(drop))
+        };
+        thread::scope(|scope| {
+            let readers = Vec::from_iter((0..READERS).map(|first| scope.spawn(move || read_share(first))));
+            readers.into_iter().try_for_each(|reader| reader.join().expect("a panic ends the process"))
+        })?;
+    }
+    Ok((index, labels))
+}
+
+impl Choice {
+    /// A restore would find these out too, but only on the machines, and after the files had been put back.
+    ///
+    /// This computer's CPU and system libraries count only if ranks `may_run_here`.
+    pub fn check_ingredients(&self, job: &JobDir, may_run_here: bool) -> Result<()> {
+        let (ingredients, when) = (&self.index.ingredients, when(&self.index.archived));
+        let differs = |path: &PathBuf, digest: u64| Ingredients::digest_of(path).ok() != Some(digest);
+        if differs(&Installation::find()?.lib.join("libmpi.so.12"), ingredients.regrow) {
+            return Err(refusal!(
+                "the archive of {when} was written by another build of Regrow, whose library is part of every checkpoint. Nothing was changed. Resume with the `regrow` that ran the job."
+            ));
+        }
+        let mut files =
+            ingredients.files.iter().filter(|(path, _)| may_run_here || *path == job.description().program);
+        if let Some((path, _)) = files.find(|(path, digest)| differs(path, *digest)) {
+            return Err(refusal!(
+                "{} has changed or gone since the job started, and the archive of {when} fits only what it was then. Nothing was changed. Put the old file back, and resume again.",
+                path.display()
+            ));
+        }
+        Undo::in_job(job.path()).check(self.archive.name.number).map_err(|cause| refusal!("{cause}"))?;
+        if may_run_here && ingredients.cpu != regrow_snapshot::platform() {
+            return Err(refusal!(
+                "this computer's CPU has other features than those that the job ran on, so it would compute other bits. Nothing was changed. Resume on machines of the same kind."
+            ));
+        }
+        Ok(())
+    }
+}

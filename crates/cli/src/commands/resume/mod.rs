@@ -1,0 +1,207 @@
+//! `regrow resume`: begins the job's next leg, from its newest good archive.
+//!
+//! All that can refuse comes first, and changes nothing. Then the new leg fences the old one out, the
+//! program's files are put back, and the daemons start. If this is killed at any point, it can be run again.
+
+mod choice;
+
+use crate::args::ResumeOptions;
+use crate::console;
+use crate::contact::address;
+use crate::contact::survey::Survey;
+use crate::launch::slurm::Allocation;
+use crate::launch::{Manner, checks, describe, launch, machines};
+use crate::random;
+use crate::signals::Signals;
+use crate::words::way_on::when;
+use crate::words::{Result, refusal, say};
+use choice::Choice;
+use regrow_control::{Founder, JobState, Past};
+use regrow_job::{Description, JobDir, Resumed};
+use regrow_protocol::machine::LEASE;
+use regrow_undo::Undo;
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// The answers of `--check`, besides 0 and a refusal.
+const NO_ARCHIVE: i32 = 1;
+const FINISHED: i32 = 3;
+
+/// How long the last leg's daemons get to give up their ports. Even a killed one keeps them while it waits for a disk.
+const PORTS_FREED_WITHIN: Duration = Duration::from_secs(60);
+
+/// Why there is nothing to resume, and what `--check` then exits with.
+struct Nothing(i32, String);
+
+pub fn resume(options: &ResumeOptions) -> Result<i32> {
+    if options.check {
+        return check(&options.job);
+    }
+    let path = options.job.display();
+    let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
+    let lock = lock.ok_or_else(|| {
+        refusal!("another `regrow resume` is starting the job. Watch it with: regrow attach {path}")
+    })?;
+    // Another may have begun a leg before the lock was had.
+    let last = JobDir::open(&options.job)?;
+    let survey = Survey::take(&last)?;
+    let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
+    let description = describe(options, &last)?;
+    choice.check_ingredients(
+        &last,
+        description.hosts.iter().any(|host| address::is_local(host.address.ip())),
+    )?;
+    if !options.no_start {
+        await_ports(&description, last.description())?;
+    }
+
+    let job = begin_leg(&last, &survey, &choice, description)?;
+    // After a stop no rank has been let past the cut. Otherwise some may live, and hold a lease.
+    if survey.view.state != JobState::Stopped {
+        thread::sleep(LEASE * 5 / 4);
+    }
+    roll_back(&job, &choice)?;
+    clear_up(&last, &job);
+    say(format_args!("going on from the archive of {}", when(&choice.index.archived)));
+    if options.no_start {
+        return Ok(0);
+    }
+    unlock_once_running(lock, job.clone());
+    describe::warn_of_one_machine(job.description());
+    launch(&job, &options.on, options.tag_output, Manner::Regrow, &Signals::catch()?)
+}
+
+fn check(path: &Path) -> Result<i32> {
+    let job = match JobDir::open(path) {
+        Err(regrow_job::Error::NotAJob(path)) => {
+            say(format_args!("there is no job in {} yet, so there is nothing to resume", path.display()));
+            return Ok(NO_ARCHIVE);
+        }
+        job => job?,
+    };
+    match judge(&job, &Survey::take(&job)?)? {
+        Ok(choice) => {
+            choice.check_ingredients(&job, false)?;
+            say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
+            Ok(0)
+        }
+        Err(Nothing(code, why)) => {
+            say(why);
+            Ok(code)
+        }
+    }
+}
+
+fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, Nothing>> {
+    let path = job.path().display();
+    match &survey.end {
+        None if !survey.answered.is_empty() => Err(refusal!(
+            "the job in {path} is still running, so nothing was changed. Watch it with `regrow attach`, or end it first with `regrow stop`."
+        )),
+        Some(end) if end.code == 0 => Ok(Err(Nothing(
+            FINISHED,
+            format!("the job in {path} has finished, so there is nothing to resume. `regrow attach` prints its output."),
+        ))),
+        _ => Ok(choice::choose(job)?.ok_or_else(|| {
+            Nothing(
+                NO_ARCHIVE,
+                format!(
+                    "the job in {path} has no archive, so it must be run again. `regrow stop` writes one, and --archive-every writes them while a job runs."
+                ),
+            )
+        })),
+    }
+}
+
+/// The next leg, but for where it goes on from.
+fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
+    let (old, random) = (last.description(), random::new_id()?);
+    if options.ranks.is_some_and(|ranks| ranks != old.ranks) {
+        return Err(refusal!("the job has {} ranks, and that cannot change. Leave out -n.", old.ranks));
+    }
+    let on = &options.on;
+    let hosts = if on.names_machines() || on.spares.or(on.racks).is_some() || Allocation::of(on)?.is_some() {
+        machines::founders(on, Some(old.ranks), random)?
+    } else {
+        old.hosts.iter().map(|host| Founder { slots: on.slots.or(host.slots), ..host.clone() }).collect()
+    };
+    // The k of a single machine was nobody's choice, and neither is it kept for one.
+    let k = options.k.or(Some(old.k).filter(|_| old.hosts.len() > 1 && hosts.len() > 1));
+    let is_on_loopback = on.machines.is_some() || hosts == old.hosts && old.store.starts_with(last.path());
+    let store = match &options.store {
+        Some(store) => describe::absolute(store)?,
+        None if !old.has_own_store => old.store.clone(),
+        None => describe::default_store(&last.path_of_leg(last.leg() + 1), random, is_on_loopback),
+    };
+    Ok(Description {
+        k: describe::replicas(k, old.protection, &hosts)?,
+        hosts,
+        store,
+        has_own_store: old.has_own_store && options.store.is_none(),
+        archive_every: options.archive_every.or(old.archive_every),
+        checkpoint_every: options.checkpoint_every.unwrap_or(old.checkpoint_every),
+        wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
+        ..old.clone()
+    })
+}
+
+fn await_ports(description: &Description, last: &Description) -> Result<()> {
+    let had: HashSet<_> = last.hosts.iter().map(|host| host.address).collect();
+    let were_ours = description.hosts.iter().any(|host| had.contains(&host.address));
+    let deadline = Instant::now() + if were_ours { PORTS_FREED_WITHIN } else { Duration::ZERO };
+    while checks::ports(description).is_err() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(100));
+    }
+    checks::ports(description)?;
+    if description.has_own_store { Ok(()) } else { checks::store(description) }
+}
+
+fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Description) -> Result<JobDir> {
+    if survey.end.is_some() {
+        console::await_collector(last);
+    }
+    let draft = last.draft_next_leg()?;
+    let printed = console::carry_over(last.leg_path(), draft.path(), &choice.labels).map_err(|cause| {
+        refusal!(
+            "cannot copy the job's output so far within {}: {cause}. Nothing was changed. Make room there, and resume again.",
+            last.path().display()
+        )
+    })?;
+    let fallback = choice.fallback.iter().map(|(archive, index)| (archive.name, index.archived));
+    let (archives, kept) = fallback.chain([(choice.archive.name, choice.index.archived)]).unzip();
+    let begun = last.greatest_archive_number().max(survey.view.roster.archives.begun);
+    let past = Past { kept, begun, events: survey.view.events.to_vec() };
+    Ok(draft.begin(Description { resumed: Some(Resumed { archives, past, printed }), ..description })?)
+}
+
+fn roll_back(job: &JobDir, choice: &Choice) -> Result<()> {
+    let report = Undo::in_job(job.path())
+        .roll_back(choice.archive.name.number)
+        .map_err(|cause| refusal!("{cause}"))?;
+    report.lines().iter().for_each(say);
+    Ok(())
+}
+
+/// What is left only takes up room, so a failure is no reason to stay halted.
+fn clear_up(last: &JobDir, job: &JobDir) {
+    let kept = job.description().resumed.as_ref().map_or(&[][..], |resumed| &resumed.past.kept);
+    let _ = job.prune_archives(kept);
+    if last.description().has_own_store {
+        let _ = fs::remove_dir_all(&last.description().store);
+    }
+    // A console may still be printing the last leg's.
+    (0..last.leg()).for_each(|leg| console::remove_journal(&job.path_of_leg(leg)));
+}
+
+/// From then on the daemons keep other resumes out. The lock would do so even if this machine fell silent.
+fn unlock_once_running(lock: File, job: JobDir) {
+    thread::spawn(move || {
+        while !Survey::take(&job).is_ok_and(|survey| !survey.answered.is_empty()) {
+            thread::sleep(Duration::from_secs(1));
+        }
+        drop(lock);
+    });
+}

@@ -1,0 +1,42 @@
+//! `regrow run`: `init`, then one `node` per machine, then a console that can end the job.
+
+use crate::args::RunOptions;
+use crate::launch::{Litter, Manner, checks, describe, input, launch, machines};
+use crate::random;
+use crate::signals::Signals;
+use crate::words::{Result, say};
+use std::path::{Path, PathBuf};
+
+pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
+    let (options, id) = (&run.options, random::new_id()?);
+    let on_one_machine =
+        !options.on.names_machines() && machines::spanning_allocation(&options.on)?.is_none();
+    let is_throwaway = manner == Manner::Mpiexec && on_one_machine && run.job.is_none();
+    let path = match &run.job {
+        Some(path) => path.clone(),
+        None if is_throwaway => std::env::temp_dir().join(format!("regrow-job-{id:016x}")),
+        None => default_directory(&options.command[0], id),
+    };
+    let description = describe::describe(options, id, &describe::absolute(&path)?)?;
+    checks::ports(&description)?;
+    if options.store.is_some() {
+        checks::store(&description)?;
+    }
+
+    let input = input::read()?;
+    let signals = Signals::catch()?;
+    let job = describe::create(&path, description, input)?;
+    let _directory = Litter(is_throwaway.then(|| path.clone()));
+    if !is_throwaway {
+        describe::warn_of_one_machine(job.description());
+        if run.job.is_none() {
+            say(format_args!("the job directory is {}", path.display()));
+        }
+    }
+    launch(&job, &options.on, run.tag_output, manner, &signals)
+}
+
+pub fn default_directory(program: &str, id: u64) -> PathBuf {
+    let program = Path::new(program).file_name().unwrap_or_default();
+    format!("regrow-{}-{:08x}", program.display(), id as u32).into()
+}

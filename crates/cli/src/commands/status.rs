@@ -1,0 +1,250 @@
+//! `regrow status`: the job's machines and ranks, as JSON or as two tables.
+
+use crate::args::Question;
+use crate::contact::survey::Survey;
+use crate::words::{Result, answer, count, say, spans, way_on};
+use bytesize::ByteSize;
+use regrow_control::JobState;
+use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
+use regrow_protocol::roster::{Archived, End};
+use regrow_protocol::{Incarnation, Life, Rank};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+#[derive(Serialize)]
+struct Status<'a> {
+    state: JobState,
+    can_lose: u32,
+    k: u32,
+    end: Option<&'a End>,
+    /// The newest, which `regrow resume` would go on from.
+    archive: Option<Archived>,
+    /// The number of the one that is being made.
+    archiving: Option<u64>,
+    stopping: bool,
+    resumes: u32,
+    time_to_saved: Option<TimeToSaved>,
+    machines: Vec<MachineStatus<'a>>,
+    ranks: Vec<RankStatus<'a>>,
+}
+
+/// A pid that is not known is null, and never 0, which `kill` takes for the caller's whole group.
+#[derive(Serialize)]
+pub struct MachineStatus<'a> {
+    pub name: &'a str,
+    pub rack: &'a str,
+    pub pid: Option<u32>,
+    pub state: &'static str,
+    pub address: SocketAddr,
+    #[serde(flatten)]
+    pub costs: Costs,
+}
+
+/// Of the receipts that held sends, on the machines that answered.
+#[derive(Serialize)]
+struct TimeToSaved {
+    receipts: u64,
+    p50_us: u64,
+    p99_us: u64,
+    longest_us: u64,
+}
+
+/// The counters are 0 while the rank's machine is silent.
+#[derive(Serialize)]
+pub struct RankStatus<'a> {
+    pub rank: Rank,
+    pub machine: &'a str,
+    pub pid: Option<u32>,
+    pub incarnation: Incarnation,
+    pub checkpoints: u64,
+    pub checkpoint_age_ms: u64,
+    pub log_bytes: u64,
+    pub spilled_bytes: u64,
+    pub deliveries: u64,
+    pub receipts_saved: u64,
+    pub restored_deliveries: u64,
+    pub payload_bytes: u64,
+    pub pauses: Pauses,
+    pub recovering: bool,
+    pub replayed_percent: u8,
+    pub exit: Option<i32>,
+}
+
+pub fn status(question: &Question) -> Result<i32> {
+    let job = JobDir::open(&question.job)?;
+    let survey = Survey::take(&job)?;
+    if survey.answered.is_empty() && survey.end.is_none() && job.has_started() {
+        say("no machine answers, and none has said how the job ended");
+    }
+    let machines = machines(job.description(), &survey);
+    let archives = &survey.view.roster.archives;
+    let status = Status {
+        state: survey.view.state,
+        can_lose: survey.view.can_lose,
+        k: job.description().k,
+        end: survey.end.as_ref(),
+        archive: job.newest_archive(),
+        archiving: archives.attempt.filter(|_| survey.end.is_none()).map(|attempt| attempt.number),
+        stopping: archives.is_stopping && survey.end.is_none(),
+        resumes: job.leg(),
+        time_to_saved: time_to_saved(&machines),
+        machines,
+        ranks: ranks(&survey),
+    };
+    answer(if question.json {
+        serde_json::to_string(&status).expect("it has no maps")
+    } else {
+        status.tables()
+    });
+    Ok(0)
+}
+
+/// One entry for each name, in the order of the job's list. A machine that has returned hides its former lives.
+pub fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<MachineStatus<'a>> {
+    let Survey { view, .. } = survey;
+    let mut by_name = BTreeMap::new();
+    for host in &description.hosts {
+        let state = match survey.failed.contains_key(&host.address) || survey.answered.is_empty() {
+            _ if !view.roster.machines.is_empty() || view.state == JobState::Halted => "lost",
+            true => "suspect",
+            false => "up",
+        };
+        let (name, rack) = (host.name.as_str(), host.rack.as_str());
+        by_name.insert(
+            name,
+            MachineStatus { name, rack, pid: None, state, address: host.address, costs: Costs::default() },
+        );
+    }
+    let (lost, live): (Vec<_>, Vec<_>) = view.roster.machines.iter().partition(|(_, machine)| machine.lost);
+    for (id, machine) in lost.into_iter().chain(live) {
+        let is_silent = survey.end.is_none() && !survey.answered.contains_key(id);
+        let state = match is_silent || view.suspects.contains(id) {
+            _ if view.roster.is_drained(*id) => "drained",
+            _ if machine.lost => "lost",
+            true => "suspect",
+            false if view.roster.is_draining(*id) => "draining",
+            false => "up",
+        };
+        let (name, rack) = (machine.name.as_str(), machine.rack.as_str());
+        let costs = survey.answered.get(id).or(survey.left.get(name)).cloned().unwrap_or_default();
+        by_name.insert(
+            name,
+            MachineStatus { name, rack, pid: Some(machine.pid), state, address: machine.address, costs },
+        );
+    }
+    let founders: Vec<_> =
+        description.hosts.iter().filter_map(|host| by_name.remove(host.name.as_str())).collect();
+    founders.into_iter().chain(by_name.into_values()).collect()
+}
+
+fn time_to_saved(machines: &[MachineStatus]) -> Option<TimeToSaved> {
+    let delays = Delays::sum(machines.iter().map(|machine| &machine.costs.time_to_saved));
+    Some(TimeToSaved {
+        receipts: delays.count(),
+        p50_us: delays.percentile(50)?,
+        p99_us: delays.percentile(99)?,
+        longest_us: delays.percentile(100)?,
+    })
+}
+
+pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
+    let roster = &survey.view.roster;
+    let placements = (0..).zip(roster.ranks.iter());
+    let statuses = placements.map(|(rank, placement)| {
+        let incarnation = placement.incarnation;
+        let report = survey.reports.get(&Life { rank, incarnation }).cloned().unwrap_or_default();
+        RankStatus {
+            rank,
+            machine: roster.name(placement.machine),
+            pid: Some(report.pid).filter(|&pid| pid != 0),
+            incarnation,
+            checkpoints: report.checkpoints,
+            checkpoint_age_ms: report.checkpoint_age_ms,
+            log_bytes: report.log_bytes,
+            spilled_bytes: report.spilled_bytes,
+            deliveries: report.deliveries,
+            receipts_saved: report.receipts_saved,
+            restored_deliveries: report.restored_deliveries,
+            payload_bytes: report.payload_bytes,
+            pauses: report.pauses,
+            recovering: placement.recovering,
+            replayed_percent: if placement.recovering { report.replayed_percent } else { 100 },
+            exit: placement.exit,
+        }
+    });
+    statuses.collect()
+}
+
+impl Status<'_> {
+    fn tables(&self) -> String {
+        let (state, k) = (self.state, self.k);
+        let headline = match self.end {
+            Some(End { code, report, .. }) => {
+                format!("{state} with code {code}. {report}").trim_end().to_owned()
+            }
+            None => format!("{state}; k = {k}; can lose {} now", count(self.can_lose as usize, "machine")),
+        };
+        let archive = self.archive.map(|archive| {
+            format!(
+                "\nnewest archive: {}, of {}, {}",
+                archive.number,
+                way_on::when(&archive),
+                ByteSize(archive.bytes)
+            )
+        });
+        let archiving = self.archiving.map(|number| {
+            format!("\nwriting archive {number}{}", if self.stopping { ", and then stopping" } else { "" })
+        });
+        let headline = String::from_iter([headline].into_iter().chain(archive).chain(archiving));
+        let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
+        let mut ranks_on = BTreeMap::<_, Vec<_>>::new();
+        self.ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank.rank));
+        let machines = self.machines.iter().map(|machine| {
+            let MachineStatus { name, rack, state, address, .. } = *machine;
+            let ranks = spans(ranks_on.remove(name).unwrap_or_default());
+            [name.to_owned(), rack.to_owned(), state.to_owned(), address.to_string(), pid(machine.pid), ranks]
+        });
+        let ranks = self.ranks.iter().map(|rank| {
+            let state = match rank.exit {
+                Some(code) => format!("exited {code}"),
+                None if self.end.is_some() => "ended".to_owned(),
+                None if rank.recovering => "replaying".to_owned(),
+                None => "running".to_owned(),
+            };
+            [
+                rank.rank.to_string(),
+                rank.machine.to_owned(),
+                state,
+                pid(rank.pid),
+                rank.incarnation.to_string(),
+                rank.checkpoints.to_string(),
+                ByteSize(rank.log_bytes).to_string(),
+                ByteSize(rank.spilled_bytes).to_string(),
+                rank.deliveries.to_string(),
+                rank.receipts_saved.to_string(),
+            ]
+        });
+        let mut parts = vec![headline, table("MACHINE RACK STATE ADDRESS PID RANKS", machines)];
+        if !self.ranks.is_empty() {
+            parts.push(table(
+                "RANK MACHINE STATE PID INCARNATION CHECKPOINTS LOG SPILLED DELIVERIES SAVED",
+                ranks,
+            ));
+        }
+        parts.join("\n\n")
+    }
+}
+
+/// A crate for tables took twice as long over 4,096 rows as all the rest of `status`.
+fn table<const COLUMNS: usize>(headings: &str, rows: impl Iterator<Item = [String; COLUMNS]>) -> String {
+    let headings = Vec::from_iter(headings.split(' ').map(String::from));
+    let rows: Vec<_> = [headings].into_iter().chain(rows.map(Vec::from)).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len() + 2).max().unwrap_or(0));
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        String::from_iter(cells).trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(line)).join("\n")
+}

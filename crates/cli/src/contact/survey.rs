@@ -1,0 +1,251 @@
+//! Asks all of a job's machines what they know, for `regrow status` and `regrow events`.
+//!
+//! A few are called, and one of them gives the view. In a large job the rest are asked through that
+//! one, along the connections that daemons keep open. Whoever is still missing then is called too.
+
+use crate::contact::client::Client;
+use crate::contact::news::News;
+use crate::contact::{address, mismatch};
+use crate::words::chronicle::{Chronicle, Present};
+use crate::words::{Result, refusal};
+use regrow_control::{Event, JobState, View};
+use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
+use regrow_protocol::roster::End;
+use regrow_protocol::{Life, MachineId};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+/// Leaves time to print the answer within two seconds.
+const PATIENCE: Duration = Duration::from_millis(1400);
+/// How long the first few get to answer, and then the tree. A silent relay hides those behind it.
+const HEAD_START: Duration = Duration::from_millis(400);
+/// Once the end is on disk, daemons that are still leaving add only their counters. A large job's are not asked.
+const PATIENCE_AFTER_END: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Survey {
+    /// The newest view, with a `state` that also allows for farewells and silence.
+    pub view: View,
+    pub end: Option<End>,
+    pub reports: HashMap<Life, RankReport>,
+    /// The costs of each machine that answered.
+    pub answered: HashMap<MachineId, Costs>,
+    /// The same for those that have left, by name.
+    pub left: BTreeMap<String, Costs>,
+    /// Addresses that could not be reached, and whether that is because nothing listens there.
+    pub failed: HashMap<SocketAddr, bool>,
+    /// A daemon that would not talk to this command, and why.
+    pub mismatch: Option<(SocketAddr, String)>,
+}
+
+impl Survey {
+    pub fn take(job: &JobDir) -> Result<Survey> {
+        let started = Instant::now();
+        let mut survey = Survey::default();
+        let addresses = job.addresses();
+        if job.committed_end().is_none() {
+            survey.ask(job, &addresses, started, PATIENCE)?;
+        } else if addresses.len() <= TRUNK {
+            survey.ask(job, &addresses, started, PATIENCE_AFTER_END)?;
+        }
+        survey.end.clone_from(&survey.view.roster.end);
+
+        // Read again, because a daemon that has just refused wrote its farewell before it left.
+        let mut farewell = job.last_farewell();
+        let has_quorum = survey.view.has_quorum;
+        if let Some(farewell) = farewell.take_if(|farewell| farewell.committed || !has_quorum) {
+            let is_newest = farewell.view.roster.version >= survey.view.roster.version;
+            survey.add_reports(farewell.ranks);
+            survey.left = farewell.costs;
+            if is_newest {
+                survey.view = farewell.view;
+            }
+            if farewell.committed || is_newest {
+                survey.end = Some(farewell.end);
+            }
+        }
+
+        if survey.view.events.is_empty() {
+            survey.view.events = job.events_on_disk().into();
+        }
+        // Once the job is known to be over, another may well have its ports.
+        if let Some((address, why)) = &survey.mismatch
+            && survey.answered.is_empty()
+            && job.committed_end().is_none()
+        {
+            return Err(refusal!(
+                "cannot talk to the job in {}: the daemon at {address} {why}",
+                job.path().display()
+            ));
+        }
+
+        let all_refuse = addresses.iter().all(|address| survey.failed.get(address) == Some(&true));
+        survey.view.state = match &survey.end {
+            Some(_) if survey.view.roster.end.is_some() => survey.view.state,
+            Some(end) if end.halted => JobState::Halted,
+            Some(_) => JobState::Finished,
+            None if !survey.answered.is_empty() => survey.view.state,
+            None if !job.has_started() => JobState::Starting,
+            None if all_refuse => JobState::Halted,
+            None => JobState::Recovering,
+        };
+        Ok(survey)
+    }
+
+    pub fn require_unended(&self, job: &JobDir) -> Result<()> {
+        let Some(End { code, .. }) = self.end else { return Ok(()) };
+        Err(refusal!(
+            "the job in {} has ended ({}, with code {code}). Nothing was done. `regrow events` tells its story.",
+            job.path().display(),
+            self.view.state
+        ))
+    }
+
+    /// For a command that can do nothing with a job that has not started, or is over.
+    pub fn require_running(&self, job: &JobDir) -> Result<()> {
+        self.require_unended(job)?;
+        let path = job.path().display();
+        if self.view.state == JobState::Starting {
+            Err(refusal!("the job in {path} is not running yet. Nothing was done. Try again once it is."))
+        } else if self.answered.is_empty() || self.view.roster.ranks.is_empty() {
+            Err(refusal!(
+                "no machine of the job in {path} answers: they are gone, or this one cannot reach them. \
+                 Nothing was done. See `regrow status`."
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn chronicle(&self, history: &[Event]) -> Chronicle {
+        let present = match &self.end {
+            Some(end) => Present::Ended(end),
+            None if self.answered.is_empty() => Present::Unknown,
+            None => Present::RunningAt(crate::words::units::now_ms()),
+        };
+        Chronicle::of(history, present)
+    }
+
+    fn ask(
+        &mut self,
+        job: &JobDir,
+        known: &[SocketAddr],
+        started: Instant,
+        patience: Duration,
+    ) -> Result<()> {
+        let (mut client, mut news) = (Client::new(job)?, News::default());
+        let mut called = HashSet::new();
+        let mut to_call = first_few(known);
+        let mut widen_at = Some(started.elapsed() + HEAD_START);
+        loop {
+            let now = started.elapsed();
+            let have_all_failed = !called.is_empty() && self.failed.len() >= called.len();
+            if widen_at.take_if(|at| now >= *at || have_all_failed).is_some() {
+                to_call = self.missing(known);
+            }
+            while client.has_sockets_to_spare()
+                && let Some(address) = to_call.pop()
+            {
+                if called.insert(address) {
+                    client.mesh.send_to_address(address, |frame| Request::Status.encode(frame));
+                }
+            }
+            self.note_failures(&mut client);
+            news.pursue(&mut client, &self.view, now);
+            if now >= patience || (self.is_complete(known.len()) && !news.is_pending(&self.view)) {
+                return Ok(());
+            }
+            client.wait((patience - now).min(Duration::from_millis(20)));
+
+            let Some(informant) = self.receive(&mut client, &mut news) else { continue };
+            let now = started.elapsed();
+            if client.routes.is_empty() && self.ask_through(informant, &mut client) {
+                (to_call, widen_at) = (Vec::new(), Some(now + HEAD_START));
+            } else if client.routes.is_empty() || widen_at.is_none() {
+                widen_at = Some(now);
+            }
+        }
+    }
+
+    /// Gives the machine whose view has been adopted, if any.
+    fn receive(&mut self, client: &mut Client, news: &mut News) -> Option<MachineId> {
+        let (mut informant, mut have_answered) = (None, Vec::new());
+        client.receive(|_, machine, reply, _| match reply {
+            Reply::Status { ranks, costs, headline } => {
+                self.answered.insert(machine, costs);
+                self.add_reports(ranks);
+                news.hear(machine, headline);
+                have_answered.push(machine);
+            }
+            Reply::View(view) => {
+                news.settle(machine);
+                if Headline::of(&view).freshness() >= Headline::of(&self.view).freshness() {
+                    (self.view, informant) = (view, Some(machine));
+                }
+            }
+            _ => {}
+        });
+        for machine in have_answered.into_iter().filter(|&machine| !news.may_come_from(machine)) {
+            client.tidy(machine);
+        }
+        informant
+    }
+
+    /// Says whether the job has a tree, with `entry` in it.
+    fn ask_through(&self, entry: MachineId, client: &mut Client) -> bool {
+        let (tree, roster, me) = (Tree::new(&self.view), &self.view.roster, client.me);
+        if !tree.is_needed() || roster.is_lost(entry) {
+            return false;
+        }
+        client.reroute(roster, |to| tree.route_by_entry(me, entry, to));
+        for &machine in roster.machines.keys().filter(|machine| !self.answered.contains_key(machine)) {
+            client.send(machine, |frame| Request::Status.encode(frame));
+        }
+        true
+    }
+
+    /// The addresses that are still worth a call. A quorum knows better than the job's directory.
+    fn missing(&self, known: &[SocketAddr]) -> Vec<SocketAddr> {
+        let machines = &self.view.roster.machines;
+        let live = machines.iter().filter(|(id, machine)| !machine.lost && !self.answered.contains_key(id));
+        let known = if self.view.has_quorum && !machines.is_empty() { &[] } else { known };
+        known.iter().copied().chain(live.map(|(_, machine)| machine.address)).collect()
+    }
+
+    fn note_failures(&mut self, client: &mut Client) {
+        for failure in client.mesh.drain_failures() {
+            self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
+            if let Some(mismatch) = failure.address.zip(mismatch::explain(&failure.error)) {
+                self.mismatch = Some(mismatch);
+            }
+            let hung_up = failure.peer.filter(|peer| !self.answered.contains_key(peer));
+            if let Some(machine) = hung_up.and_then(|peer| self.view.roster.machines.get(&peer)) {
+                self.failed.insert(machine.address, true);
+            }
+        }
+    }
+
+    /// Lost machines and suspects are not waited for, if it is a quorum that says which they are.
+    fn is_complete(&self, known: usize) -> bool {
+        let machines = &self.view.roster.machines;
+        if machines.is_empty() {
+            return self.answered.len() + self.failed.len() >= known;
+        }
+        let is_excused = |id| self.view.roster.is_lost(id) || self.view.suspects.contains(&id);
+        let mut awaited = machines.iter().filter(|&(&id, _)| !(self.view.has_quorum && is_excused(id)));
+        awaited
+            .all(|(id, machine)| self.answered.contains_key(id) || self.failed.contains_key(&machine.address))
+    }
+
+    fn add_reports(&mut self, reports: Vec<RankReport>) {
+        let life = |report: &RankReport| Life { rank: report.rank, incarnation: report.incarnation };
+        self.reports.extend(reports.into_iter().map(|report| (life(&report), report)));
+    }
+}
+
+/// Spread over the racks, with this machine's own daemon, which no network can delay. The last is called first.
+fn first_few(known: &[SocketAddr]) -> Vec<SocketAddr> {
+    let own = known.iter().find(|address| address::is_local(address.ip()));
+    known.iter().step_by(known.len().div_ceil(TRUNK).max(1)).chain(own).copied().collect()
+}

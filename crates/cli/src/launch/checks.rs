@@ -1,0 +1,41 @@
+//! What can be found wrong on this machine before any daemon has started.
+
+use crate::contact::address;
+use crate::words::{Result, refusal};
+use regrow_job::Description;
+use std::fs::DirBuilder;
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+/// The daemons would find this out too, but only after some of them had started.
+pub fn ports(description: &Description) -> Result<()> {
+    for host in description.hosts.iter().filter(|host| address::is_local(host.address.ip())) {
+        address::check_free(host.address).map_err(|cause| {
+            let (name, address) = (&host.name, host.address);
+            match cause.kind() {
+                ErrorKind::AddrInUse => refusal!(
+                    "the port of machine {name}, {address}, is in use, perhaps by another job. End that program, or choose another with `port=`."
+                ),
+                _ => refusal!("machine {name} cannot listen on {address}: {cause}. Choose another port with `port=`."),
+            }
+        })?;
+    }
+    Ok(())
+}
+
+pub fn store(description: &Description) -> Result<()> {
+    let is_used_here = description.hosts.iter().any(|host| address::is_local(host.address.ip()));
+    if is_used_here { writable(&description.store) } else { Ok(()) }
+}
+
+/// Makes `store` if need be, and checks that this user can write in it.
+pub fn writable(store: &Path) -> Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(store);
+    made.and_then(|()| tempfile::tempfile_in(store)).map(drop).map_err(|cause| {
+        refusal!(
+            "cannot write to the store {}: {cause}. Checkpoints are kept there; choose another with --store.",
+            store.display()
+        )
+    })
+}

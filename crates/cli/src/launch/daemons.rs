@@ -1,0 +1,261 @@
+//! The `regrow node` processes that `regrow run` starts, on this machine, or through ssh or srun.
+//!
+//! Each is in a session of its own and writes to a file, so it notices nothing if the launcher dies.
+
+use crate::contact::address;
+use crate::launch::installation::Installation;
+use crate::launch::slurm::{Allocation, StepLog};
+use crate::launch::ssh;
+use crate::words::{REFUSED, Refusal, Result, refusal};
+use regrow_control::Founder;
+use regrow_job::JobDir;
+use regrow_protocol::roster::Roster;
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process_group, setrlimit};
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+/// Follows the machine's name in the one message of a daemon that fails to start.
+pub const CANNOT_START: &str = " cannot start: ";
+/// How long daemons get to write their farewells and clear their stores.
+const LEAVE_WITHIN: Duration = Duration::from_secs(5);
+/// How long a daemon gets to act on a signal.
+const GRACE: Duration = Duration::from_secs(2);
+/// Enough for the console, even while it searches for the job.
+pub const OWN_DESCRIPTORS: u64 = 512;
+
+/// Dropping it ends every daemon that is still running.
+#[derive(Default)]
+pub struct Daemons {
+    /// Not yet reaped, so each pid is still our child's.
+    running: Vec<Started>,
+    step: Option<StepLog>,
+}
+
+/// A child of the launcher.
+struct Started {
+    kind: Kind,
+    /// Any but a local daemon has a `stdin`, through which it is told to end.
+    process: Child,
+    log: PathBuf,
+}
+
+enum Kind {
+    Local(String),
+    Ssh(String),
+    /// The srun of all daemons. One for each would be 1,000 processes here, and as many steps for Slurm.
+    Step,
+    Deputies,
+}
+
+impl Daemons {
+    /// Starts the job's founders: with srun if they are the nodes of `allocation`, and otherwise one by one.
+    pub fn found(job: &JobDir, allocation: Option<&Allocation>) -> Result<Daemons> {
+        let (regrow, description) = (Installation::find()?.executable, job.description());
+        let mut daemons = Daemons::default();
+        let Some(allocation) = allocation else {
+            for founder in &description.hosts {
+                daemons.start_one(&regrow, job, founder)?;
+            }
+            return Ok(daemons);
+        };
+        let srun = allocation.daemons(&regrow, job.path(), &description.hosts, false);
+        daemons.start_step(srun, job, allocation)?;
+        if description.protection
+            && let Some(srun) = allocation.deputies(&regrow, job.path(), &description.hosts)
+        {
+            daemons.start(Kind::Deputies, srun, log_of(job, "srun-deputies"))?;
+        }
+        Ok(daemons)
+    }
+
+    /// Starts spares on `machines`, which are nodes of `allocation`.
+    pub fn join(job: &JobDir, allocation: &Allocation, machines: &[Founder]) -> Result<Daemons> {
+        let mut daemons = Daemons::default();
+        let srun = allocation.daemons(&Installation::find()?.executable, job.path(), machines, true);
+        daemons.start_step(srun, job, allocation)?;
+        Ok(daemons)
+    }
+
+    fn start_one(&mut self, regrow: &Path, job: &JobDir, founder: &Founder) -> Result<()> {
+        let (name, log) = (founder.name.clone(), log_of(job, &founder.name));
+        let args = ["node".as_ref(), job.path().as_os_str(), "--name".as_ref(), founder.name.as_ref()];
+        if address::is_local(founder.address.ip()) {
+            let mut command = Command::new(regrow);
+            command.args(args);
+            return self.start(Kind::Local(name), command, log);
+        }
+        allow_descriptors(self.running.len() as u64 + OWN_DESCRIPTORS);
+        let args = [&args[..], &["--signals-on-stdin".as_ref()]].concat();
+        self.start(Kind::Ssh(name), ssh::command(founder, regrow, &args), log)
+    }
+
+    fn start_step(&mut self, srun: Command, job: &JobDir, allocation: &Allocation) -> Result<()> {
+        let log = log_of(job, &format!("srun-{}", allocation.name));
+        self.step = Some(StepLog::follow(&log, job.description().k));
+        self.start(Kind::Step, srun, log)
+    }
+
+    fn start(&mut self, kind: Kind, mut command: Command, log: PathBuf) -> Result<()> {
+        command.stdin(if matches!(kind, Kind::Local(_)) { Stdio::null() } else { Stdio::piped() });
+        let process = spawn(&mut command, &log).map_err(|cause| {
+            let whom = kind.machine().map_or("the daemons".to_owned(), |name| format!("machine {name}"));
+            refusal!("{whom}{CANNOT_START}cannot run {}: {cause}.", command.get_program().display())
+        })?;
+        self.running.push(Started { kind, process, log });
+        Ok(())
+    }
+
+    pub fn any_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
+    /// Whether a daemon is running on this machine. An ssh or an srun that lingers proves nothing.
+    pub fn any_local(&self) -> bool {
+        self.running.iter().any(|started| matches!(started.kind, Kind::Local(_)))
+    }
+
+    /// What daemons under srun have said since the last call, about why they cannot start.
+    pub fn absences(&mut self) -> Vec<String> {
+        self.step.as_mut().map(StepLog::absences).unwrap_or_default()
+    }
+
+    /// Fails if there have been more of those than the job can start without.
+    pub fn check_absences(&self) -> Result<()> {
+        self.step.as_ref().map_or(Ok(()), StepLog::check)
+    }
+
+    /// Forgets daemons that have exited. Tells why, for those that never got as far as joining the job.
+    pub fn reap(&mut self) -> Vec<Refusal> {
+        let mut failures = Vec::new();
+        self.running.retain_mut(|started| {
+            let Ok(Some(status)) = started.process.try_wait() else { return true };
+            failures.extend(started.failure(status));
+            false
+        });
+        failures
+    }
+
+    /// Lets the members of `roster` leave by themselves. The rest are killed: a machine that was
+    /// replaced while it was stopped or cut off has nothing to hand over, and its ranks must not wake.
+    pub fn see_off(&mut self, roster: &Roster) {
+        let members: HashSet<&str> =
+            roster.machines.values().filter(|machine| !machine.lost).map(|machine| &*machine.name).collect();
+        let is_member = |daemon: &Started| {
+            matches!(daemon.kind, Kind::Step)
+                || daemon.kind.machine().is_some_and(|name| members.contains(name))
+        };
+        for daemon in self.running.iter_mut().filter(|daemon| !is_member(daemon)) {
+            daemon.signal(Signal::KILL);
+        }
+        self.wait(LEAVE_WITHIN, is_member);
+    }
+
+    fn wait(&mut self, patience: Duration, is_awaited: impl Fn(&Started) -> bool) {
+        let deadline = Instant::now() + patience;
+        self.reap();
+        while self.running.iter().any(&is_awaited) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+            self.reap();
+        }
+    }
+
+    /// Returns once all are gone, including any that are stopped or cut off.
+    pub fn end(&mut self) {
+        for signal in [Signal::TERM, Signal::KILL] {
+            for daemon in &mut self.running {
+                daemon.signal(signal);
+            }
+            self.wait(GRACE, |_| true);
+        }
+        // An srun that is killed has Slurm kill what is left of its step.
+        for mut daemon in self.running.drain(..) {
+            let _ = daemon.process.kill();
+            let _ = daemon.process.wait();
+        }
+    }
+}
+
+impl Drop for Daemons {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+impl Kind {
+    fn machine(&self) -> Option<&str> {
+        match self {
+            Kind::Local(name) | Kind::Ssh(name) => Some(name),
+            Kind::Step | Kind::Deputies => None,
+        }
+    }
+}
+
+impl Started {
+    fn failure(&self, status: ExitStatus) -> Option<Refusal> {
+        let last_line = || fs::read_to_string(&self.log).ok()?.lines().last().map(String::from);
+        let last_words =
+            || last_line().unwrap_or_else(|| status.to_string()).trim_end_matches(['.', '\r']).to_owned();
+        match (&self.kind, status.code()) {
+            (Kind::Deputies, _) | (_, Some(0)) => None,
+            (Kind::Step, _) => Some(refusal!(
+                "srun could not run the daemons: {}. Every node needs Regrow and the job directory at the same paths as here. See {}.",
+                last_words(),
+                self.log.display()
+            )),
+            // A daemon also exits with 2 if the program did, but then without this line.
+            (_, Some(REFUSED)) => last_line()
+                .filter(|line| line.contains(CANNOT_START))
+                .map(|line| refusal!("{}", line.trim_start_matches("regrow: "))),
+            // The codes of ssh itself, and of a shell that cannot find or run `regrow`.
+            (Kind::Ssh(name), Some(126 | 127 | 255)) => Some(refusal!(
+                "ssh could not run a daemon on {name}: {}. It needs a login without a password, and Regrow at the same path as here.",
+                last_words()
+            )),
+            _ => None,
+        }
+    }
+
+    /// Failure means that it has gone already.
+    fn signal(&mut self, signal: Signal) {
+        match &mut self.process.stdin {
+            Some(relay) => drop(relay.write_all(&[signal.as_raw() as u8])),
+            None => {
+                let group = Pid::from_child(&self.process);
+                let _ = kill_process_group(group, signal);
+                // A stopped daemon acts on nothing but SIGKILL until it is continued.
+                let _ = kill_process_group(group, Signal::CONT);
+            }
+        }
+    }
+}
+
+/// Each ssh takes one, so the usual limit of 1,024 is too few for 1,000 machines. It is raised no
+/// further than need be, because daemons and their ranks inherit it.
+pub fn allow_descriptors(needed: u64) {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    if current.is_some_and(|current| current < needed) {
+        // If this fails, whatever does not fit fails with an error of its own.
+        let _ = setrlimit(
+            Resource::Nofile,
+            Rlimit { current: Some(needed.min(maximum.unwrap_or(needed))), maximum },
+        );
+    }
+}
+
+fn log_of(job: &JobDir, name: &str) -> PathBuf {
+    job.path().join("logs").join(format!("{name}.log"))
+}
+
+fn spawn(command: &mut Command, log: &Path) -> io::Result<Child> {
+    log.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let log = File::options().create(true).append(true).open(log)?;
+    command.stdout(log.try_clone()?).stderr(log);
+    // SAFETY: `setsid` is one system call, which allocates nothing and takes no lock.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+    command.spawn()
+}

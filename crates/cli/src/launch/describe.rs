@@ -1,0 +1,142 @@
+//! Checks the user's options, and turns them into a job's description.
+
+use crate::args::JobOptions;
+use crate::launch::installation::Installation;
+use crate::launch::slurm::Allocation;
+use crate::launch::{machines, program};
+use crate::words::{Result, count, refusal, say};
+use bytesize::ByteSize;
+use regrow_control::Founder;
+use regrow_job::{Description, FORMAT, JobDir};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+const DEFAULT_K: u32 = 3;
+
+pub fn create(path: &Path, description: Description, input: Option<Vec<u8>>) -> Result<JobDir> {
+    let job = JobDir::create(path, description)?;
+    input.map_or(Ok(()), |input| job.keep_input(&input))?;
+    Ok(job)
+}
+
+/// Describes the job that will be in the directory `job`. Nothing is written yet.
+pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description> {
+    let cwd = absolute(options.cwd.as_deref().unwrap_or(Path::new(".")))?;
+    if !cwd.is_dir() {
+        return Err(refusal!("{} is not a directory, so the ranks cannot start in it.", cwd.display()));
+    }
+    let environment = environment(options, &cwd);
+    let (name, args) = options.command.split_first().expect("the command line requires a program");
+    let program = program::find(name, environment.get("PATH").map_or("", String::as_str), &cwd)?;
+    program::check(&program)?;
+
+    let ranks = options.ranks.or(Allocation::of(&options.on)?.map(|slurm| slurm.tasks(&options.on)));
+    let hosts = machines::founders(&options.on, ranks, id)?;
+    let workers = hosts.iter().filter(|host| !host.spare);
+    let ranks =
+        ranks.unwrap_or_else(|| workers.map(|host| host.slots.unwrap_or(1)).fold(0, u32::saturating_add));
+    let k = replicas(options.k, options.protection, &hosts)?;
+    if options.archive_every.is_some() && !options.protection {
+        return Err(refusal!(
+            "an archive is made of checkpoints, and --protection off takes none. Leave out one of the two."
+        ));
+    }
+    check_log_memory(options.log_memory, ranks)?;
+    Installation::find()?.check_library()?;
+
+    let store = match &options.store {
+        Some(store) => absolute(store)?,
+        None => default_store(&absolute(job)?, id, options.on.machines.is_some()),
+    };
+    Ok(Description {
+        format: FORMAT,
+        id,
+        created: SystemTime::now(),
+        program,
+        args: args.to_vec(),
+        cwd,
+        environment,
+        ranks,
+        k,
+        hosts,
+        store,
+        has_own_store: options.store.is_none(),
+        checkpoint_every: options.checkpoint_every,
+        archive_every: options.archive_every,
+        log_memory: options.log_memory,
+        log_spill: options.log_spill.unwrap_or(4 * options.log_memory),
+        wait_for_machines: options.wait_for_machines,
+        failure_timeout: options.failure_timeout,
+        protection: options.protection,
+        clock_slack: options.clock_slack,
+        encrypt: options.encrypt,
+        resumed: None,
+        metrics_port: options.metrics_port,
+    })
+}
+
+pub fn default_store(leg: &Path, random: u64, is_on_loopback: bool) -> PathBuf {
+    if is_on_loopback { leg.join("store") } else { format!("/var/tmp/regrow-{random:016x}").into() }
+}
+
+pub fn warn_of_one_machine(description: &Description) {
+    if description.hosts.len() == 1 && description.protection {
+        say("on a single machine k is 1: the job survives a crashed rank, but not the loss of the machine");
+    }
+}
+
+pub fn absolute(path: &Path) -> Result<PathBuf> {
+    match std::path::absolute(path) {
+        Ok(path) if path.to_str().is_some() => Ok(path),
+        Ok(path) => Err(refusal!("{} is not UTF-8, which a job's paths must be. Rename it.", path.display())),
+        Err(cause) => Err(refusal!("cannot find `{}`: {cause}.", path.display())),
+    }
+}
+
+fn environment(options: &JobOptions, cwd: &Path) -> BTreeMap<String, String> {
+    let mut environment = BTreeMap::new();
+    for (name, value) in std::env::vars_os() {
+        match (name.to_str(), value.to_str()) {
+            (Some(name), Some(value)) => drop(environment.insert(name.to_owned(), value.to_owned())),
+            _ => say(format_args!(
+                "the variable {} is not UTF-8, so the ranks will not have it",
+                name.display()
+            )),
+        }
+    }
+    environment.insert("PWD".to_owned(), cwd.display().to_string());
+    environment.extend(options.variables.iter().cloned());
+    environment
+}
+
+pub fn replicas(k: Option<u32>, is_protected: bool, hosts: &[Founder]) -> Result<u32> {
+    let most = (hosts.len() as u32).div_ceil(2);
+    let k = match k {
+        Some(k) => k,
+        // Unprotected, k only sizes the consensus group, so no promise is lowered with it.
+        None if hosts.len() == 1 || !is_protected => DEFAULT_K.min(most),
+        None => DEFAULT_K,
+    };
+    if k > most {
+        return Err(refusal!(
+            "too few machines: k = {k} needs {}, and the job has {}. Add machines or spares, or use -k {most}, which survives the loss of {} at once.",
+            2 * k - 1,
+            hosts.len(),
+            count(most as usize - 1, "machine"),
+        ));
+    }
+    Ok(k)
+}
+
+fn check_log_memory(log_memory: u64, ranks: u32) -> Result<()> {
+    let least = (u64::from(ranks) << 12).max(1 << 20);
+    if log_memory >= least {
+        return Ok(());
+    }
+    Err(refusal!(
+        "--log-memory {} is too small: a sender log needs 4 KiB for each rank, and 1 MiB at least. Give {}KiB or more.",
+        ByteSize(log_memory),
+        least >> 10
+    ))
+}

@@ -1,0 +1,32 @@
+//! Where the rest of Regrow is: `lib` and `include` lie beside the directory of this executable.
+
+use crate::words::{Result, refusal};
+use std::path::{Path, PathBuf};
+
+pub struct Installation {
+    pub executable: PathBuf,
+    pub lib: PathBuf,
+    pub include: PathBuf,
+}
+
+impl Installation {
+    pub fn find() -> Result<Installation> {
+        let executable = std::env::current_exe()
+            .map_err(|cause| refusal!("cannot find the regrow executable: {cause}. Regrow needs /proc."))?;
+        let prefix = executable.ancestors().nth(2).unwrap_or(Path::new("/"));
+        let (lib, include) = (prefix.join("lib"), prefix.join("include"));
+        Ok(Installation { executable, lib, include })
+    }
+
+    /// Without this check a program would load whatever other MPI the system has.
+    pub fn check_library(&self) -> Result<()> {
+        let library = self.lib.join("libmpi.so.12");
+        if library.is_file() {
+            return Ok(());
+        }
+        Err(refusal!(
+            "Regrow's library is missing: there is no {}. Use the regrow that `make` or `make install` lays out.",
+            library.display()
+        ))
+    }
+}

@@ -1,0 +1,123 @@
+//! From the user's options to running daemons, and then looking after those until the job ends.
+
+pub mod checks;
+pub mod daemons;
+pub mod describe;
+mod hosts;
+pub mod input;
+pub mod installation;
+pub mod machines;
+pub mod program;
+pub mod slurm;
+pub mod ssh;
+
+use crate::args::MachineOptions;
+use crate::console::{Console, Ending};
+use crate::signals::Signals;
+use crate::words::{Result, say};
+use daemons::Daemons;
+use regrow_job::JobDir;
+use regrow_protocol::Time;
+use regrow_protocol::roster::{End, Proposal};
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// How long a quorum gets to decide on an interruption, before the daemons are ended one by one.
+const INTERRUPT_WITHIN: Duration = Duration::from_secs(4);
+/// A second signal means "do not wait", unless it comes this soon: `timeout` sends each one twice.
+const ECHO: Duration = Duration::from_millis(300);
+const PROPOSE_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    Regrow,
+    /// What test suites expect: on one machine, no word of its own and nothing left behind.
+    Mpiexec,
+}
+
+/// Starts the daemons of `job`, whose machines came from `on`, and is its console to the end.
+pub fn launch(
+    job: &JobDir,
+    on: &MachineOptions,
+    tag_output: bool,
+    manner: Manner,
+    signals: &Signals,
+) -> Result<i32> {
+    // A default store is this leg's alone, and of no use once its daemons are gone.
+    let _store = Litter(job.description().has_own_store.then(|| job.description().store.clone()));
+    let allocation = machines::spanning_allocation(on)?;
+    allocation.iter().filter(|_| job.description().protection).filter_map(|it| it.warning()).for_each(say);
+    let mut console = Console::new(job, tag_output)?;
+    console.is_terse = manner == Manner::Mpiexec;
+    let mut daemons = Daemons::found(job, allocation.as_ref())?;
+    console.note_start();
+    let ending = supervise(&mut console, &mut daemons, signals, manner)?;
+    console.hang_up();
+    if ending.committed {
+        daemons.see_off(&console.view().roster);
+    }
+    // They go first, because they may leave output as they go.
+    daemons.end();
+    let code = console.conclude(ending);
+    Ok(console.wait_for_printer(code, Some(signals)))
+}
+
+fn supervise(
+    console: &mut Console,
+    daemons: &mut Daemons,
+    signals: &Signals,
+    manner: Manner,
+) -> Result<Ending> {
+    let mut interruption: Option<(i32, Time)> = None;
+    let mut next_chores = Time::ZERO;
+    loop {
+        if let Some(ending) = console.turn(daemons.any_local()) {
+            return Ok(ending);
+        }
+        let (now, is_placed) = (console.now(), !console.view().roster.ranks.is_empty());
+        let reader_has_gone =
+            manner == Manner::Mpiexec && console.printer.failure() == Some(ErrorKind::BrokenPipe);
+        match (signals.take(), interruption) {
+            (Some(_), Some((first, since))) if now - since >= ECHO && !console.is_ending() => {
+                return Ok(interrupted(first));
+            }
+            (Some(signal), None) => (interruption, next_chores) = (Some((signal, now)), now),
+            (None, None) if reader_has_gone => interruption = Some((libc::SIGPIPE, now)),
+            _ => {}
+        }
+        if now < next_chores {
+            continue;
+        }
+        next_chores = now + PROPOSE_EVERY;
+        let failures = daemons.reap();
+        // Once ranks are running, a daemon's exit is a failure like any other, and the job's to deal with.
+        if !is_placed {
+            daemons.absences().into_iter().for_each(say);
+            failures.into_iter().next().map_or_else(|| daemons.check_absences(), Err)?;
+        }
+        match interruption {
+            _ if console.is_ending() => {}
+            Some((signal, since)) if now - since >= INTERRUPT_WITHIN => return Ok(interrupted(signal)),
+            Some((signal, _)) => console.propose(&Proposal::Interrupt { signal }),
+            None => {}
+        }
+    }
+}
+
+fn interrupted(signal: i32) -> Ending {
+    let report = format!(
+        "interrupted by signal {signal}. The machines did not agree on it in time, so their daemons were ended one by one."
+    );
+    Ending { end: End { code: 128 + signal, halted: false, report }, committed: false }
+}
+
+/// A directory that is removed when `run` returns. If `run` is killed it stays, and so does the job.
+pub struct Litter(pub Option<PathBuf>);
+
+impl Drop for Litter {
+    fn drop(&mut self) {
+        let _ = self.0.as_ref().map(fs::remove_dir_all);
+    }
+}

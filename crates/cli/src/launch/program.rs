@@ -1,0 +1,97 @@
+//! Finding the user's program, and checking that Regrow's library can take the place of its MPI.
+
+use crate::words::{Result, refusal};
+use goblin::elf::{Elf, header};
+use rustix::fs::Access;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const OWN_ARCHITECTURE: u16 =
+    if cfg!(target_arch = "aarch64") { header::EM_AARCH64 } else { header::EM_X86_64 };
+
+/// The absolute path of `name`, looked up as a shell would, and failing that in `cwd`.
+///
+/// Links are not followed, because programs such as a virtual environment's Python depend on their path.
+pub fn find(name: &str, search_path: &str, cwd: &Path) -> Result<PathBuf> {
+    let directories = std::env::split_paths(search_path).filter(|_| !name.contains('/'));
+    let in_path =
+        directories.map(|directory| cwd.join(directory).join(name)).find(|path| is_executable(path));
+    let path: PathBuf = in_path.unwrap_or_else(|| cwd.join(name)).components().collect();
+    let shown = path.display();
+    match fs::metadata(&path) {
+        Err(_) if !name.contains('/') => {
+            Err(refusal!("cannot find the program {name} in PATH or in {}. Give its path.", cwd.display()))
+        }
+        Err(cause) => Err(refusal!("cannot find the program {shown}: {cause}. Check its path.")),
+        Ok(file) if !file.is_file() => Err(refusal!("{shown} is not a file. Name the program to run.")),
+        Ok(_) if !is_executable(&path) => Err(refusal!("{shown} is not executable. Try: chmod +x {shown}")),
+        Ok(_) => Ok(path),
+    }
+}
+
+fn is_executable(path: &Path) -> bool {
+    path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok()
+}
+
+/// A script passes, and so does a program that names no MPI: either may load one later.
+pub fn check(path: &Path) -> Result<()> {
+    let shown = path.display();
+    let bytes =
+        fs::read(path).map_err(|cause| refusal!("cannot read {shown}: {cause}. Check its permissions."))?;
+    if bytes.starts_with(b"#!") {
+        return Ok(());
+    }
+    let elf = Elf::parse(&bytes).map_err(|_| {
+        refusal!(
+            "{shown} is neither a Linux executable nor a script that starts with #!. Name the program to run."
+        )
+    })?;
+    if elf.header.e_machine != OWN_ARCHITECTURE {
+        let architecture = header::machine_to_str(elf.header.e_machine);
+        return Err(refusal!("{shown} was built for {architecture}, so it cannot run here. Rebuild it."));
+    }
+    if elf.interpreter.is_none() {
+        return Err(refusal!(
+            "{shown} is statically linked, so it cannot load Regrow's library. Link it dynamically, with Regrow's or MPICH's mpicc."
+        ));
+    }
+    match elf.libraries.iter().find_map(|library| Some((library, other_mpi(library)?))) {
+        Some((library, mpi)) => Err(refusal!(
+            "{shown} is linked to {mpi} ({library}), and Regrow replaces only MPICH's ABI. Rebuild it with Regrow's or MPICH's mpicc or mpifort."
+        )),
+        None => Ok(()),
+    }
+}
+
+/// The MPI that `library` belongs to, if its ABI is not MPICH's.
+pub fn other_mpi(library: &str) -> Option<&'static str> {
+    let (name, version) = library.split_once(".so")?;
+    match (name, version) {
+        ("libmpi" | "libmpich", "" | ".12") => None,
+        ("libmpi", ".20" | ".40" | ".80")
+        | ("libopen-pal" | "libopen-rte" | "libmpi_cxx" | "libmpi_mpifh", _) => Some("Open MPI"),
+        _ if name.starts_with("libmpi_usempi") => Some("Open MPI"),
+        ("libmpi" | "libmpich" | "libmpi_abi" | "libmpi_ibm" | "libmpi_cray" | "libmpi_intel", _) => {
+            Some("another MPI")
+        }
+        _ if name.starts_with("libmpi_gnu") => Some("another MPI"),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_other_abis_are_other_mpis() {
+        for library in
+            ["libmpich.so.12", "libmpi.so.12", "libmpichfort.so.12", "libmpifort.so.12", "libmpfr.so.6"]
+        {
+            assert_eq!(other_mpi(library), None, "{library}");
+        }
+        assert_eq!(other_mpi("libmpi.so.40"), Some("Open MPI"));
+        assert_eq!(other_mpi("libmpi_usempif08.so.40"), Some("Open MPI"));
+        assert_eq!(other_mpi("libmpich.so.3"), Some("another MPI"));
+    }
+}

@@ -1,0 +1,167 @@
+//! Standing in for the batch script, after the node that ran it has failed.
+//!
+//! Under `--no-kill` Slurm may let such a job run on, and so does Regrow. But nobody would collect its
+//! output, hear that its time is nearly up, or give its nodes back when it ends. So a few nodes have a
+//! deputy each, and the first of those that Slurm still counts does all three.
+
+use super::Allocation;
+use super::commands::{Standing, ask};
+use super::no_kill::script;
+use crate::launch::installation::Installation;
+use crate::words::{self, Result, say};
+use clap::Args;
+use regrow_control::Founder;
+use regrow_job::JobDir;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+/// A job that loses a sixth of its nodes loses all of these, and the batch host, once in 8,000 times.
+const DEPUTIES: usize = 4;
+/// How long before the time limit the job is stopped. Slurm does not show what `--signal` asked for.
+const MARGIN: Duration = Duration::from_secs(15 * 60);
+/// The code of `regrow stop` when it has done so.
+const STOPPED: i32 = 75;
+
+#[derive(Debug, Args)]
+pub struct Orders {
+    job: PathBuf,
+    allocation: String,
+    /// The deputies, in the order in which they take over
+    #[arg(required = true)]
+    nodes: Vec<String>,
+    /// The file that the launcher's own lines go to
+    #[arg(long)]
+    batch_log: Option<PathBuf>,
+}
+
+impl Allocation {
+    /// The step that runs the deputies, if this process is on a node that they could outlive.
+    pub fn deputies(&self, regrow: &Path, job: &Path, machines: &[Founder]) -> Option<Command> {
+        let this_node = self.this_node.as_deref()?;
+        let others: Vec<&str> =
+            machines.iter().map(|it| &*it.name).filter(|&name| name != this_node).collect();
+        // Nodes that are far apart in the list are in different racks.
+        let count = others.len().min(DEPUTIES);
+        let nodes: Vec<&str> =
+            (1..=count).rev().map(|part| others[part * others.len() / count - 1]).collect();
+        if nodes.is_empty() {
+            return None;
+        }
+        let mut srun = self.srun(&nodes);
+        srun.arg(regrow).args(["__slurm", "deputy"]).arg(job).arg(&self.name).args(nodes);
+        if let Some(log) = fs::read_link("/proc/self/fd/2").ok().filter(|path| path.is_file()) {
+            srun.arg("--batch-log").arg(log);
+        }
+        Some(srun)
+    }
+}
+
+impl Orders {
+    /// Lasts until the launcher dismisses it, or the allocation ends.
+    pub fn stand_by(&self, me: &str) -> Result<i32> {
+        // The end of stdin means only that the launcher has gone.
+        std::thread::spawn(|| {
+            if io::stdin().read_exact(&mut [0]).is_ok() {
+                std::process::exit(0);
+            }
+        });
+        let (job, regrow, period) = (JobDir::open(&self.job)?, Installation::find()?.executable, period());
+        let (mut console, mut has_taken_over, mut has_tried_to_stop) = (None::<Child>, false, false);
+        loop {
+            std::thread::sleep(period);
+            // Slurm's controller may be away for a while.
+            let Ok(Standing { batch_host, nodes, time_left }) = Standing::of(&self.allocation) else {
+                continue;
+            };
+            let first = self.nodes.iter().find(|node| nodes.contains(node));
+            if nodes.contains(&batch_host) || first.is_none_or(|first| first != me) {
+                continue;
+            }
+            if !std::mem::replace(&mut has_taken_over, true) {
+                self.tell(format_args!(
+                    "{batch_host} has failed, and the batch script with it. The job goes on, and {me} looks after it. \
+                     All of its output, from the start, is in {}",
+                    self.output().display()
+                ));
+            }
+            if time_left.is_some_and(|left| left < MARGIN) && !std::mem::replace(&mut has_tried_to_stop, true)
+            {
+                self.stop_and_requeue(&regrow);
+            }
+            if console.as_mut().is_some_and(|console| matches!(console.try_wait(), Ok(None))) {
+                continue;
+            }
+            // A console may leave on a guess, for which no job should be cancelled.
+            match job.committed_end() {
+                Some(end) if console.is_some() => self.give_nodes_back(end.code),
+                _ => console = self.attach(&regrow).inspect_err(|cause| say(cause)).ok(),
+            }
+        }
+    }
+
+    fn output(&self) -> PathBuf {
+        self.job.join("logs").join("console.log")
+    }
+
+    fn attach(&self, regrow: &Path) -> io::Result<Child> {
+        let output = File::create(self.output())?;
+        let mut attach = Command::new(regrow);
+        attach
+            .arg("attach")
+            .arg(&self.job)
+            .stdin(Stdio::null())
+            .stdout(output.try_clone()?)
+            .stderr(output)
+            .spawn()
+    }
+
+    fn stop_and_requeue(&self, regrow: &Path) {
+        self.tell("the time limit is near, so the job is being stopped");
+        match Command::new(regrow).arg("stop").arg(&self.job).stdin(Stdio::null()).output() {
+            Ok(stop) if stop.status.code() == Some(STOPPED) => {}
+            Ok(stop) => {
+                return self
+                    .tell(String::from_utf8_lossy(&stop.stderr).trim().trim_start_matches("regrow: "));
+            }
+            Err(cause) => return self.tell(format_args!("cannot run `regrow stop`: {cause}")),
+        }
+        // Any other script would begin again, and write over the job's files.
+        if script(&self.allocation).is_some_and(|script| script.contains("regrow resume")) {
+            self.tell("the job has stopped, and goes back into the queue");
+            if let Err(cause) = ask("scontrol", &["requeue", &self.allocation]) {
+                self.tell(cause);
+            }
+        }
+    }
+
+    fn give_nodes_back(&self, code: i32) {
+        self.tell(format_args!(
+            "the job has ended with code {code}. The rest of the batch script cannot run, so Slurm job {} is cancelled to free its nodes",
+            self.allocation
+        ));
+        if let Err(cause) = ask("scancel", &[&self.allocation]) {
+            self.tell(cause);
+        }
+    }
+
+    /// srun has gone with the batch host, so stderr leads nowhere.
+    fn tell(&self, text: impl Display) {
+        let path = self.batch_log.clone().unwrap_or_else(|| self.job.join("logs").join("deputy.log"));
+        let log = File::options().create(true).append(true).open(path);
+        let _ = log.and_then(|mut log| log.write_all(words::line(text).as_bytes()));
+    }
+}
+
+/// A fifth of the time that Slurm takes to notice a dead node: a minute, by default.
+fn period() -> Duration {
+    let configuration = ask("scontrol", &["show", "config"]).unwrap_or_default();
+    let setting = configuration.lines().find_map(|line| line.strip_prefix("SlurmdTimeout"));
+    let seconds = setting.and_then(|text| text.split_whitespace().find_map(|word| word.parse::<u64>().ok()));
+    Duration::from_secs(
+        seconds.filter(|&seconds| seconds > 0).map_or(60, |seconds| (seconds / 5).clamp(1, 60)),
+    )
+}

@@ -1,0 +1,66 @@
+//! Regrow's own lines. They go to stderr, because stdout belongs to the program.
+
+pub mod chronicle;
+pub mod story;
+pub mod units;
+pub mod way_on;
+
+use std::fmt;
+use std::io::{self, Write};
+
+/// The exit code for bad usage or configuration.
+pub const REFUSED: i32 = 2;
+/// The exit code of a job that Regrow gave up on.
+pub const HALTED: i32 = 70;
+
+/// Why nothing was started: what happened, what it means and what to do.
+#[derive(Debug)]
+pub struct Refusal(pub String);
+
+pub type Result<T> = std::result::Result<T, Refusal>;
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl From<regrow_job::Error> for Refusal {
+    fn from(error: regrow_job::Error) -> Refusal {
+        Refusal(error.to_string())
+    }
+}
+
+macro_rules! refusal {
+    ($($format:tt)*) => { $crate::words::Refusal(format!($($format)*)) };
+}
+pub(crate) use refusal;
+
+pub fn line(text: impl fmt::Display) -> String {
+    format!("regrow: {text}\n")
+}
+
+/// Unlike `eprintln!`, this writes the line in one piece and survives a closed stderr.
+pub fn say(text: impl fmt::Display) {
+    let _ = io::stderr().write_all(line(text).as_bytes());
+}
+
+/// Prints the answer to a question. A reader that has gone, such as `head`, is no error.
+pub fn answer(text: impl fmt::Display) {
+    let _ = io::stdout().write_all(format!("{text}\n").as_bytes());
+}
+
+/// "1 machine", or "3 machines".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// Ascending numbers as "0-3, 7".
+pub fn spans(numbers: impl IntoIterator<Item = u32>) -> String {
+    let numbers: Vec<u32> = numbers.into_iter().collect();
+    let span = |run: &[u32]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    numbers.chunk_by(|a, b| a + 1 == *b).map(span).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,41 @@
+//! The sentence that says how to go on with a job that has ended early.
+
+use crate::words::units;
+use jiff::Zoned;
+use regrow_job::JobDir;
+use regrow_protocol::roster::{Archived, End};
+
+/// The end's report, and after it the way on. There is none if the program itself ended the job.
+pub fn after(end: &End, is_stopped: bool, job: &JobDir) -> String {
+    let is_interrupted = end.code > 128 && end.report.starts_with("interrupted");
+    let way_on = match end.halted || is_stopped {
+        true => Some(after_failure(job)),
+        false => is_interrupted.then(|| from_archive(job)).flatten(),
+    };
+    way_on.map_or_else(|| end.report.clone(), |way_on| format!("{} {way_on}", end.report))
+}
+
+pub fn after_failure(job: &JobDir) -> String {
+    if job.is_superseded().unwrap_or(false) {
+        return format!(
+            "The job has been resumed since. Watch it with: regrow attach {}",
+            job.path().display()
+        );
+    }
+    from_archive(job).unwrap_or_else(|| {
+        "There is no archive to go on from, so the job must be started again. --archive-every writes them.".into()
+    })
+}
+
+fn from_archive(job: &JobDir) -> Option<String> {
+    let here = std::env::current_dir().unwrap_or_default();
+    let path = job.path().strip_prefix(here).ok().filter(|path| !path.as_os_str().is_empty());
+    let (when, path) = (when(&job.newest_archive()?), path.unwrap_or(job.path()).display());
+    Some(format!("Go on from the archive of {when} with: regrow resume {path}"))
+}
+
+/// The local time of an archive's cut, with its date unless that is today.
+pub fn when(archive: &Archived) -> String {
+    let cut = units::local(archive.unix_ms);
+    cut.strftime(if cut.date() == Zoned::now().date() { "%H:%M:%S" } else { "%Y-%m-%d %H:%M:%S" }).to_string()
+}
