@@ -1,4 +1,4 @@
-"""Reads a folder of records, and checks it against promises 1 to 5, and 36.
+"""Reads a folder of records, and checks it against promises 1 to 5, 36 and 47.
 
 The folder holds, at any depth, the `*.record` files of programs/record.h, and beside them:
 
@@ -23,7 +23,7 @@ from pathlib import Path
 
 import files
 
-FILES = 36
+FILES, RESUMED = 36, 47
 
 Event = namedtuple("Event", "number before after kind args")
 Incarnation = namedtuple("Incarnation", "rank host pid began events")
@@ -277,6 +277,14 @@ def written(record):
     yield from files.complaints(record.history, record.files)
 
 
+def readings(record):
+    for rank, history in record.history.items():
+        times = [float.fromhex(event.args[1]) for event in history.values() if event.args[:1] == ("wtime",)]
+        for earlier, later in zip(times, times[1:]):
+            if later < earlier:
+                yield f"rank {rank}'s clock went back from {earlier} to {later}"
+
+
 def violations(record, reference):
     """For each promise, a list of violations, or an Unchecked."""
     found = {}
@@ -284,6 +292,8 @@ def violations(record, reference):
                 3: result(record, reference), 4: survivors(record), 5: output(record)}
     if record.files is not None:
         checkers[FILES] = written(record)
+    if record.resumes:
+        checkers[RESUMED] = readings(record)
     for promise, checker in checkers.items():
         found[promise] = []
         try:
