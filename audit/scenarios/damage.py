@@ -143,6 +143,25 @@ def all_damaged(job):
     legs.finish()
 
 
+@scenario("undo-gone", [48, 54])
+def undo_gone(job):
+    """First the newest archive's records are missing, and then all."""
+    legs = Legs(job, archive_every="3s")
+    legs.archived()
+    job.advance()
+    legs.cut_power()
+    before = files.found_in(job.folder / "out")
+    for path in by_age(job.directory / "undo")[-1], job.directory / "undo":
+        path.rename(job.folder / "removed")
+        legs.begin_resume()
+        require(not legs.runs_again(), f"the job went on without {path}", 54)
+        require(files.found_in(job.folder / "out") == before, "a resume that refused has changed the program's files")
+        shutil.rmtree(path, ignore_errors=True)
+        (job.folder / "removed").rename(path)
+    legs.resume()
+    legs.finish()
+
+
 @scenario("no-room-for-archives", [46, 53], needs="mounts", room=6 * MIB, cut=True, program="traffic")
 @scenario("no-room-for-undo", [46, 48, 53], needs="mounts", room=2 * MIB, cut=False)
 @scenario("no-room-at-all", [46, 48, 53], needs="mounts", room=0, cut=True)

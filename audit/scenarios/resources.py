@@ -69,6 +69,9 @@ def few_calls(job, size):
     gains = [count - before.get(name, 0) for name, count in after.items()]
     # In 20 steps any one rank prints far more than this, and a daemon that is only watched says far less.
     talking, active = sum(gain > 16384 for gain in gains), sum(gain > 0 for gain in gains)
+    # But one of those may be asked for its whole view, which is no more than `status` reads from the one that it asks.
+    view = min(max(received.values()) for received, _ in asked)
+    talking -= any(16384 < gain <= view for gain in gains)
     require(talking <= 16, f"output comes from {talking} daemons")
     require(active <= 16 + 5, f"the console hears from {active} daemons")
     require(connections <= 32, f"the console has {connections} connections")
