@@ -67,7 +67,7 @@ Simulated: four ranks a machine, links of 0.2 to 1.2 ms, no CPU time, one seed, 
 | Most connections that any machine ever had | 0 | 19 | 19 |
 | All have left, after the end | 10 ms | 15 ms | 20 ms |
 
-Measured, one run each: the test in `crates/node/src/member.rs` with its size changed. These are real member
+Measured, one run each: the test in `crates/node/src/member/tests.rs` with its size changed. These are real member
 threads in one process, with encrypted sockets on loopback and a roster of 4,096 ranks, but no data path.
 
 | | 512 members on 32 shared cores | 64 members and 32 busy loops on 2 cores |

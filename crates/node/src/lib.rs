@@ -14,7 +14,9 @@
 mod archivist;
 mod checkpoint;
 mod clients;
+mod clock;
 mod cores;
+mod counters;
 mod courier;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;

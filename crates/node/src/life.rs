@@ -1,7 +1,8 @@
 //! A daemon's life: it serves until the job ends, it is given up for lost or drained, or it is told to go.
 
 use crate::archivist::Fence;
-use crate::courier::{Courier, costs, reports};
+use crate::counters::{costs, reports};
+use crate::courier::Courier;
 use crate::heap::Holes;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};

@@ -3,6 +3,7 @@
 use crate::archivist::{Archivist, Fence};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::clients::{self, Console};
+use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::gauges::Totals;
 use crate::log::Part;
@@ -24,7 +25,6 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 /// More is likely to follow a piece this long, so its receiver starts on it before the round is over.
 const LONG_PIECE: usize = 16 << 10;
@@ -32,14 +32,6 @@ const LONG_PIECE: usize = 16 << 10;
 /// Payloads stay in the sender log while this much waits for their link. Short ones may pass, up to twice as much.
 const MOST_QUEUED: usize = 256 << 10;
 const SHORT_PAYLOAD: u64 = 4 << 10;
-
-/// Counts from the job's creation.
-#[derive(Clone, Copy)]
-pub struct Clock {
-    /// The machine's clock, and the job's age, when the daemon started.
-    started: Duration,
-    age: Duration,
-}
 
 pub struct Site {
     pub me: MachineId,
@@ -75,20 +67,6 @@ pub struct Surroundings<'a> {
     pub site: &'a mut Site,
     pub peers: &'a mut Mesh,
     pub clients: &'a mut Mesh,
-}
-
-impl Clock {
-    pub fn new(created: SystemTime) -> Clock {
-        Clock { started: regrow_shm::clock(), age: created.elapsed().unwrap_or_default() }
-    }
-
-    pub fn now(&self) -> Time {
-        regrow_shm::clock() - self.started + self.age
-    }
-
-    pub fn on_machine(&self, time: Time) -> Duration {
-        (time + self.started).saturating_sub(self.age)
-    }
 }
 
 impl Site {

@@ -2,6 +2,7 @@
 
 use crate::archivist::Archivist;
 use crate::clients::Clients;
+use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
 use crate::links::Links;
@@ -9,7 +10,7 @@ use crate::log::Spiller;
 use crate::member::Member;
 use crate::metrics::Metrics;
 use crate::process::Launcher;
-use crate::site::{Clock, Site};
+use crate::site::Site;
 use mio::{Events, Poll, Waker};
 use regrow_job::JobDir;
 use regrow_protocol::machine::{Config, Limits, Machine};

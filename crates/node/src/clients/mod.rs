@@ -6,7 +6,7 @@ mod relay;
 pub use console::Console;
 pub use relay::send;
 
-use crate::courier::{costs, reports};
+use crate::counters::{costs, reports};
 use crate::site::{Site, Surroundings};
 use regrow_control::View;
 use regrow_job::{Arrival, Headline, Reply, Request, Route};

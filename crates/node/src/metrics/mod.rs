@@ -6,7 +6,7 @@
 mod families;
 mod server;
 
-use crate::courier::{costs, reports};
+use crate::counters::{costs, reports};
 use crate::site::Site;
 use families::Reading;
 use regrow_control::View;

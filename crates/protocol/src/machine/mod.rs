@@ -5,6 +5,7 @@
 //! time passes. It acts through a [`World`].
 
 mod archiving;
+mod events;
 mod host;
 mod incoming;
 mod inquest;
@@ -13,6 +14,7 @@ mod outgoing;
 mod recovery;
 mod replica;
 mod rounds;
+mod routing;
 mod saving;
 mod sender_log;
 mod storing;
@@ -21,18 +23,16 @@ mod window;
 mod world;
 
 pub use archiving::Task;
+pub use events::{RankEvent, RankStatus, VaultEvent, diverged};
 pub use manifest::{Exit, Manifest, Tail};
 pub use world::{Config, Limits, Peer, World};
 
-use crate::message::{Message, Pressure};
-use crate::rank::{Capture, Report};
-use crate::receipt::Deliveries;
 use crate::roster::{Proposal, Roster};
-use crate::{CheckpointId, Destination, Life, MachineId, ORIGIN, Rank, Time};
+use crate::{CheckpointId, Life, ORIGIN, Rank, Time};
 use archiving::Archiving;
 use host::Host;
-use recovery::{Answer, Inheritance, Progress, Recovery};
-use replica::{Batch, Replica};
+use recovery::{Inheritance, Progress, Recovery};
+use replica::Replica;
 use rounds::{Opening, Rounds};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -45,71 +45,6 @@ pub const TICK: Duration = Duration::from_millis(25);
 /// For this long after it was last known to have no successor, a rank may change files. A
 /// successor waits longer than this after sealing, before it touches any.
 pub const LEASE: Duration = Duration::from_secs(2);
-
-/// What a hosted rank did, or what happened to it. These must be passed on in the order they happened.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum RankEvent {
-    Report(Report),
-    /// The same as a report of each, and cheaper.
-    Deliveries(Deliveries),
-    /// This many bytes were added to a stream of its sender log.
-    Appended {
-        to: Destination,
-        len: u64,
-    },
-    /// It is about to affect the world outside, and waits for [`World::permit_effect`].
-    Effect,
-    /// Comes just before a capture that could not be restored on another machine, and says why.
-    Rooted(String),
-    /// It answered [`World::request_capture`].
-    Captured {
-        capture: Capture,
-        image_len: u64,
-    },
-    /// It could not be restarted from where it began.
-    WantsCheckpoint,
-    InboxHasRoom,
-    Pressure(Pressure),
-    Exited(Exit),
-    /// It cannot go on to a right answer.
-    Halt(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum VaultEvent {
-    /// A copy has been written and synced on this machine.
-    Arrived(CheckpointId),
-    /// This machine's copy has turned out to be unreadable.
-    Damaged(CheckpointId),
-    DepositFailed {
-        id: CheckpointId,
-        to: MachineId,
-        reason: String,
-    },
-    FetchFailed {
-        id: CheckpointId,
-        from: MachineId,
-        reason: String,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RankStatus {
-    pub life: Life,
-    pub checkpoints: u64,
-    pub deliveries: u64,
-    pub receipts_saved: u64,
-    /// Whether a message that it has sent waits for receipts to be saved.
-    pub holds_sends: bool,
-}
-
-/// The reason to halt with, when replay does not repeat the first execution.
-pub fn diverged(how: &str) -> String {
-    format!(
-        "its replay diverged: {how}. The program, or a script around it, depends on something that \
-         Regrow does not record, such as a hardware random number or uninitialised memory. docs/limits.md lists these"
-    )
-}
 
 /// What every part needs while it handles one thing.
 struct Context<'a, W> {
@@ -151,15 +86,15 @@ macro_rules! context {
         &mut Context { now: $now, config: &$machine.config, roster: &$machine.roster, world: &mut *$world }
     };
 }
+use context;
 
 impl Machine {
     pub fn new(config: Config) -> Machine {
-        let (tenants, replicas) = (BTreeMap::new(), BTreeMap::new());
         Machine {
             config,
             roster: Arc::default(),
-            tenants,
-            replicas,
+            tenants: BTreeMap::new(),
+            replicas: BTreeMap::new(),
             rounds: Rounds::default(),
             archiving: Archiving::default(),
             is_stalled: false,
@@ -177,23 +112,17 @@ impl Machine {
     /// Whether the driver should leave the rank's events where they are, until its loggers or vaults catch up,
     /// or until it is decided whether the rank moves.
     pub fn is_congested(&self, rank: Rank) -> bool {
-        matches!(self.tenants.get(&rank), Some((_, Tenant::Hosted(host))) if host.is_congested(&self.config.limits))
+        self.host(rank).is_some_and(|host| host.is_congested(&self.config.limits))
     }
 
     /// The bytes of a rank's sender log that have been received, and only await receivers' checkpoints.
     pub fn received_backlog(&self, rank: Rank) -> u64 {
-        match self.tenants.get(&rank) {
-            Some((_, Tenant::Hosted(host))) => host.received_backlog(),
-            _ => 0,
-        }
+        self.host(rank).map_or(0, Host::received_backlog)
     }
 
     /// The positions of a rank's receipts that are not saved yet.
     pub fn unsaved(&self, rank: Rank) -> Option<Range<u64>> {
-        match self.tenants.get(&rank) {
-            Some((_, Tenant::Hosted(host))) => Some(host.unsaved()),
-            _ => None,
-        }
+        self.host(rank).map(Host::unsaved)
     }
 
     /// The receipts that this machine keeps as a logger.
@@ -254,84 +183,6 @@ impl Machine {
     pub fn handle_new_console(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         hosts_mut(&mut self.tenants).for_each(|host| host.handle_new_console(cx));
-    }
-
-    pub fn handle_message(
-        &mut self,
-        peer: Peer,
-        message: &Message,
-        body: &[u8],
-        now: Time,
-        world: &mut impl World,
-    ) {
-        let cx = context!(self, now, world);
-        let rank = match *message {
-            Message::Receipts { writer, span, at, sent, urgent } => {
-                let batch = Batch { span, at, sent, urgent, body };
-                return self
-                    .replicas
-                    .entry(writer.life.rank)
-                    .or_default()
-                    .handle_receipts(peer, writer, batch, cx);
-            }
-            Message::Inquire { writer, durable } => {
-                return self
-                    .replicas
-                    .entry(writer.life.rank)
-                    .or_default()
-                    .handle_inquiry(peer, writer, durable, cx);
-            }
-            Message::Seal { by, committed } => {
-                return self.replicas.entry(by.rank).or_default().handle_seal(peer, by, committed, cx);
-            }
-            Message::Read { by, writer, at } => {
-                return self.replicas.entry(by.rank).or_default().handle_read(peer, by, writer, at, cx);
-            }
-            Message::Forward { checkpoint, to } => {
-                if self.replicas.get(&checkpoint.rank).is_some_and(|replica| replica.has(checkpoint)) {
-                    cx.world.forward(checkpoint, to);
-                }
-                return;
-            }
-            Message::Round { round, ready } => {
-                self.rounds.hear_call(round);
-                if let (Peer::Machine(child), true) = (peer, ready) {
-                    self.rounds.hear_ready(child, round);
-                }
-                return;
-            }
-            // These may overtake the call, and the rank must have decided whether to join before it answers.
-            Message::Taken { of, round, .. } | Message::AskTaken { of, round, .. } => {
-                self.rounds.hear_call(round);
-                begin_round(&mut self.rounds, &mut self.tenants, cx);
-                of
-            }
-            Message::Payload { to: Destination::Rank(rank), .. } => rank,
-            Message::Offer(ref offer) => match offer.to {
-                Destination::Rank(rank) if cx.roster.placement(offer.from.rank).is_some() => rank,
-                _ => return,
-            },
-            Message::Payload { .. } => return,
-            Message::Want(ref want) => want.of.rank,
-            Message::Awaited { last, .. } if cx.roster.placement(last.by.rank).is_some() => last.source,
-            Message::Awaited { .. } => return,
-            Message::InVain(wait) => wait.by.rank,
-            Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.life.rank,
-            Message::Sealed { by, .. } | Message::Excerpt { by, .. } => by.rank,
-        };
-        match (self.tenants.get_mut(&rank), message, peer) {
-            (Some((_, Tenant::Hosted(host))), ..) => host.handle_message(peer, message, body, cx),
-            (Some((life, Tenant::Recovering(recovery))), message, Peer::Machine(from)) => match *message {
-                Message::Sealed { by, receipts, checkpoint, durable } if by == *life => {
-                    recovery.handle_sealed(from, Answer { receipts, checkpoint, durable });
-                }
-                Message::Excerpt { by, writer, at } if by == *life => {
-                    recovery.handle_excerpt(from, writer, at, body, cx)
-                }
-                _ => {}
-            },
-            _ => {}
-        }
     }
 
     pub fn handle_rank(&mut self, rank: Rank, event: RankEvent, now: Time, world: &mut impl World) {
@@ -440,6 +291,10 @@ impl Machine {
         };
         self.rounds.report(|| self.tenants.values().all(is_ready), cx);
         self.archiving.advance(&mut self.tenants, cx);
+    }
+
+    fn host(&self, rank: Rank) -> Option<&Host> {
+        if let Some((_, Tenant::Hosted(host))) = self.tenants.get(&rank) { Some(host) } else { None }
     }
 
     fn hosts(&self) -> impl Iterator<Item = &Host> {

@@ -1,10 +1,9 @@
 //! One incarnation of a rank on this machine, from its start to the end of the job.
-//!
-//! All that leaves the rank passes through one queue, in the order in which the rank did it, and
-//! waits there until the receipts before it are saved. That queue is the first promise.
 
 mod checkpoints;
 mod cut;
+mod ending;
+mod holding;
 mod moving;
 mod round;
 
@@ -14,59 +13,20 @@ use super::recovery::Inheritance;
 use super::saving::Saving;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::storing::Storing;
-use super::{Context, Exit, Limits, Peer, RankEvent, RankStatus, World};
-use crate::message::{Message, Pressure};
+use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
+use crate::message::Message;
 use crate::rank::Report;
 use crate::receipt::{Deliveries, Receipt};
 use crate::roster::Proposal;
 use crate::{Basis, CheckpointId, Destination, Life, Mark, ORIGIN, Time};
 use checkpoints::Schedule;
 use cut::Cut;
+use ending::Stage;
+use holding::Held;
 use moving::Moving;
 use round::Part;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
-
-/// How long an exited rank waits for a console, before leaving its output in the job's directory.
-const CONSOLE_PATIENCE: Duration = Duration::from_secs(2);
-/// How long the others get to follow a rank that exited without `MPI_Finalize`: failing, and not.
-const DESERTION_GRACE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Held {
-    Bytes {
-        to: Destination,
-        end: u64,
-    },
-    Checkpoint,
-    /// For the count of saved deliveries.
-    Deliveries(u64),
-    /// Something that the rank is waiting to do to the world outside.
-    Effect,
-    Exit,
-    /// What follows came after the capture for this archive, and waits until all ranks have captured.
-    Cut(u64),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Stage {
-    Running,
-    /// The process has ended, but its exit is held.
-    Exiting(Exit),
-    /// Waiting for its output to be collected.
-    Released {
-        exit: Exit,
-        at: Time,
-    },
-    Reported {
-        exit: Exit,
-        at: Time,
-        deserted: bool,
-    },
-    /// It cannot go on, and the consensus group has been told. Nothing more is released.
-    Halted,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Host {
@@ -202,20 +162,6 @@ impl Host {
         !self.held.is_empty() || self.effect.is_some() || self.saving.unsaved() > 0
     }
 
-    pub fn has_output(&self) -> bool {
-        match self.stage {
-            Stage::Halted => false,
-            _ if self.is_held_at_cut() => self.log.has_released_output(),
-            _ => self.log.uncollected().next().is_some(),
-        }
-    }
-
-    pub fn leave_output(&self, cx: &mut Context<impl World>) {
-        if self.stage != Stage::Halted {
-            self.log.leave_output(cx);
-        }
-    }
-
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
         let is_new_round = self.follow_rounds(cx);
         self.follow_archives(cx);
@@ -288,18 +234,18 @@ impl Host {
             RankEvent::Report(report) => self.handle_report(report, cx),
             RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
             RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
-            RankEvent::Effect => self.handle_effect(),
+            RankEvent::Effect => self.hold(Held::Effect),
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
             RankEvent::Rooted(reason) => self.moving.note_roots(reason),
             RankEvent::WantsCheckpoint => self.checkpoint_alone(cx),
-            RankEvent::InboxHasRoom => self.handle_inbox_room(cx),
-            RankEvent::Pressure(pressure) => self.handle_pressure(pressure, cx),
+            RankEvent::InboxHasRoom => self.incoming.handle_inbox_room(cx),
+            RankEvent::Pressure(pressure) => self.log.set_pressure(pressure, cx),
             RankEvent::Exited(exit) => self.handle_exit(exit, cx),
             RankEvent::Halt(reason) => self.halt(reason, cx),
         }
     }
 
-    pub fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
+    fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
         match report {
             Report::Receipt(receipt) => {
                 if cx.config.protected {
@@ -320,14 +266,14 @@ impl Host {
         }
     }
 
-    pub fn handle_deliveries(&mut self, deliveries: &Deliveries, cx: &mut Context<impl World>) {
+    fn handle_deliveries(&mut self, deliveries: &Deliveries, cx: &mut Context<impl World>) {
         if cx.config.protected {
             self.saving.append_deliveries(deliveries);
         }
         self.count_deliveries(deliveries.count(), cx);
     }
 
-    pub fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
+    fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
         if to == Destination::Stdout && cx.config.protected {
             self.printed = cx.world.digest(self.life.rank, to, self.printed, self.printed.position + len);
             self.saving.append(&Receipt::Printed(self.printed));
@@ -335,34 +281,6 @@ impl Host {
         match self.log.append(to, len, cx) {
             Ok(end) => self.hold(Held::Bytes { to, end }),
             Err(diverged) => self.halt_if(Some(diverged), cx),
-        }
-    }
-
-    pub fn handle_effect(&mut self) {
-        self.hold(Held::Effect);
-    }
-
-    pub fn handle_inbox_room(&mut self, cx: &mut Context<impl World>) {
-        self.incoming.handle_inbox_room(cx);
-    }
-
-    pub fn handle_pressure(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
-        self.log.set_pressure(pressure, cx);
-    }
-
-    pub fn handle_exit(&mut self, exit: Exit, cx: &mut Context<impl World>) {
-        if self.stage == Stage::Running {
-            self.stage = Stage::Exiting(exit);
-            self.schedule.is_capturing = false;
-            self.incoming.close(cx);
-            self.hold(Held::Exit);
-            self.caught_up(cx);
-        }
-    }
-
-    pub fn halt(&mut self, reason: String, cx: &mut Context<impl World>) {
-        if std::mem::replace(&mut self.stage, Stage::Halted) != Stage::Halted {
-            cx.world.propose(Proposal::Halt { life: self.life, reason });
         }
     }
 
@@ -375,12 +293,7 @@ impl Host {
             return;
         }
         self.saving.flush(cx);
-        while let Some(&(needed, held)) = self.held.front()
-            && needed <= self.saving.saved()
-            && self.release(held, cx)
-        {
-            self.held.pop_front();
-        }
+        self.release_saved(cx);
         self.log.ship(cx);
         self.permit_effect(cx);
         self.report_exit(cx);
@@ -413,111 +326,9 @@ impl Host {
         self.tick_checkpoints(cx);
     }
 
-    /// Treats a rank that talks nonsense as if its wild pointer had crashed it.
-    fn disown(&mut self, cx: &mut Context<impl World>) {
-        const SIGSEGV: i32 = 11;
-        if std::mem::replace(&mut self.stage, Stage::Halted) != Stage::Halted {
-            cx.world.propose(Proposal::Crashed {
-                life: self.life,
-                signal: SIGSEGV,
-                progress: self.deliveries,
-            });
-        }
-    }
-
-    fn hold(&mut self, held: Held) {
-        // Only before a message does the rank say which forecasts it has acted on.
-        if !matches!(held, Held::Bytes { to: Destination::Rank(_), .. } | Held::Deliveries(_)) {
-            self.saving.need_all();
-        }
-        self.held.push_back((self.saving.needed(), held));
-    }
-
-    fn count_deliveries(&mut self, count: u64, cx: &Context<impl World>) {
-        self.deliveries = self.deliveries.saturating_add(count);
-        if cx.config.protected {
-            // Receipts in a row share one place in the queue. If that were the first, a steady flow would never leave it.
-            if self.held.len() > 1 {
-                self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
-            }
-            self.hold(Held::Deliveries(self.deliveries));
-        }
-    }
-
-    fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
-        match (held, self.stage) {
-            (Held::Bytes { to, end }, _) => return self.log.release(to, end),
-            (Held::Checkpoint, _) => self.storing.release(cx),
-            (Held::Deliveries(count), _) => self.deliveries_saved = count,
-            (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),
-            (Held::Effect, _) => self.effect = Some(Time::ZERO),
-            (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
-            (Held::Exit, _) => unreachable!("an exit is held once"),
-        }
-        true
-    }
-
-    /// Lets the rank affect the world outside, once its loggers have shown that it has no successor.
-    fn permit_effect(&mut self, cx: &mut Context<impl World>) {
-        let Some(pinged) = self.effect.filter(|_| cx.now >= self.sole_from) else { return };
-        let unsealed =
-            if cx.config.protected { self.saving.unsealed_at(cx.config.replicas) } else { Some(cx.now) };
-        match unsealed.filter(|&at| cx.now < at + super::LEASE / 2) {
-            Some(at) => {
-                self.effect = None;
-                cx.world.permit_effect(self.life.rank, at + super::LEASE);
-            }
-            None if pinged == Time::ZERO || cx.now >= pinged + super::LEASE / 8 => {
-                self.effect = Some(cx.now);
-                self.saving.ping(cx);
-            }
-            None => {}
-        }
-    }
-
-    fn report_exit(&mut self, cx: &mut Context<impl World>) {
-        let life = self.life;
-        match self.stage {
-            Stage::Released { exit, at } => {
-                if self.has_output() {
-                    if cx.now < at + CONSOLE_PATIENCE {
-                        return;
-                    }
-                    if !self.log.leave_output(cx) {
-                        self.stage = Stage::Released { exit, at: cx.now };
-                        return;
-                    }
-                }
-                self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
-                cx.world.propose(match exit {
-                    Exit::Orderly(code) | Exit::Early(code) => Proposal::Exited { life, code },
-                    Exit::Abort(code) => Proposal::Abort { life, code },
-                });
-            }
-            Stage::Reported { exit: exit @ Exit::Early(code), at, deserted: false }
-                if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)]
-                    // The job takes its code from the roster, and proposals may overtake each other.
-                    && cx.roster.placement(life.rank).is_some_and(|placement| placement.exit.is_some()) =>
-            {
-                self.stage = Stage::Reported { exit, at, deserted: true };
-                cx.world.propose(Proposal::Deserted { life });
-            }
-            _ => {}
-        }
-    }
-
     fn caught_up(&mut self, cx: &mut Context<impl World>) {
         if std::mem::take(&mut self.replaying) {
             cx.world.propose(Proposal::CaughtUp { life: self.life });
         }
-    }
-
-    fn halt_if(&mut self, diverged: Option<DivergedAt>, cx: &mut Context<impl World>) {
-        let what = match diverged {
-            None => return,
-            Some(DivergedAt(Destination::Rank(rank))) => format!("sent to rank {rank}"),
-            Some(DivergedAt(_)) => "printed".to_string(),
-        };
-        self.halt(super::diverged(&format!("what it {what} differs from the first time")), cx);
     }
 }

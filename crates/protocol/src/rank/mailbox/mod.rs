@@ -3,14 +3,16 @@
 //! While the rank runs live, a message takes the first receive that accepts it, and each match that
 //! was not forecast makes a receipt. After a restart nothing is matched except as [`retrace`] does it.
 
+mod arriving;
 mod retrace;
 
 pub use retrace::Hitch;
 
-use super::envelope::{self, Envelope, Header};
+use super::envelope::Envelope;
 use super::requests::{Expected, Requests, State};
-use super::{Buffer, Pattern, Request, Stall, Status};
+use super::{Buffer, Pattern, Request, Status};
 use crate::{Mark, ORIGIN, Rank};
+use arriving::{AT_HEADER, Cursor};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What an unmatched message costs beyond its payload, so that empty ones count too.
@@ -24,23 +26,6 @@ struct Unmatched {
     envelope: Envelope,
     payload: Vec<u8>,
 }
-
-/// Where in a stream the next byte belongs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Cursor {
-    Header {
-        bytes: [u8; envelope::SIZE],
-        filled: usize,
-    },
-    /// In a payload, which goes to a receive, or else to the last unmatched message.
-    Payload {
-        receive: Option<Request>,
-        filled: u64,
-        len: u64,
-    },
-}
-
-const AT_HEADER: Cursor = Cursor::Header { bytes: [0; envelope::SIZE], filled: 0 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Peer {
@@ -187,6 +172,7 @@ impl<B: Buffer> Mailbox<B> {
         if !self.live {
             // Programs expect a wildcard receive to get what a wildcard probe has just seen, even
             // if replay ends in between and messages have arrived in another order this time.
+            // The engine sees to that only for the latest probe, and not for a probe that is repeated.
             self.arrivals += 1;
             let earlier = std::mem::replace(&mut unmatched[index].arrival, -self.arrivals);
             let listed = self.by_arrival.remove(&earlier).expect("an unmatched message is listed");
@@ -221,109 +207,6 @@ impl<B: Buffer> Mailbox<B> {
 
     fn has_arrived(&self, source: Rank, sequence: u64) -> bool {
         self.peers[source as usize].as_ref().is_some_and(|peer| sequence < peer.next_arriving)
-    }
-
-    /// Takes in the next bytes of a stream, which end at `end`.
-    pub fn ingest(&mut self, source: Rank, mut bytes: &[u8], end: Mark) -> Result<(), Stall> {
-        let taken = &mut peer(&mut self.peers, source).taken;
-        assert_eq!(taken.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
-        *taken = end;
-        while !bytes.is_empty() {
-            let peer = peer(&mut self.peers, source);
-            match &mut peer.cursor {
-                Cursor::Header { bytes: header, filled } => {
-                    let part = split_off(&mut bytes, (envelope::SIZE - *filled) as u64);
-                    header[*filled..][..part.len()].copy_from_slice(part);
-                    *filled += part.len();
-                    if *filled == envelope::SIZE {
-                        let header = Header::decode(header);
-                        peer.cursor = AT_HEADER;
-                        self.arrive(source, header)?;
-                    }
-                }
-                Cursor::Payload { receive, filled, len } => {
-                    let part = split_off(&mut bytes, *len - *filled);
-                    match receive.map(|request| self.requests.get_mut(request)) {
-                        Some(State::Filling { buffer, .. }) => buffer.write(*filled, part),
-                        Some(_) => unreachable!("a payload's receive is filling"),
-                        None => {
-                            let message = peer.unmatched.back_mut().expect("a payload has a message");
-                            message.payload.extend_from_slice(part);
-                            self.unmatched_bytes += part.len();
-                        }
-                    }
-                    *filled += part.len() as u64;
-                    self.finish_payload(source);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
-        let peer = peer(&mut self.peers, source);
-        let envelope = match header {
-            Some(Header::Message(envelope)) => envelope,
-            Some(Header::Acknowledgement(sequence)) => {
-                self.acknowledged(source, sequence);
-                return Ok(());
-            }
-            None => return Err(Stall::Diverged("a sender's replay did not continue its messages")),
-        };
-        let sequence = peer.next_arriving;
-        peer.next_arriving += 1;
-        let first = |queue: &VecDeque<Request>| {
-            queue.iter().find_map(|&request| {
-                let (number, pattern) = self.requests.posted(request)?;
-                accepts(pattern, envelope).then_some((number, request, pattern))
-            })
-        };
-        let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
-        let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
-        peer.cursor =
-            Cursor::Payload { receive: chosen.map(|(_, request, _)| request), filled: 0, len: envelope.len };
-        if let Some((_, request, pattern)) = chosen {
-            self.unqueue(request, pattern);
-            self.bind(request, source, sequence, envelope, &[]);
-        } else {
-            self.arrivals += 1;
-            peer.unmatched.push_back(Unmatched {
-                sequence,
-                arrival: self.arrivals,
-                envelope,
-                payload: Vec::new(),
-            });
-            self.unmatched_bytes += OVERHEAD;
-            self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
-        }
-        self.finish_payload(source);
-        Ok(())
-    }
-
-    fn acknowledged(&mut self, source: Rank, sequence: u64) {
-        let peer = peer(&mut self.peers, source);
-        match peer.unacknowledged.iter().position(|&(sent, _)| sent == sequence) {
-            Some(index) => {
-                let (_, request) = peer.unacknowledged.remove(index).expect("just found");
-                self.requests.complete(request, Status::default(), None);
-            }
-            None => {
-                peer.early.insert(sequence);
-            }
-        }
-    }
-
-    /// Moves on to the next header, if the current payload is whole.
-    fn finish_payload(&mut self, source: Rank) {
-        let peer = peer(&mut self.peers, source);
-        if let Cursor::Payload { receive, filled, len } = peer.cursor
-            && filled == len
-        {
-            peer.cursor = AT_HEADER;
-            if let Some(request) = receive {
-                self.finish_receive(request);
-            }
-        }
     }
 
     fn finish_receive(&mut self, request: Request) {
@@ -427,10 +310,4 @@ fn accepts(pattern: Pattern, envelope: Envelope) -> bool {
 
 fn status(source: Rank, envelope: Envelope) -> Status {
     Status { source, tag: envelope.tag, len: envelope.len, cancelled: false }
-}
-
-fn split_off<'a>(bytes: &mut &'a [u8], most: u64) -> &'a [u8] {
-    let (part, rest) = bytes.split_at(most.min(bytes.len() as u64) as usize);
-    *bytes = rest;
-    part
 }

@@ -3,8 +3,10 @@
 //! Each round gathers everything that has happened, and then writes once to each peer. The busier
 //! the machine, the more messages share a system call.
 
-use crate::archivist::{Done, Fence};
-use crate::checkpoint::Fetched;
+mod notices;
+
+pub use notices::Notice;
+
 use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::links::Links;
@@ -14,12 +16,10 @@ use crate::site::{Site, Surroundings};
 use crate::tenant::News;
 use mio::{Events, Poll, Token};
 use regrow_control::{JobState, View};
-use regrow_job::{Costs, RankReport};
-use regrow_protocol::machine::{Machine, Peer, TICK, VaultEvent};
+use regrow_protocol::machine::{Machine, Peer, TICK};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Rank, Time};
-use regrow_vault::Event;
-use regrow_wire::{Connection, Lane, Mesh};
+use regrow_wire::Mesh;
 use std::io;
 use std::ops::Range;
 use std::sync::mpsc::Receiver;
@@ -37,14 +37,6 @@ const DOZE: Duration = Duration::from_millis(4);
 
 /// Receipts that nobody waits for may linger at least this long, before they get a write of their own.
 const LINGER: Duration = Duration::from_micros(600);
-
-/// From the daemon's other threads.
-pub enum Notice {
-    Accepted(Box<Connection>),
-    Vault(Event),
-    ViewChanged,
-    Archive(Done),
-}
 
 pub struct Courier {
     pub poll: Poll,
@@ -74,6 +66,7 @@ macro_rules! world {
         }
     };
 }
+use world;
 
 impl Courier {
     /// Works for one [`TICK`].
@@ -157,6 +150,7 @@ impl Courier {
         let is_drowsy = !has_backlog && now >= self.last_work + self.site.cores.spin();
         let most = most.min(self.flush_lingering(now, has_worked));
         let mut timeout = Duration::ZERO;
+        // If one of those writes failed, its link has just been listed for reading.
         if is_drowsy && !self.peers.has_backlog() {
             self.site.tenants.values().for_each(|tenant| tenant.link.doze());
             let machine = &self.machine;
@@ -202,85 +196,6 @@ impl Courier {
         self.peers.flush_lingering();
         self.last_cleared = now;
         TICK
-    }
-
-    fn handle_notice(&mut self, notice: Notice, now: Time) {
-        match notice {
-            Notice::Accepted(connection) if connection.lane() == Lane::Data => self.peers.adopt(*connection),
-            Notice::Accepted(connection) => self.clients.mesh.adopt(*connection),
-            Notice::Vault(event) => self.handle_vault(event, now),
-            Notice::Archive(Done::Written { archive, rank }) => self.machine.handle_copy(archive, rank, true),
-            Notice::Archive(Done::Loaded { life, number, checkpoint }) => {
-                if self.machine.handle_loaded(life, number, &checkpoint.manifest) {
-                    self.site.fetched.insert(life.rank, checkpoint);
-                }
-            }
-            Notice::ViewChanged => {
-                let view = self.site.member.view();
-                if view == self.view {
-                    return;
-                }
-                self.view = view;
-                self.site.roster = self.view.roster.clone();
-                if self.site.fence.is_none() && self.view.roster.archives.cut > 0 {
-                    // Crashing is the one failure that the other machines are certain to handle.
-                    self.site.fence = Some(Fence::spawn(&self.site.job).expect("a thread can be started"));
-                }
-                self.site.cores = Cores::of(self.site.me, &self.view.roster);
-                self.site.tenants.values().for_each(|tenant| tenant.link.set_spin(self.site.cores.spin()));
-                self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
-                for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
-                    self.peers.forget(id);
-                }
-                // One that the roster does not list yet has joined since.
-                let machines = &self.view.roster.machines;
-                self.site.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
-                self.links.handle_view(&self.view);
-                self.clients.show(self.site.me, &self.view);
-            }
-        }
-    }
-
-    fn handle_vault(&mut self, event: Event, now: Time) {
-        tracing::debug!("vault: {event:?}");
-        let me = self.site.me;
-        let archive = match event {
-            Event::Fetched { id, .. } | Event::FetchFailed { id, .. } => self.site.archivist.claim(id),
-            _ => None,
-        };
-        let event = match (event, archive) {
-            (Event::Fetched { id, file, .. }, Some(archive)) => {
-                self.machine.handle_copy(archive, id.rank, false);
-                return self.site.archivist.write(archive, id, file);
-            }
-            (Event::FetchFailed { id, reason, .. }, Some(archive)) => {
-                let reason = format!("the checkpoint of rank {} could not be fetched: {reason}", id.rank);
-                return self.site.archivist.give_up(archive, reason, false);
-            }
-            (event, _) => event,
-        };
-        let event = match event {
-            Event::Arrived(id) => VaultEvent::Arrived(id),
-            Event::Damaged(id) => VaultEvent::Damaged(id),
-            Event::DepositFailed { id, to, reason } => {
-                VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason }
-            }
-            Event::FetchFailed { id, from, reason } => {
-                VaultEvent::FetchFailed { id, from: from.unwrap_or(me), reason }
-            }
-            Event::Fetched { id, from, file } => match Fetched::open(file) {
-                Ok(fetched) => {
-                    if self.machine.handle_fetched(id, &fetched.manifest) {
-                        self.site.fetched.insert(id.rank, fetched);
-                    }
-                    return;
-                }
-                Err(error) => {
-                    VaultEvent::FetchFailed { id, from: from.unwrap_or(me), reason: error.to_string() }
-                }
-            },
-        };
-        self.machine.handle_vault(event, now, world!(self));
     }
 
     fn attend_ranks(&mut self, now: Time) -> bool {
@@ -355,42 +270,4 @@ impl Courier {
     fn wake_ranks(&mut self) {
         self.site.tenants.values_mut().for_each(|tenant| tenant.link.wake_rank());
     }
-}
-
-pub fn costs(machine: &Machine, site: &Site) -> Costs {
-    let logger_bytes = machine.logger_bytes();
-    Costs {
-        age_ms: site.clock.now().as_millis() as u64,
-        deliveries: site.totals.deliveries,
-        waits: site.totals.waits,
-        sent: site.sent,
-        time_to_saved: site.time_to_saved.delays(),
-        logger_bytes,
-        most_logger_bytes: site.most_logger_bytes.max(logger_bytes),
-    }
-}
-
-/// The counters of this machine's ranks.
-pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
-    let report = |status: regrow_protocol::machine::RankStatus| {
-        let tenant = site.tenants.get(&status.life.rank)?;
-        let (log_bytes, spilled_bytes) = tenant.log.usage();
-        Some(RankReport {
-            rank: status.life.rank,
-            incarnation: status.life.incarnation,
-            pid: tenant.pid(),
-            checkpoints: status.checkpoints,
-            checkpoint_age_ms: tenant.gauges.checkpoint_age(site.clock.now()).as_millis() as u64,
-            log_bytes,
-            spilled_bytes,
-            deliveries: status.deliveries,
-            receipts_saved: status.receipts_saved,
-            restored_deliveries: tenant.restored_deliveries,
-            payload_bytes: tenant.payload_bytes,
-            pauses: tenant.pauses,
-            replayed_percent: tenant.replayed_percent(),
-            rooted: tenant.rooted.clone(),
-        })
-    };
-    machine.statuses().filter_map(report).collect()
 }

@@ -1,0 +1,72 @@
+//! What a driver tells a machine of its ranks and its vault, and what it may learn in return.
+
+use super::Exit;
+use crate::message::Pressure;
+use crate::rank::{Capture, Report};
+use crate::receipt::Deliveries;
+use crate::{CheckpointId, Destination, Life, MachineId};
+
+/// What a hosted rank did, or what happened to it. These must be passed on in the order they happened.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RankEvent {
+    Report(Report),
+    /// The same as a report of each, and cheaper.
+    Deliveries(Deliveries),
+    /// This many bytes were added to a stream of its sender log.
+    Appended {
+        to: Destination,
+        len: u64,
+    },
+    /// It is about to affect the world outside, and waits for [`World::permit_effect`].
+    Effect,
+    /// Comes just before a capture that could not be restored on another machine, and says why.
+    Rooted(String),
+    /// It answered [`World::request_capture`].
+    Captured {
+        capture: Capture,
+        image_len: u64,
+    },
+    /// It could not be restarted from where it began.
+    WantsCheckpoint,
+    InboxHasRoom,
+    Pressure(Pressure),
+    Exited(Exit),
+    /// It cannot go on to a right answer.
+    Halt(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum VaultEvent {
+    /// A copy has been written and synced on this machine.
+    Arrived(CheckpointId),
+    /// This machine's copy has turned out to be unreadable.
+    Damaged(CheckpointId),
+    DepositFailed {
+        id: CheckpointId,
+        to: MachineId,
+        reason: String,
+    },
+    FetchFailed {
+        id: CheckpointId,
+        from: MachineId,
+        reason: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RankStatus {
+    pub life: Life,
+    pub checkpoints: u64,
+    pub deliveries: u64,
+    pub receipts_saved: u64,
+    /// Whether a message that it has sent waits for receipts to be saved.
+    pub holds_sends: bool,
+}
+
+/// The reason to halt with, when replay does not repeat the first execution.
+pub fn diverged(how: &str) -> String {
+    format!(
+        "its replay diverged: {how}. The program, or a script around it, depends on something that \
+         Regrow does not record, such as a hardware random number or uninitialised memory. docs/limits.md lists these"
+    )
+}

@@ -1,0 +1,86 @@
+//! Takes each message to the part that it is for: a replica, the round, or a rank that lives here.
+
+use super::recovery::Answer;
+use super::replica::{Batch, Replica};
+use super::{Context, Machine, Peer, Tenant, World, begin_round, context};
+use crate::message::Message;
+use crate::{Destination, Rank, Time};
+use std::collections::BTreeMap;
+
+impl Machine {
+    pub fn handle_message(
+        &mut self,
+        peer: Peer,
+        message: &Message,
+        body: &[u8],
+        now: Time,
+        world: &mut impl World,
+    ) {
+        let cx = context!(self, now, world);
+        let rank = match *message {
+            Message::Receipts { writer, span, at, sent, urgent } => {
+                let batch = Batch { span, at, sent, urgent, body };
+                return replica(&mut self.replicas, writer.life.rank)
+                    .handle_receipts(peer, writer, batch, cx);
+            }
+            Message::Inquire { writer, durable } => {
+                return replica(&mut self.replicas, writer.life.rank)
+                    .handle_inquiry(peer, writer, durable, cx);
+            }
+            Message::Seal { by, committed } => {
+                return replica(&mut self.replicas, by.rank).handle_seal(peer, by, committed, cx);
+            }
+            Message::Read { by, writer, at } => {
+                return replica(&mut self.replicas, by.rank).handle_read(peer, by, writer, at, cx);
+            }
+            Message::Forward { checkpoint, to } => {
+                if self.replicas.get(&checkpoint.rank).is_some_and(|replica| replica.has(checkpoint)) {
+                    cx.world.forward(checkpoint, to);
+                }
+                return;
+            }
+            Message::Round { round, ready } => {
+                self.rounds.hear_call(round);
+                if let (Peer::Machine(child), true) = (peer, ready) {
+                    self.rounds.hear_ready(child, round);
+                }
+                return;
+            }
+            // These may overtake the call, and the rank must have decided whether to join before it answers.
+            Message::Taken { of, round, .. } | Message::AskTaken { of, round, .. } => {
+                self.rounds.hear_call(round);
+                begin_round(&mut self.rounds, &mut self.tenants, cx);
+                of
+            }
+            Message::Payload { to: Destination::Rank(rank), .. } => rank,
+            Message::Offer(ref offer) => match offer.to {
+                Destination::Rank(rank) if cx.roster.placement(offer.from.rank).is_some() => rank,
+                _ => return,
+            },
+            Message::Payload { .. } => return,
+            Message::Want(ref want) => want.of.rank,
+            Message::Awaited { last, .. } if cx.roster.placement(last.by.rank).is_some() => last.source,
+            Message::Awaited { .. } => return,
+            Message::InVain(wait) => wait.by.rank,
+            Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.life.rank,
+            Message::Sealed { by, .. } | Message::Excerpt { by, .. } => by.rank,
+        };
+        match (self.tenants.get_mut(&rank), message, peer) {
+            (Some((_, Tenant::Hosted(host))), ..) => host.handle_message(peer, message, body, cx),
+            (Some((life, Tenant::Recovering(recovery))), message, Peer::Machine(from)) => match *message {
+                Message::Sealed { by, receipts, checkpoint, durable } if by == *life => {
+                    recovery.handle_sealed(from, Answer { receipts, checkpoint, durable });
+                }
+                Message::Excerpt { by, writer, at } if by == *life => {
+                    recovery.handle_excerpt(from, writer, at, body, cx)
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+}
+
+fn replica(replicas: &mut BTreeMap<Rank, Replica>, rank: Rank) -> &mut Replica {
+    replicas.entry(rank).or_default()
+}

@@ -1,0 +1,136 @@
+//! Cuts a stream into messages, and takes each payload to its receive or keeps it as unmatched.
+
+use super::{Mailbox, OVERHEAD, Unmatched, accepts, peer};
+use crate::rank::envelope::{self, Header};
+use crate::rank::requests::State;
+use crate::rank::{Buffer, Request, Stall, Status};
+use crate::{Mark, Rank};
+use std::collections::VecDeque;
+
+/// Where in a stream the next byte belongs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Cursor {
+    Header {
+        bytes: [u8; envelope::SIZE],
+        filled: usize,
+    },
+    /// In a payload, which goes to a receive, or else to the last unmatched message.
+    Payload {
+        receive: Option<Request>,
+        filled: u64,
+        len: u64,
+    },
+}
+
+pub(super) const AT_HEADER: Cursor = Cursor::Header { bytes: [0; envelope::SIZE], filled: 0 };
+
+impl<B: Buffer> Mailbox<B> {
+    /// Takes in the next bytes of a stream, which end at `end`.
+    pub fn ingest(&mut self, source: Rank, mut bytes: &[u8], end: Mark) -> Result<(), Stall> {
+        let taken = &mut peer(&mut self.peers, source).taken;
+        assert_eq!(taken.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
+        *taken = end;
+        while !bytes.is_empty() {
+            let peer = peer(&mut self.peers, source);
+            match &mut peer.cursor {
+                Cursor::Header { bytes: header, filled } => {
+                    let part = split_off(&mut bytes, (envelope::SIZE - *filled) as u64);
+                    header[*filled..][..part.len()].copy_from_slice(part);
+                    *filled += part.len();
+                    if *filled == envelope::SIZE {
+                        let header = Header::decode(header);
+                        peer.cursor = AT_HEADER;
+                        self.arrive(source, header)?;
+                    }
+                }
+                Cursor::Payload { receive, filled, len } => {
+                    let part = split_off(&mut bytes, *len - *filled);
+                    match receive.map(|request| self.requests.get_mut(request)) {
+                        Some(State::Filling { buffer, .. }) => buffer.write(*filled, part),
+                        Some(_) => unreachable!("a payload's receive is filling"),
+                        None => {
+                            let message = peer.unmatched.back_mut().expect("a payload has a message");
+                            message.payload.extend_from_slice(part);
+                            self.unmatched_bytes += part.len();
+                        }
+                    }
+                    *filled += part.len() as u64;
+                    self.finish_payload(source);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
+        let peer = peer(&mut self.peers, source);
+        let envelope = match header {
+            Some(Header::Message(envelope)) => envelope,
+            Some(Header::Acknowledgement(sequence)) => {
+                self.acknowledged(source, sequence);
+                return Ok(());
+            }
+            None => return Err(Stall::Diverged("a sender's replay did not continue its messages")),
+        };
+        let sequence = peer.next_arriving;
+        peer.next_arriving += 1;
+        let first = |queue: &VecDeque<Request>| {
+            queue.iter().find_map(|&request| {
+                let (number, pattern) = self.requests.posted(request)?;
+                accepts(pattern, envelope).then_some((number, request, pattern))
+            })
+        };
+        let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
+        let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
+        peer.cursor =
+            Cursor::Payload { receive: chosen.map(|(_, request, _)| request), filled: 0, len: envelope.len };
+        if let Some((_, request, pattern)) = chosen {
+            self.unqueue(request, pattern);
+            self.bind(request, source, sequence, envelope, &[]);
+        } else {
+            self.arrivals += 1;
+            peer.unmatched.push_back(Unmatched {
+                sequence,
+                arrival: self.arrivals,
+                envelope,
+                payload: Vec::new(),
+            });
+            self.unmatched_bytes += OVERHEAD;
+            self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
+        }
+        self.finish_payload(source);
+        Ok(())
+    }
+
+    fn acknowledged(&mut self, source: Rank, sequence: u64) {
+        let peer = peer(&mut self.peers, source);
+        match peer.unacknowledged.iter().position(|&(sent, _)| sent == sequence) {
+            Some(index) => {
+                let (_, request) = peer.unacknowledged.remove(index).expect("just found");
+                self.requests.complete(request, Status::default(), None);
+            }
+            None => {
+                peer.early.insert(sequence);
+            }
+        }
+    }
+
+    /// Moves on to the next header, if the current payload is whole.
+    fn finish_payload(&mut self, source: Rank) {
+        let peer = peer(&mut self.peers, source);
+        if let Cursor::Payload { receive, filled, len } = peer.cursor
+            && filled == len
+        {
+            peer.cursor = AT_HEADER;
+            if let Some(request) = receive {
+                self.finish_receive(request);
+            }
+        }
+    }
+}
+
+fn split_off<'a>(bytes: &mut &'a [u8], most: u64) -> &'a [u8] {
+    let (part, rest) = bytes.split_at(most.min(bytes.len() as u64) as usize);
+    *bytes = rest;
+    part
+}
