@@ -49,7 +49,7 @@ fn so_it_is_on_another_file_system_than_the_job_directorys() {
 }
 
 #[test]
-fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_watched_is_named() {
+fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_watched_is_too() {
     let mut job = rotated(Job::run(FOUR, &rotation()));
     let (finished, saved) = (job.path("out/2/finished"), job.cut_all_power().path("saved"));
     fs::rename(&finished, &saved).unwrap();
@@ -60,7 +60,10 @@ fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_wat
     fs::rename(job.path("out/ended"), job.path("ended")).unwrap();
     fs::rename(&saved, &finished).unwrap();
     job.tell("unseen").resume("").wait_for_warning(RESUMED).wait_for_file("out/ended");
-    job.cut_all_power().resume("").wait_for_warning("/true, whose changes to files cannot be seen");
+    let unseen = "/true, whose changes to files cannot be seen";
+    job.cut_all_power().assert_refuses("resume job --check", unseen).assert_refuses("resume job", unseen);
+    assert!(job.path("out/ended").exists(), "a refusal has taken something back");
+    job.resume("--accept-wrong-files").wait_for_warning(unseen);
     assert_rotation_is_right(&job.stop());
 }
 

@@ -1,5 +1,6 @@
 //! Why a job's files could not be put back.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 
@@ -27,6 +28,13 @@ pub enum Error {
          from a backup. If the job was stopped at that archive, or writes no files, an empty directory will do."
     )]
     Missing(PathBuf),
+    #[error(
+        "not all files can be put back, so a resumed job could give wrong results. After the archive {}. None of \
+         the program's files has been touched. Bring back what was moved away. Put anything else right by hand, or \
+         make sure that it does not matter, and resume with --accept-wrong-files.",
+        crate::rolling::some_of(.0, "; ")
+    )]
+    Doubtful(BTreeSet<String>),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

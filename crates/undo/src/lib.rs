@@ -22,7 +22,7 @@ mod tests;
 
 pub use error::Error;
 pub use keeping::{At, Keeper, is_on_own_disk};
-pub use rolling::Report;
+pub use rolling::{OnDoubt, Report};
 
 use std::fs;
 use std::io::ErrorKind;
@@ -116,7 +116,15 @@ fn remade_mark(directory: &[u8], path: &[u8], inode: u64) -> Vec<u8> {
 }
 
 fn sync(path: &Path) -> std::io::Result<()> {
-    fs::File::open(path)?.sync_all()
+    fs::File::open(path)?.sync_all()?;
+    has_synced(path);
+    Ok(())
+}
+
+/// Tests note what would now outlast a power cut.
+fn has_synced(_path: &Path) {
+    #[cfg(test)]
+    tests::power::note_synced(_path);
 }
 
 /// Comes between any two changes that this crate makes. Tests end the work here, as a crash would.

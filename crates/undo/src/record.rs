@@ -42,7 +42,7 @@ pub enum Names {
     /// It had been deleted, and was still open.
     None,
     One,
-    Several,
+    Several(u32),
     /// It was open under a name that it no longer had.
     Unknown,
 }
@@ -101,6 +101,12 @@ pub enum Record {
         file: FileId,
         to: Vec<u8>,
     },
+    /// Digests of some blocks of a file that a link keeps, by their index, and the length that they were taken of.
+    Digests {
+        file: FileId,
+        len: u64,
+        blocks: Vec<(u64, u64)>,
+    },
     /// Something has been done that cannot be taken back. The text continues "after the archive".
     Unseen(String),
 }
@@ -115,6 +121,7 @@ pub enum Subject<'a> {
     Moved(FileId, &'a [u8]),
     /// The hard link that keeps a deleted file.
     Link(FileId),
+    Digests(FileId),
     Unseen(&'a str),
 }
 
@@ -135,6 +142,7 @@ impl Record {
             &Record::Block { file, index } => Subject::Block(file, index),
             &Record::Copied(file) => Subject::Copied(file),
             Record::Moved { file, to } => Subject::Moved(*file, to),
+            &Record::Digests { file, .. } => Subject::Digests(file),
             Record::Unseen(what) => Subject::Unseen(what),
         }
     }

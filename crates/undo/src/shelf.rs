@@ -52,8 +52,14 @@ fn sync_directory(path: &[u8]) -> Result<()> {
     match fs::fsync(fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?) {
         // Such a file system has nothing to sync.
         Err(Errno::INVAL) => Ok(()),
-        synced => synced,
+        synced => synced.map(|()| crate::has_synced(as_path(path))),
     }
+}
+
+pub fn random_key() -> Result<Key> {
+    let mut random = [0; 16];
+    getrandom(&mut random, GetRandomFlags::empty())?;
+    Ok(Key::from_ne_bytes(random))
 }
 
 fn write_all(file: &OwnedFd, mut bytes: &[u8]) -> Result<()> {
@@ -79,6 +85,15 @@ impl Shelf {
     /// Where a hard link keeps a file that has lost its name.
     pub fn link_to(&self, file: FileId) -> Vec<u8> {
         self.beside(Subject::Link(file).key(), KEPT)
+    }
+
+    /// Where processes leave marks for each other.
+    pub fn marks(&self) -> Vec<u8> {
+        [&self.path[..], b"/marks"].concat()
+    }
+
+    pub fn mark(&self, key: Key, kind: &str) -> Vec<u8> {
+        [&self.marks()[..], format!("/{key:032x}.{kind}").as_bytes()].concat()
     }
 
     fn beside(&self, key: Key, suffix: &[u8]) -> Vec<u8> {
@@ -121,7 +136,10 @@ impl Shelf {
                 failed => return failed,
             }
         }
-        Ok(())
+        match fs::mkdir(self.marks(), Mode::RWXU) {
+            Err(Errno::EXIST) => Ok(()),
+            made => made,
+        }
     }
 
     pub fn has(&self, key: Key) -> bool {
@@ -146,9 +164,7 @@ impl Shelf {
 
     /// Says whether this record is the one that stands. It lasts only after [`Shelf::sync`].
     pub fn put(&self, record: &Record, bytes: &[u8]) -> Result<bool> {
-        let mut random = [0; 16];
-        getrandom(&mut random, GetRandomFlags::empty())?;
-        let draft = self.beside(Key::from_ne_bytes(random), b".draft");
+        let draft = self.beside(random_key()?, b".draft");
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = fs::open(&draft[..], flags, Mode::RUSR | Mode::WUSR)?;
         step()?;

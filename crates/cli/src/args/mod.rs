@@ -173,6 +173,9 @@ pub struct ResumeOptions {
     /// Only get ready, as `init` does. Then start each `regrow node`, and attach
     #[arg(long, conflicts_with = "check")]
     pub no_start: bool,
+    /// Go on even if some files cannot be put back as at the archive. The results may then be wrong
+    #[arg(long)]
+    pub accept_wrong_files: bool,
     #[command(flatten)]
     pub on: MachineOptions,
     /// Replicas [default: as before]

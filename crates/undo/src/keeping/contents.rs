@@ -10,6 +10,14 @@ use rustix::io::{Errno, Result};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
+/// Of a larger file that is deleted, only so many blocks are read for their digests.
+const MOST_DIGESTS: u64 = 64;
+
+/// Opening a device or a pipe for writing changes no file.
+fn is_special(path: &[u8]) -> bool {
+    path.starts_with(b"/proc/") || glance(At(CWD, path)).is_ok_and(|it| !kind_of(&it).is_file())
+}
+
 impl Keeper {
     /// The bytes in `range` are about to change or go. With an empty one, only the length or the mode is.
     pub fn before_writing(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<()> {
@@ -22,6 +30,9 @@ impl Keeper {
 
     /// The same for a file that is not open. Symbolic links are followed.
     pub fn before_writing_at(&mut self, at: At, range: Range<u64>) -> Result<()> {
+        if let Some(path) = at.follow().filter(|path| !range.is_empty() && !is_special(path)) {
+            self.durably(|keeper| keeper.meet_at(&path))?;
+        }
         at.open().map_or(Ok(()), |file| self.before_writing(file.as_fd(), range))
     }
 
@@ -51,25 +62,42 @@ impl Keeper {
         match fs::linkat(CWD, source, CWD, self.shelf.link_to(id), AtFlags::SYMLINK_FOLLOW) {
             Ok(()) => {
                 self.untallied.push(Subject::Link(id).key());
-                Ok(())
+                self.keep_digests(file, id)
             }
-            Err(Errno::EXIST) => Ok(()),
+            Err(Errno::EXIST) => self.keep_digests(file, id),
             // It is on another file system, or another user's.
             Err(_) => self.copy(file).map(drop),
         }
     }
 
-    /// Notes where a file is about to go.
-    pub(super) fn keep_track(&mut self, file: BorrowedFd, to: &[u8]) -> Result<()> {
-        match self.keep_range(file, 0..0)? {
-            Some(id) if !self.has(Subject::Moved(id, to)) => {
-                self.put(&Record::Moved { file: id, to: to.to_vec() }, &[]).map(drop)
-            }
-            _ => Ok(()),
+    /// So that damage to a file which only a link keeps will show.
+    fn keep_digests(&mut self, file: BorrowedFd, id: FileId) -> Result<()> {
+        let Some(original) = self.files[&id].clone().filter(|it| it.len > 0) else { return Ok(()) };
+        if self.has(Subject::Digests(id)) {
+            return Ok(());
         }
+        let mut blocks = Vec::new();
+        for index in (0..original.blocks()).step_by(original.blocks().div_ceil(MOST_DIGESTS) as usize) {
+            let mut bytes = vec![0; original.len_of_block(index)];
+            match apart::read(file, &mut bytes, index * BLOCK) {
+                Err(Errno::ACCESS | Errno::STALE) => return Ok(()),
+                read => read?,
+            }
+            blocks.push((index, xxhash_rust::xxh3::xxh3_64(&bytes)));
+        }
+        self.put(&Record::Digests { file: id, len: original.len, blocks }, &[]).map(drop)
     }
 
-    fn copy(&mut self, file: BorrowedFd) -> Result<Option<FileId>> {
+    /// Notes where a file is about to go.
+    pub(super) fn keep_track(&mut self, file: BorrowedFd, from: &[u8], to: &[u8]) -> Result<()> {
+        let Some(id) = self.keep_range(file, 0..0)? else { return Ok(()) };
+        if !self.has(Subject::Moved(id, to)) {
+            self.put(&Record::Moved { file: id, to: to.to_vec() }, &[])?;
+        }
+        self.announce(file, from, to)
+    }
+
+    pub(super) fn copy(&mut self, file: BorrowedFd) -> Result<Option<FileId>> {
         let Some(id) = self.keep_range(file, 0..u64::MAX)? else { return Ok(None) };
         let blocks = self.files[&id].as_ref().map_or(0, Original::blocks);
         if !(0..blocks).all(|index| self.has(Subject::Block(id, index))) {
@@ -160,7 +188,7 @@ impl Keeper {
         };
         Ok(match (count, Some(path.clone()).filter(is_its).or_else(|| (count > 0).then(beside)?)) {
             (..=1, Some(found)) => (found, Names::One),
-            (_, Some(found)) => (found, Names::Several),
+            (_, Some(found)) => (found, Names::Several(count as u32)),
             (0, None) => (path, Names::None),
             (_, None) => (path, Names::Unknown),
         })

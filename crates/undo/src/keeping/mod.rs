@@ -8,6 +8,7 @@
 mod apart;
 mod contents;
 mod looking;
+mod meeting;
 mod names;
 
 pub use looking::{At, is_on_own_disk};
@@ -37,6 +38,10 @@ pub struct Keeper {
     files: BTreeMap<FileId, Option<Original>>,
     /// Records whose presence is all that matters.
     present: BTreeSet<Key>,
+    /// The names on which each thread has left its mark.
+    marked: BTreeSet<(Key, i32)>,
+    /// Tells its marks from those of others. Zero until it is needed.
+    identity: Key,
 }
 
 impl Keeper {
@@ -54,6 +59,8 @@ impl Keeper {
             names: BTreeMap::new(),
             files: BTreeMap::new(),
             present: BTreeSet::new(),
+            marked: BTreeSet::new(),
+            identity: 0,
         }
     }
 
@@ -72,8 +79,8 @@ impl Keeper {
 
     /// Runs `keep`, and makes sure that all the records which it made or relied on will last.
     fn durably(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
-        if self.names.len() + self.files.len() + self.present.len() > MOST_REMEMBERED {
-            (self.names, self.files, self.present) = Default::default();
+        if self.names.len() + self.files.len() + self.present.len() + self.marked.len() > MOST_REMEMBERED {
+            (self.names, self.files, self.present, self.marked) = Default::default();
         }
         if !self.has_created_shelf {
             self.shelf.create()?;

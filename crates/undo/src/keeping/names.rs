@@ -17,7 +17,9 @@ fn may_change(path: &[u8]) -> bool {
 }
 
 /// What `path` itself is, with a descriptor that gives no access.
-fn look(path: &[u8]) -> Result<(FileType, Statx, OwnedFd)> {
+pub(super) fn look(path: &[u8]) -> Result<(FileType, Statx, OwnedFd)> {
+    // An NFS client believes what it last saw of a name until it has asked about the directory.
+    let _ = examine(At(CWD, parent(path)));
     let file = fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
     let status = examine(At(file.as_fd(), b""))?;
     Ok((kind_of(&status), status, file))
@@ -35,21 +37,24 @@ impl Keeper {
     }
 
     fn before_making_at(&mut self, path: Option<Vec<u8>>) -> Result<()> {
-        match path.filter(|path| examine(At(CWD, path)).is_err() && may_change(path)) {
+        match path.filter(|path| look(path).is_err() && may_change(path)) {
             Some(path) => self.durably(|keeper| keeper.keep_name(&path)),
             None => Ok(()),
         }
     }
 
     pub fn before_removing(&mut self, at: At) -> Result<()> {
-        match at.resolve().filter(|path| examine(At(CWD, path)).is_ok() && may_change(path)) {
-            Some(path) => self.durably(|keeper| keeper.keep_loss(&path)),
+        match at.resolve().filter(|path| may_change(path)) {
+            Some(path) => self.durably(|keeper| {
+                keeper.meet_at(&path)?;
+                if look(&path).is_ok() { keeper.keep_loss(&path) } else { Ok(()) }
+            }),
             None => Ok(()),
         }
     }
 
     pub fn before_moving(&mut self, from: At, to: At) -> Result<()> {
-        match from.resolve().filter(|path| examine(At(CWD, path)).is_ok()).zip(to.resolve()) {
+        match from.resolve().zip(to.resolve()) {
             Some((from, to)) => self.durably(|keeper| keeper.keep_move(from, to)),
             None => Ok(()),
         }
@@ -62,14 +67,32 @@ impl Keeper {
         self.keep_name(path)
     }
 
+    /// There is nothing to move there, unless another process supplies it at the last moment.
+    fn keep_in_case(&mut self, to: &[u8]) -> Result<()> {
+        if !may_change(to) {
+            return Ok(());
+        }
+        if let Ok((FileType::RegularFile, _, file)) = look(to) {
+            self.keep_unnoticed(file.as_fd())?;
+        }
+        self.keep_name(to)
+    }
+
     fn keep_move(&mut self, from: Vec<u8>, to: Vec<u8>) -> Result<()> {
         let mut moves = vec![(from, to)];
         while let Some((from, to)) = moves.pop() {
+            self.meet_at(&from)?;
+            self.meet_at(&to)?;
+            let source = look(&from);
+            if source.is_err() {
+                self.keep_in_case(&to)?;
+                continue;
+            }
             self.keep_loss(&to)?;
             let under =
                 |name: Vec<u8>| ([&from, &b"/"[..], &name].concat(), [&to, &b"/"[..], &name].concat());
-            match look(&from) {
-                Ok((FileType::RegularFile, _, file)) => self.keep_track(file.as_fd(), &to)?,
+            match source {
+                Ok((FileType::RegularFile, _, file)) => self.keep_track(file.as_fd(), &from, &to)?,
                 Ok((FileType::Directory, ..)) => match list(&from) {
                     Ok(names) => moves.extend(names.into_iter().map(under)),
                     Err(_) => {

@@ -36,8 +36,6 @@ impl Rolling<'_> {
                 self.rewrite(file, as_path(link))
                     .and_then(|()| finish(&file.original, as_path(link)))
                     .map_err(Error::io("put back", as_path(link)))?;
-            } else if file.is_old && !file.is_kept() {
-                self.report.gone.insert(as_path(home).into());
             }
         }
         Ok(())

@@ -16,8 +16,7 @@ impl Past {
         for (path, name) in &self.names {
             let Was::File(id) = name.was else { continue };
             let file = &self.files[&id];
-            let stays = file.at(path).is_some() && !self.is_in_new_directory(path);
-            if let Some(found) = file.find().filter(|_| !file.is_kept() && !stays) {
+            if let Some(found) = file.find().filter(|_| !file.is_kept() && !self.stays(file, path)) {
                 self.hold(file, found).map_err(Error::io("keep", as_path(found)))?;
                 has_held = true;
             }
@@ -51,6 +50,8 @@ impl Past {
         let shelf = &self.shelves[0];
         self.inherit_copies().map_err(Error::io("write in", as_path(shelf.path())))?;
         self.shelves[1..].iter().rev().try_for_each(Shelf::remove)?;
+        // Those who left them are gone. One that stays costs only a needless copy.
+        let _ = std::fs::remove_dir_all(as_path(&shelf.marks()));
         let is_back = |file: &&File| file.is_old && file.at(&file.original.path).is_some();
         let back: Vec<_> = self.files.values().filter(is_back).map(|file| file.original.id).collect();
         shelf.drop_links(&back).map_err(Error::io("write in", as_path(shelf.path())))

@@ -1,6 +1,6 @@
 //! Takes a job's changes back.
 //!
-//! The records are read and the files looked at before anything is touched (`past`). Renamed files are found
+//! The records are read and the files looked at before anything is touched (`past`, `doubts`). Renamed files are found
 //! (`holding`). Then each name is made to hold what it held (`names`), and each file what it held (`contents`).
 //! Whatever is in the way is set aside (`aside`).
 //! Each step looks at what is there and uses up no record, so a roll-back that is cut short is simply made again.
@@ -9,12 +9,15 @@
 
 mod aside;
 mod contents;
+mod doubts;
 mod holding;
 mod names;
 mod past;
 mod report;
 
+pub use doubts::OnDoubt;
 pub use report::Report;
+pub(crate) use report::some_of;
 
 use crate::{Error, NEWEST, OLDEST, Undo, step};
 use std::collections::BTreeSet;
@@ -32,12 +35,12 @@ struct Rolling<'a> {
 
 impl Undo {
     /// Refuses as [`Undo::roll_back`] would, and changes nothing.
-    pub fn check(&self, cut: u64) -> Result<(), Error> {
-        self.past_at(cut).map(drop)
+    pub fn check(&self, cut: u64, on_doubt: OnDoubt) -> Result<(), Error> {
+        self.past_at(cut, on_doubt).map(drop)
     }
 
     /// `None` if nothing has been changed since.
-    fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
+    fn past_at(&self, cut: u64, on_doubt: OnDoubt) -> Result<Option<past::Past>, Error> {
         if !self.directory.try_exists().map_err(Error::io("look at", &self.directory))? {
             return Err(Error::Missing(self.directory.clone()));
         }
@@ -51,17 +54,20 @@ impl Undo {
             return Ok(None);
         }
         let past = past::Past::read(self, cut)?;
-        past.check_files().map(|()| Some(past))
+        past.check_files()?;
+        past.check_doubts(on_doubt).map(|()| Some(past))
     }
 
     /// Puts the files back to how they were at `cut`. No process of the job may be running.
     /// Afterwards no later cut can be gone back to.
-    pub fn roll_back(&self, cut: u64) -> Result<Report, Error> {
+    pub fn roll_back(&self, cut: u64, on_doubt: OnDoubt) -> Result<Report, Error> {
         let mut report = Report::default();
-        if let Some(mut past) = self.past_at(cut)? {
+        if let Some(mut past) = self.past_at(cut, on_doubt)? {
             self.set_bound(NEWEST, cut)?;
             if past.hold_moved_files()? {
                 past = past::Past::read(self, cut)?;
+                // A link may have been refused where one was expected.
+                past.check_doubts(on_doubt)?;
             }
             report = Rolling::run(self, &past)?;
             past.let_go()?;
@@ -83,7 +89,7 @@ impl Rolling<'_> {
             undo,
             past,
             aside: aside::Aside::new(&undo.job),
-            report: Report { unseen: past.unseen.clone(), ..Report::default() },
+            report: Report { doubts: past.doubts(), ..Report::default() },
             unsynced: BTreeSet::new(),
         };
         rolling.remove_later_names()?;
@@ -92,7 +98,11 @@ impl Rolling<'_> {
         rolling.restore_modes_of_directories()?;
         rolling.report.set_aside_in = rolling.aside.finish()?;
         for directory in rolling.unsynced.iter().filter(|it| it.is_dir()) {
-            crate::sync(directory).map_err(Error::io("sync", directory))?;
+            match crate::sync(directory) {
+                // One that may not be listed cannot be opened.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::sync(),
+                synced => synced.map_err(Error::io("sync", directory))?,
+            }
         }
         Ok(rolling.report)
     }

@@ -2,7 +2,7 @@
 
 use super::Rolling;
 use super::past::Name;
-use crate::record::{FileId, Names, Was};
+use crate::record::{FileId, Was};
 use crate::shelf::as_path;
 use crate::{Error, step};
 use rustix::fs::{CWD, FileType, Mode};
@@ -38,6 +38,9 @@ impl<'a> Rolling<'a> {
         let mut remade = BTreeMap::new();
         for (bytes, name) in &self.past.names {
             let path = as_path(bytes);
+            // Even if it is in place: an earlier roll-back may have put it there, and been cut short.
+            self.unsynced.extend(path.parent().map(Into::into));
+            self.unsynced.extend(name.was.is_directory().then(|| path.into()));
             let found = match fs::symlink_metadata(path) {
                 Err(error)
                     if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
@@ -52,19 +55,16 @@ impl<'a> Rolling<'a> {
                 }
                 continue;
             }
-            let Some(directory) = path.parent().filter(|it| it.is_dir()) else {
-                self.report.gone.insert(path.into());
+            if !path.parent().is_some_and(Path::is_dir) {
                 continue;
-            };
+            }
             step().map_err(Error::io("put back", path))?;
-            self.unsynced.insert(directory.into());
             if found.is_some() {
                 self.aside.take(path)?;
                 self.report.set_aside.insert(path.into());
             }
-            if matches!(name.was, Was::File(id) if !self.past.files[&id].is_kept()) {
-                self.report.gone.insert(path.into());
-            } else if name.was != Was::Nothing {
+            let is_lost = matches!(name.was, Was::File(id) if !self.past.files[&id].is_kept());
+            if name.was != Was::Nothing && !is_lost {
                 self.make(path, &name.was, &mut remade).map_err(Error::io("put back", path))?;
                 self.report.put_back.insert(path.into());
             }
@@ -102,12 +102,6 @@ impl<'a> Rolling<'a> {
                     (None, _) => {
                         self.remake(file, path)?;
                         remade.insert(*id, path);
-                        self.report.unseen.extend((file.original.names == Names::Several).then(|| {
-                            let path = path.display();
-                            format!(
-                                "the job parted {path} from its other hard links, and may have changed those"
-                            )
-                        }));
                     }
                 }
                 self.mark_as_remade(path)

@@ -9,6 +9,8 @@ use crate::{Error, Undo};
 use rustix::fs::{CWD, FileType, Statx};
 use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 
 pub struct Name {
     pub was: Was,
@@ -23,6 +25,8 @@ pub struct File {
     pub is_copied: bool,
     /// Which shelf has each block.
     pub blocks: BTreeMap<u64, usize>,
+    /// What blocks held when a link began to keep it.
+    pub digests: BTreeMap<u64, u64>,
     /// The hard links that keep it. Those of earlier cuts are among them.
     pub links: Vec<Vec<u8>>,
     /// The names that it has had, or was about to be given, besides the first.
@@ -59,6 +63,23 @@ impl File {
     /// Whether it can be given a name again.
     pub fn is_kept(&self) -> bool {
         self.is_copied || !self.links.is_empty()
+    }
+
+    /// Whether the blocks that the job has not changed are as they were when `link` was made.
+    fn is_sound_at(&self, link: &[u8]) -> std::io::Result<bool> {
+        for (&index, &digest) in self.digests.iter().filter(|(index, _)| !self.blocks.contains_key(index)) {
+            let mut bytes = vec![0; self.original.len_of_block(index)];
+            match std::fs::File::open(as_path(link))
+                .and_then(|it| it.read_exact_at(&mut bytes, index * BLOCK))
+            {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
+                read => read?,
+            }
+            if xxhash_rust::xxh3::xxh3_64(&bytes) != digest {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether the records hold all that it had from `len` on.
@@ -120,13 +141,7 @@ impl Past {
                     self.names.entry(path).or_insert(Name { was, was_vacated }).was_vacated |= was_vacated;
                 }
                 Record::File(original) => {
-                    if original.names == Names::Unknown {
-                        let path = as_path(&original.path).display();
-                        self.unseen.insert(format!(
-                            "the job changed a file that had been moved from {path} while it was open"
-                        ));
-                    }
-                    let is_old = matches!(original.names, Names::One | Names::Several)
+                    let is_old = matches!(original.names, Names::One | Names::Several(_))
                         && !self.is_in_new_directory(&original.path)
                         && self.names.get(&original.path).is_none_or(|it| it.was == Was::File(original.id));
                     let (id, blocks, links) = (original.id, BTreeMap::new(), Vec::new());
@@ -135,6 +150,7 @@ impl Past {
                         is_old,
                         is_copied: false,
                         blocks,
+                        digests: BTreeMap::new(),
                         links,
                         places: Vec::new(),
                     });
@@ -147,10 +163,23 @@ impl Past {
                     self.files.get_mut(&file).into_iter().for_each(|it| it.is_copied = true)
                 }
                 Record::Moved { file, to } => self.files.get_mut(&file).map_or((), |it| it.places.push(to)),
+                Record::Digests { file, len, blocks } => {
+                    let Some(file) = self.files.get_mut(&file) else { continue };
+                    let is_comparable = |&(index, _): &(u64, u64)| {
+                        len == file.original.len || (index + 1) * BLOCK <= len.min(file.original.len)
+                    };
+                    let blocks: Vec<_> = blocks.into_iter().filter(is_comparable).collect();
+                    file.digests.extend(blocks);
+                }
                 Record::Unseen(what) => drop(self.unseen.insert(what)),
             }
         }
         damaged.map_or(Ok(()), |key| Err(self.damage(index, key)))
+    }
+
+    /// Whether `file` has that name now, and will not be set aside with a directory.
+    pub fn stays(&self, file: &File, path: &[u8]) -> bool {
+        file.at(path).is_some() && !self.is_in_new_directory(path)
     }
 
     pub fn is_in_new_directory(&self, path: &[u8]) -> bool {
@@ -165,6 +194,7 @@ impl Past {
                 Subject::File(original.id),
                 Subject::Copied(original.id),
                 Subject::Link(original.id),
+                Subject::Digests(original.id),
             ];
             let blocks = (0..original.blocks()).map(|index| Subject::Block(original.id, index));
             whole.into_iter().chain(blocks).any(|subject| subject.key() == key)
@@ -211,6 +241,14 @@ impl Past {
                     return Err(Error::Tampered(as_path(path).into(), "replaced"));
                 }
                 _ => {}
+            }
+            if let Some(link) = file.links.first().filter(|_| file.find().is_none())
+                && !file.is_sound_at(link).map_err(Error::io("read", as_path(link)))?
+            {
+                return Err(Error::Damaged {
+                    record: as_path(link).into(),
+                    file: Some(as_path(path).into()),
+                });
             }
         }
         Ok(())

@@ -13,10 +13,8 @@ pub struct Report {
     /// These held something that was not there at the cut.
     pub set_aside: BTreeSet<PathBuf>,
     pub set_aside_in: Option<PathBuf>,
-    /// The job changed these after the cut, and something else has taken them away since.
-    pub gone: BTreeSet<PathBuf>,
-    /// What was done that cannot be taken back. Each continues "after the archive".
-    pub unseen: BTreeSet<String>,
+    /// What could not be taken back, which the user has accepted. Each continues "after the archive".
+    pub doubts: BTreeSet<String>,
 }
 
 impl Report {
@@ -24,36 +22,32 @@ impl Report {
     pub fn lines(&self) -> Vec<String> {
         let mut lines = Vec::new();
         if !self.put_back.is_empty() {
-            lines.push(format!("put back as at the archive: {}", some_of(&self.put_back)));
+            lines.push(format!("put back as at the archive: {}", some_paths(&self.put_back)));
         }
         if let Some(directory) = self.set_aside_in.as_ref().map(|it| it.display()) {
             let what = match self.set_aside.is_empty() {
                 true => "the later versions of small files".into(),
-                false => format!("what was made after the archive ({})", some_of(&self.set_aside)),
+                false => format!("what was made after the archive ({})", some_paths(&self.set_aside)),
             };
             lines.push(format!("set aside {what} in {directory}, which you may delete"));
         }
-        if !self.gone.is_empty() {
+        if !self.doubts.is_empty() {
             lines.push(format!(
-                "warning: the job changed {} after the archive, and something else has moved or deleted that \
-                 since. It has not been put back, and the job will miss it if it needs it again",
-                some_of(&self.gone)
+                "warning: after the archive {}. That has NOT been taken back. Check the files concerned",
+                some_of(&self.doubts, "; ")
             ));
         }
-        lines.extend(self.unseen.iter().map(|what| {
-            format!(
-                "warning: after the archive {what}. That has NOT been taken back, and will be done again. Check \
-                 the files concerned"
-            )
-        }));
         lines
     }
 }
 
-fn some_of(paths: &BTreeSet<PathBuf>) -> String {
+fn some_paths(paths: &BTreeSet<PathBuf>) -> String {
     let here = std::env::current_dir().unwrap_or_default();
-    let named =
-        paths.iter().take(NAMED).map(|path| path.strip_prefix(&here).unwrap_or(path).display().to_string());
-    let named = named.collect::<Vec<_>>().join(", ");
-    if paths.len() > NAMED { format!("{named} and {} more", paths.len() - NAMED) } else { named }
+    let shown = |path: &PathBuf| path.strip_prefix(&here).unwrap_or(path).display().to_string();
+    some_of(&paths.iter().map(shown).collect(), ", ")
+}
+
+pub fn some_of(all: &BTreeSet<String>, between: &str) -> String {
+    let named = all.iter().take(NAMED).map(String::as_str).collect::<Vec<_>>().join(between);
+    if all.len() > NAMED { format!("{named} and {} more", all.len() - NAMED) } else { named }
 }

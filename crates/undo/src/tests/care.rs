@@ -36,11 +36,11 @@ fn no_file_has_a_link_more_than_the_program_gave_it() {
 }
 
 #[test]
-fn a_rotated_file_that_was_moved_away_is_named() {
+fn a_rotated_file_that_was_moved_away_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Move("a", "c"), Write("a", 0, 10)]);
     fs::rename(world.path("c"), world.path("saved")).unwrap();
-    assert_eq!(world.roll_back(1).unwrap().gone, [world.path("a")].into());
+    assert_refused_unless_accepted(&mut world, "/a, which has since been moved or deleted");
     assert!(!world.path("a").exists() && world.path("saved").exists());
 }
 
@@ -87,20 +87,44 @@ fn what_is_in_the_way_is_set_aside_and_other_files_are_left_alone() {
 }
 
 #[test]
-fn output_that_was_moved_away_is_named_and_not_touched() {
+fn output_that_was_moved_away_is_refused_and_not_touched() {
     let (mut world, _) = model(false);
     world.run(&[Append("a", 10), Write("c", 0, 10)]);
     fs::rename(world.path("a"), world.path("saved")).unwrap();
     fs::remove_file(world.path("c")).unwrap();
-    assert_eq!(world.roll_back(1).unwrap().gone, [world.path("a")].into());
+    assert_refused_unless_accepted(&mut world, "/a, which has since been moved or deleted");
     assert_eq!(fs::metadata(world.path("saved")).unwrap().len(), 110);
 }
 
 fn assert_refused(world: &mut World, naming: &str) {
     let before = world.listing();
-    let error = world.roll_back(1).unwrap_err().to_string();
+    let error = world.undo().check(1, OnDoubt::Refuse).unwrap_err().to_string();
+    assert_eq!(world.roll_back(1).unwrap_err().to_string(), error);
     assert!(error.contains(naming), "{error}");
     assert_eq!(world.listing(), before);
+}
+
+fn assert_refused_unless_accepted(world: &mut World, naming: &str) {
+    assert_refused(world, naming);
+    let lines = world.undo().roll_back(1, OnDoubt::GoOn).unwrap().lines();
+    assert!(lines.last().unwrap().contains(naming), "{lines:?}");
+}
+
+#[test]
+fn a_deleted_file_whose_directory_was_taken_away_is_refused() {
+    let (mut world, _) = model(false);
+    world.run(&[Remove("d/e/a")]);
+    fs::remove_dir(world.path("d/e")).unwrap();
+    assert_refused_unless_accepted(&mut world, "/d/e/a, which has since been moved or deleted");
+}
+
+#[test]
+fn a_deleted_file_that_is_damaged_on_the_shelf_is_refused() {
+    let (mut world, _) = model(false);
+    let file = OpenOptions::new().write(true).open(world.path("b")).unwrap();
+    world.run(&[Remove("b")]);
+    file.write_all_at(b"damage", BLOCK + 7).unwrap();
+    assert_refused(&mut world, "/b cannot be put back");
 }
 
 #[test]
@@ -167,10 +191,9 @@ fn files_go_neither_forward_nor_beyond_what_is_kept() {
 }
 
 #[test]
-fn what_cannot_be_taken_back_is_said() {
+fn what_cannot_be_taken_back_is_refused() {
     let (mut world, _) = model(false);
+    world.run(&[Append("a", 10)]);
     world.keeper().before_unseen("the job ran busybox".into()).unwrap();
-    assert!(
-        world.roll_back(1).unwrap().lines()[0].contains("the job ran busybox. That has NOT been taken back")
-    );
+    assert_refused_unless_accepted(&mut world, "the job ran busybox");
 }

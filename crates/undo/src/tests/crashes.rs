@@ -51,17 +51,22 @@ fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     let mut ranks: [Option<Keeper>; 3] = Default::default();
     let has_links = events.iter().any(|event| matches!(event, Event::Change(_, HardLink(..), _)));
     let resume = |world: &mut World, (cut, listing): &(u64, Listing), crashes: &[u32]| {
+        // A file's other names cannot be found from a copy of it, or from a descriptor.
+        if let Err(Error::Doubtful(doubts)) = world.undo().check(*cut, OnDoubt::Refuse) {
+            let is_fair =
+                |it: &String| is_apart && it.contains("other hard links") || it.contains("while it was open");
+            assert!(has_links && doubts.iter().all(is_fair), "{doubts:?}");
+            let before = world.listing();
+            assert!(matches!(world.roll_back(*cut), Err(Error::Doubtful(_))));
+            assert_eq!(world.listing(), before);
+            return None;
+        }
         for &steps in crashes {
             let _ = crashing_after(Some(steps), || world.roll_back(*cut));
         }
         let report = world.roll_back(*cut).unwrap();
-        // A file's other names cannot be found from a copy of it, or from a descriptor.
-        let says = |part| report.unseen.iter().any(|what| what.contains(part));
-        if is_apart && says("other hard links") || has_links && says("while it was open") {
-            return None;
-        }
         assert_eq!(&world.listing(), listing);
-        assert!(report.gone.is_empty() && (has_links || report.unseen.is_empty()), "{report:?}");
+        assert!(report.doubts.is_empty(), "{report:?}");
         Some(())
     };
     for event in events {
@@ -110,7 +115,7 @@ proptest! {
     }
 }
 
-const ROTATION: [Change; 9] = [
+pub const ROTATION: [Change; 9] = [
     Append("a", 20),
     Write("b", BLOCK - 5, 10),
     Write("c", 0, 50),
@@ -161,6 +166,34 @@ fn ranks_may_race_for_the_same_bytes_and_names() {
         std::thread::scope(|scope| {
             for rank in 0..4 {
                 let (mut keeper, start) = (world.keeper(), &start);
+                let [a, b, c] = ["a", "b", "c"].map(|name| world.path(name));
+                let file = OpenOptions::new().write(true).open(&b).unwrap();
+                scope.spawn(move || {
+                    start.wait();
+                    keeper.before_writing(file.as_fd(), 0..10).unwrap();
+                    file.write_all_at(&[rank; 10], 0).unwrap();
+                    for (from, to) in [(&a, &c), (&b, &a), (&c, &b)] {
+                        keeper.before_moving(at(from), at(to)).unwrap();
+                        let _ = fs::rename(from, to);
+                    }
+                    keeper.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
+                    file.set_len(rank.into()).unwrap();
+                });
+            }
+        });
+        world.roll_back(1).unwrap();
+        assert_eq!(world.listing(), listing);
+    }
+}
+
+#[test]
+fn ranks_may_race_to_take_and_to_delete_a_file() {
+    for _ in 0..20 {
+        let (mut world, listing) = model(false);
+        let start = std::sync::Barrier::new(4);
+        std::thread::scope(|scope| {
+            for rank in 0..4 {
+                let (mut keeper, start) = (world.keeper(), &start);
                 let [a, b, own] = ["a", "b", &format!("own{rank}")].map(|name| world.path(name));
                 let file = OpenOptions::new().write(true).open(&b).unwrap();
                 scope.spawn(move || {
@@ -176,6 +209,50 @@ fn ranks_may_race_for_the_same_bytes_and_names() {
                 });
             }
         });
+        world.roll_back(1).unwrap();
+        assert_eq!(world.listing(), listing);
+    }
+}
+
+/// Threads seldom meet in the instant that matters. Here ranks look, and make their calls, in any order.
+#[derive(Clone, Debug)]
+enum Call {
+    Move(Name, Name),
+    Remove(Name),
+    Rewrite(Name),
+}
+
+fn call() -> impl Strategy<Value = Call> {
+    let name = || select(&["a", "c", "d/a", "d/e/a"][..]);
+    prop_oneof![
+        4 => (name(), name()).prop_map(|(from, to)| Call::Move(from, to)),
+        1 => name().prop_map(Call::Remove),
+        1 => name().prop_map(Call::Rewrite),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn others_may_act_between_any_look_and_its_call(turns in prop::collection::vec((0..3usize, call()), 0..24)) {
+        let (mut world, listing) = model(false);
+        let mut ranks = [(); 3].map(|()| (world.keeper(), None));
+        for (rank, next) in turns {
+            let (keeper, pending) = &mut ranks[rank];
+            let path = |name| world.path(name);
+            match pending.take() {
+                Some(Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
+                Some(Call::Remove(name)) => drop(fs::remove_file(path(name))),
+                Some(Call::Rewrite(name)) => fs::write(path(name), world.bytes(200)).unwrap(),
+                None => match *pending.insert(next) {
+                    Call::Move(from, to) => keeper.before_moving(at(&path(from)), at(&path(to))),
+                    Call::Remove(name) => keeper.before_removing(at(&path(name))),
+                    Call::Rewrite(name) => keeper
+                        .before_creating(at(&path(name)))
+                        .and_then(|()| keeper.before_writing_at(at(&path(name)), 0..u64::MAX)),
+                }
+                .unwrap(),
+            }
+        }
         world.roll_back(1).unwrap();
         assert_eq!(world.listing(), listing);
     }

@@ -2,10 +2,11 @@
 
 mod care;
 mod crashes;
+pub mod power;
 
 use crate::record::BLOCK;
 use crate::shelf::as_path;
-use crate::{At, Error, Keeper, Report, Undo};
+use crate::{At, Error, Keeper, OnDoubt, Report, Undo};
 use rustix::fs::CWD;
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -110,7 +111,7 @@ impl World {
 
     fn roll_back(&mut self, cut: u64) -> std::result::Result<Report, Error> {
         (self.cut, self.held) = (cut, None);
-        self.undo().roll_back(cut)
+        self.undo().roll_back(cut, OnDoubt::Refuse)
     }
 
     fn bytes(&self, len: usize) -> Vec<u8> {

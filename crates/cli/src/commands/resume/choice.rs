@@ -4,7 +4,7 @@ use crate::launch::installation::Installation;
 use crate::words::way_on::when;
 use crate::words::{Result, refusal, say};
 use regrow_job::{Archive, Index, Ingredients, JobDir, Label};
-use regrow_undo::Undo;
+use regrow_undo::{OnDoubt, Undo};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::thread;
@@ -73,6 +73,12 @@ fn examine(archive: &Archive) -> io::Result<(Index, Vec<Label>)> {
 }
 
 impl Choice {
+    pub fn check_files(&self, job: &JobDir, on_doubt: OnDoubt) -> Result<()> {
+        Undo::in_job(job.path())
+            .check(self.archive.name.number, on_doubt)
+            .map_err(|cause| refusal!("{cause}"))
+    }
+
     /// A restore would find these out too, but only on the machines, and after the files had been put back.
     ///
     /// This computer's CPU and system libraries count only if ranks `may_run_here`.
@@ -92,7 +98,6 @@ impl Choice {
                 path.display()
             ));
         }
-        Undo::in_job(job.path()).check(self.archive.name.number).map_err(|cause| refusal!("{cause}"))?;
         if may_run_here && ingredients.cpu != regrow_snapshot::platform() {
             return Err(refusal!(
                 "this computer's CPU has other features than those that the job ran on, so it would compute other bits. Nothing was changed. Resume on machines of the same kind."

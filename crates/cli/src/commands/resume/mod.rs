@@ -19,7 +19,7 @@ use choice::Choice;
 use regrow_control::{Founder, JobState, Past};
 use regrow_job::{Description, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
-use regrow_undo::Undo;
+use regrow_undo::{OnDoubt, Undo};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::Path;
@@ -37,8 +37,9 @@ const PORTS_FREED_WITHIN: Duration = Duration::from_secs(60);
 struct Nothing(i32, String);
 
 pub fn resume(options: &ResumeOptions) -> Result<i32> {
+    let on_doubt = if options.accept_wrong_files { OnDoubt::GoOn } else { OnDoubt::Refuse };
     if options.check {
-        return check(&options.job);
+        return check(&options.job, on_doubt);
     }
     let path = options.job.display();
     let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
@@ -54,6 +55,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         &last,
         description.hosts.iter().any(|host| address::is_local(host.address.ip())),
     )?;
+    choice.check_files(&last, on_doubt)?;
     if !options.no_start {
         await_ports(&description, last.description())?;
     }
@@ -63,7 +65,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     if survey.view.state != JobState::Stopped {
         thread::sleep(LEASE * 5 / 4);
     }
-    roll_back(&job, &choice)?;
+    roll_back(&job, &choice, on_doubt)?;
     clear_up(&last, &job);
     say(format_args!("going on from the archive of {}", when(&choice.index.archived)));
     if options.no_start {
@@ -74,7 +76,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     launch(&job, &options.on, options.tag_output, Manner::Regrow, &Signals::catch()?)
 }
 
-fn check(path: &Path) -> Result<i32> {
+fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     let job = match JobDir::open(path) {
         Err(regrow_job::Error::NotAJob(path)) => {
             say(format_args!("there is no job in {} yet, so there is nothing to resume", path.display()));
@@ -85,6 +87,7 @@ fn check(path: &Path) -> Result<i32> {
     match judge(&job, &Survey::take(&job)?)? {
         Ok(choice) => {
             choice.check_ingredients(&job, false)?;
+            choice.check_files(&job, on_doubt)?;
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)
         }
@@ -177,9 +180,9 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     Ok(draft.begin(Description { resumed: Some(Resumed { archives, past, printed }), ..description })?)
 }
 
-fn roll_back(job: &JobDir, choice: &Choice) -> Result<()> {
+fn roll_back(job: &JobDir, choice: &Choice, on_doubt: OnDoubt) -> Result<()> {
     let report = Undo::in_job(job.path())
-        .roll_back(choice.archive.name.number)
+        .roll_back(choice.archive.name.number, on_doubt)
         .map_err(|cause| refusal!("{cause}"))?;
     report.lines().iter().for_each(say);
     Ok(())
