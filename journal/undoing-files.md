@@ -50,7 +50,7 @@ and may lose entries, which only weakens the check.
 
 - **A hard link can be seen.** At first a renamed file was kept by a link, like a deleted one (0ecbc46). The first end-to-end test ended with
   `gzip: packed has 1 other link -- file ignored`. A rename now records where the file went (7eea2d2), which also spares a copy across file systems.
-  The price: if one rank renames a file to a name in the instant in which another replaces that name, the file is lost, with a warning.
+  The price: if one rank renames a file to a name in the instant in which another replaces that name, the file was lost. See below.
 - **Reading the old bytes would drop the program's locks,** since its descriptor may be write-only and closing another releases them. They
   are read by a short-lived process that shares the rank's memory.
 - **Random histories found two faults that the examples had missed,** one of them only after 7,383 cases. A file with two names that came back as a copy left its
@@ -58,14 +58,37 @@ and may lose entries, which only weakens the check.
 - **A computer that is started again has a new boot id,** so a job on one workstation would have taken its own disk for a lost machine's (`files/resuming.rs`).
 - **A killed daemon can keep its port for a while.** At a load average of 140, a resume straight after a power cut found one in use, and refused. It now waits.
 
-The tests end a process between any two steps. They do not drop unsynced writes, so the order of the syncs is reasoned, and not tested.
+## What a review changed
+
+**A warning is no use to a batch script.** `resume` used to warn and go on when it knew that a file was not put back, and the job could end with
+code 0 and a wrong file. Now all such doubts are found before anything is touched, and it refuses. That includes own disks: a rank halts for a file on
+*another* machine's disk, but a requeued job often gets the same machines, and would append twice.
+
+**Racing renames.** The test that raced them had been changed so that it passed. It is back, with one that tries any order of looks and calls.
+
+| Option | Why not |
+|---|---|
+| Link every renamed file | `gzip` sees it |
+| Link it until the rename is done | a crash leaves the link, and a child has no hook after its call |
+| Copy every renamed file | moving a directory of output would copy all of it |
+| **Mark each name before looking, and copy a file only if it goes to a name that two processes have marked** | chosen |
+
+The others were reasoned, and not built. Marks cannot tell a race from taking turns, so `mv log.1 log.2; mv log log.1` in a shell copies `log`, once for each archive.
+
+**Syncs.** `tests/power.rs` models each directory as it was at its last sync, and loses the records that came later. It does not model a file's bytes.
+Reading found two faults. A roll-back that followed an interrupted one did not sync what the first had put back, and then let go of the links. And a file that one rank wrote
+on a workstation's disk, and another renamed, was not synced for the archive.
+
+**A kept file had no checksum,** so damage to it went unnoticed. Reading all of a large one would make deleting it slow, so up to 64 blocks are digested.
+
+**NFS** clients remember what a name was, or that it was absent. The keeper now asks the server about the directory before it looks at a name. That is reasoned: no NFS was tried.
 
 ## Costs
 
     mpicc -O2 bench/undo.c -o undo    # its first lines say how to run it
 
 Microseconds, the range of three alternating runs. A shared 32-core computer at a load average of 40 to 65, with the files and the job directory on one ext4 disk.
-No network file system has been measured.
+No network file system has been measured. The figures are from before marks and checksums, which add to deleting and renaming.
 
 | | No archive | After one |
 |---|---|---|

@@ -59,7 +59,8 @@ pub struct Outside {
     keeper: Option<regrow_undo::Keeper>,
     /// The files that the rank writes in place of `tee`.
     logs: Vec<RawFd>,
-    /// Whether a child or a script may have written files. No capture syncs those on the machine's own disk.
+    /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on
+    /// the machine's own disk.
     pub has_had_helpers: bool,
     /// What the user has been told already.
     warned: Vec<&'static str>,

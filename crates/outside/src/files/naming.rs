@@ -116,7 +116,7 @@ impl Session<'_> {
             places.map(|place| session.outside.files.table.look_up(call, place))
         });
         self.note_changed(&from.path);
-        self.note_changed(&to.path);
+        self.note_renamed(&to.path);
         let replaced = self.keep_if_open(to.inode.filter(|_| from.inode != to.inode));
         let result = self.make_once(call, asked, Names { removed: Some(&from), made: Some(&to) }, in_doubt);
         if result != 0 {

@@ -59,6 +59,14 @@ impl Session<'_> {
         self.put_off(parent(path).to_vec());
     }
 
+    /// Another rank may have written what now has this name, and would sync it under its old one.
+    pub(super) fn note_renamed(&mut self, path: &[u8]) {
+        self.note_changed(path);
+        if !self.outside.files.own_disk.spans_hosts {
+            self.put_off(path.to_vec());
+        }
+    }
+
     fn put_off(&mut self, path: Vec<u8>) {
         if self.outside.files.put_off.0.len() >= MOST_PUT_OFF {
             self.sync_for_checkpoint();
@@ -78,9 +86,10 @@ impl Session<'_> {
             self.sync_now(fd);
         }
         for path in paths {
-            // Another rank may have removed it by now.
-            if let Ok(file) = rustix::fs::open(&path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
-                self.check_synced(rustix::fs::fsync(file), &path);
+            match rustix::fs::open(&path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
+                Ok(file) => self.check_synced(rustix::fs::fsync(file), &path),
+                // Another rank may have renamed it. Then only a sync of the whole disk finds it for an archive.
+                Err(_) => self.outside.has_had_helpers = true,
             }
         }
     }

@@ -69,7 +69,12 @@ fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()>
         |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
     let path = at(place.directory, place.argument);
     if let Some(flags) = flags_of(call, place) {
-        if flags & O_CREAT != 0 && !is_device(path.1) {
+        // These are the flags and the mode of `mkstemp`, and of Python's `tempfile`.
+        let is_temporary = flags & (O_ACCMODE | O_CREAT | O_EXCL) == O_RDWR | O_CREAT | O_EXCL
+            && call.args[place.argument + 2] as mode_t == 0o600;
+        if is_temporary {
+            keeper.before_creating_temporary(path)?;
+        } else if flags & O_CREAT != 0 && !is_device(path.1) {
             keeper.before_creating(path)?;
         }
         return if flags & O_TRUNC != 0 { keeper.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };

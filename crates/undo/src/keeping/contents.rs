@@ -113,7 +113,8 @@ impl Keeper {
     /// Says which file it is, if it was there at the cut.
     pub(super) fn keep_range(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<Option<FileId>> {
         let status = glance(At(file, b""))?;
-        let Some(volume) = self.volume(&status, || path_of(file))? else { return Ok(None) };
+        let volume = self.volume(&status, || path_of(file))?;
+        let Some(volume) = self.admit(volume, || path_of(file))? else { return Ok(None) };
         let id = volume.identify(&status);
         if !self.files.contains_key(&id) {
             let original = self.find_original(file, volume, id)?;

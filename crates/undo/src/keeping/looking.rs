@@ -89,18 +89,27 @@ pub fn is_on_own_disk(file: BorrowedFd) -> bool {
     fs::fstatfs(file).is_ok_and(|system| own.contains(&system.f_type))
 }
 
+/// Whether a roll-back could get at a file system.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Within,
+    /// It is one machine's own, in a job of several.
+    Beyond,
+    /// It is the kernel's, and holds no files.
+    Needless,
+}
+
 /// A file system.
 #[derive(Clone, Copy)]
 pub struct Volume {
     id: u64,
-    /// Whether a roll-back could get at it.
-    is_reachable: bool,
+    pub reach: Reach,
     /// An overlay gives a file a new one when it is first written.
     pub keeps_births: bool,
 }
 
 impl Keeper {
-    /// The file system of what `status` describes, which is or was at `path`. `None` if changes there are not kept.
+    /// The file system of what `status` describes, which is or was at `path`. `None` for a file in memory.
     pub(super) fn volume(
         &mut self,
         status: &Statx,
@@ -108,7 +117,7 @@ impl Keeper {
     ) -> Result<Option<Volume>> {
         let device = device_of(status);
         if let Some(&volume) = self.volumes.get(&device) {
-            return Ok(volume.is_reachable.then_some(volume));
+            return Ok(Some(volume));
         }
         let is_on_device = |path: &[u8]| glance(At(CWD, path)).is_ok_and(|it| device_of(&it) == device);
         let path = path();
@@ -121,19 +130,19 @@ impl Keeper {
         let kind = fs::fstatfs(&opened)?.f_type;
         let is_with_job = is_on_device(&self.directory);
         let is_elsewhere = self.spans_hosts && !is_with_job && is_on_own_disk(opened.as_fd());
-        if is_elsewhere {
-            let top = String::from_utf8_lossy(top);
-            self.note_unseen(format!("the job changed files on a machine's own disk, mounted at {top}"))?;
-        }
         let is_kernel =
             [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC].contains(&kind);
         let volume = Volume {
             id: if is_with_job { 0 } else { xxhash_rust::xxh3::xxh3_64(top) },
-            is_reachable: !is_elsewhere && !is_kernel,
+            reach: match (is_elsewhere, is_kernel) {
+                (true, _) => Reach::Beyond,
+                (_, true) => Reach::Needless,
+                _ => Reach::Within,
+            },
             keeps_births: kind != libc::OVERLAYFS_SUPER_MAGIC,
         };
         self.volumes.insert(device, volume);
-        Ok(volume.is_reachable.then_some(volume))
+        Ok(Some(volume))
     }
 }
 

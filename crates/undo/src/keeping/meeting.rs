@@ -12,7 +12,7 @@
 //! Marks are symbolic links, which are made whole in one step. They matter only to the living, and are never synced.
 
 use super::Keeper;
-use super::looking::{At, examine, glance, parent};
+use super::looking::{At, Reach, examine, glance, parent};
 use super::names::look;
 use crate::record::{Key, Names, Subject};
 use rustix::fs::{self, CWD, FileType};
@@ -24,10 +24,7 @@ impl Keeper {
     pub(super) fn meet_at(&mut self, path: &[u8]) -> Result<()> {
         // A forked child has its parent's keeper, and threads may share one.
         let (key, thread) = (Subject::Name(path).key(), rustix::thread::gettid().as_raw_pid());
-        let Ok(directory) = glance(At(CWD, parent(path))) else { return Ok(()) };
-        if self.marked.contains(&(key, thread))
-            || self.volume(&directory, || parent(path).to_vec())?.is_none()
-        {
+        if self.marked.contains(&(key, thread)) || self.reach_of(path)? != Reach::Within {
             return Ok(());
         }
         self.marked.insert((key, thread));

@@ -10,6 +10,7 @@ mod contents;
 mod looking;
 mod meeting;
 mod names;
+mod own_disk;
 
 pub use looking::{At, is_on_own_disk};
 pub(crate) use looking::{birth_of, examine};
@@ -42,6 +43,9 @@ pub struct Keeper {
     marked: BTreeSet<(Key, i32)>,
     /// Tells its marks from those of others. Zero until it is needed.
     identity: Key,
+    /// The temporary files that it has made on this machine's own disk.
+    temporary: BTreeSet<Vec<u8>>,
+    has_noted_own_disk: bool,
 }
 
 impl Keeper {
@@ -61,6 +65,8 @@ impl Keeper {
             present: BTreeSet::new(),
             marked: BTreeSet::new(),
             identity: 0,
+            temporary: BTreeSet::new(),
+            has_noted_own_disk: false,
         }
     }
 
@@ -81,6 +87,9 @@ impl Keeper {
     fn durably(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
         if self.names.len() + self.files.len() + self.present.len() + self.marked.len() > MOST_REMEMBERED {
             (self.names, self.files, self.present, self.marked) = Default::default();
+        }
+        if self.temporary.len() > MOST_REMEMBERED {
+            self.temporary.retain(|path| examine(At(rustix::fs::CWD, path)).is_ok());
         }
         if !self.has_created_shelf {
             self.shelf.create()?;

@@ -4,7 +4,7 @@
 //! found by its path alone, with no history of renames to put in order.
 
 use super::Keeper;
-use super::looking::{At, examine, glance, kind_of, parent};
+use super::looking::{At, Reach, examine, glance, kind_of, parent};
 use crate::record::{Record, Subject, Was, ancestors};
 use crate::shelf::list;
 use rustix::fs::{self, Access, CWD, FileType, Mode, OFlags, Statx};
@@ -69,7 +69,7 @@ impl Keeper {
 
     /// There is nothing to move there, unless another process supplies it at the last moment.
     fn keep_in_case(&mut self, to: &[u8]) -> Result<()> {
-        if !may_change(to) {
+        if !may_change(to) || self.reach_of(to)? != Reach::Within {
             return Ok(());
         }
         if let Ok((FileType::RegularFile, _, file)) = look(to) {
@@ -134,7 +134,8 @@ impl Keeper {
         let directory = ancestors(path).filter_map(|it| Some((glance(At(CWD, it)).ok()?, it))).last();
         let (status, directory) =
             directory.map_or_else(|| glance(At(CWD, parent(path))).map(|it| (it, path)), Ok)?;
-        if self.volume(&status, || directory.to_vec())?.is_none() {
+        let volume = self.volume(&status, || directory.to_vec())?;
+        if self.admit(volume, || path.to_vec())?.is_none() {
             return Ok(());
         }
         let Some(was) = self.look_and_keep(path)? else { return Ok(()) };
@@ -158,7 +159,8 @@ impl Keeper {
                 self.keep_range(file.as_fd(), 0..0)?;
                 // The name's record makes no sense without the file's.
                 self.sync()?;
-                self.volume(&status, || path.to_vec())?.map(|volume| Was::File(volume.identify(&status)))
+                let volume = self.volume(&status, || path.to_vec())?;
+                self.admit(volume, || path.to_vec())?.map(|volume| Was::File(volume.identify(&status)))
             }
             FileType::Directory => Some(Was::Directory { mode: mode & 0o7777 }),
             FileType::Symlink => {

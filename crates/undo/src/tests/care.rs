@@ -111,6 +111,24 @@ fn assert_refused_unless_accepted(world: &mut World, naming: &str) {
 }
 
 #[test]
+fn a_change_on_a_machines_own_disk_is_refused_unless_the_file_is_temporary() {
+    let (mut world, _) = model(true);
+    let files = File::open(world.files.path()).unwrap();
+    let is_apart = files.metadata().unwrap().dev() != fs::metadata(world.job.path()).unwrap().dev();
+    if !is_apart || !crate::is_on_own_disk(files.as_fd()) {
+        return eprintln!("skipped: this computer has no second file system of its own");
+    }
+    let mut keeper = Keeper::new(world.undo().directory().as_os_str().as_bytes(), 1, true);
+    keeper.before_creating_temporary(at(&world.path("c"))).unwrap();
+    for change in [Write("c", 0, 10), Resize("c", 5), UseAsScratch("c"), Remove("absent")] {
+        world.make(&mut keeper, &change).unwrap();
+    }
+    world.roll_back(1).unwrap();
+    world.make(&mut keeper, &Append("a", 10)).unwrap();
+    assert_refused_unless_accepted(&mut world, "/a on a machine's own disk");
+}
+
+#[test]
 fn a_deleted_file_whose_directory_was_taken_away_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Remove("d/e/a")]);
