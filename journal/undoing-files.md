@@ -79,6 +79,8 @@ The others were reasoned, and not built. Marks cannot tell a race from taking tu
 Reading found two faults. A roll-back that followed an interrupted one did not sync what the first had put back, and then let go of the links. And a file that one rank wrote
 on a workstation's disk, and another renamed, was not synced for the archive.
 
+**Random histories found a third fault:** after `mv d e; ln -s e d` the files of `d` seemed to be in place, through the link, and were set aside with `e` without a word.
+
 **A kept file had no checksum,** so damage to it went unnoticed. Reading all of a large one would make deleting it slow, so up to 64 blocks are digested.
 
 **NFS** clients remember what a name was, or that it was absent. The keeper now asks the server about the directory before it looks at a name. That is reasoned: no NFS was tried.

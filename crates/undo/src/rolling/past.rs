@@ -177,9 +177,10 @@ impl Past {
         damaged.map_or(Ok(()), |key| Err(self.damage(index, key)))
     }
 
-    /// Whether `file` has that name now, and will not be set aside with a directory.
+    /// Whether `file` has that name now, and will not lose it when a directory, or a link in the place of one, is set aside.
     pub fn stays(&self, file: &File, path: &[u8]) -> bool {
-        file.at(path).is_some() && !self.is_in_new_directory(path)
+        let is_replaced = |above: &[u8]| self.names.contains_key(above) && as_path(above).is_symlink();
+        file.at(path).is_some() && !self.is_in_new_directory(path) && !ancestors(path).any(is_replaced)
     }
 
     pub fn is_in_new_directory(&self, path: &[u8]) -> bool {

@@ -36,6 +36,14 @@ fn no_file_has_a_link_more_than_the_program_gave_it() {
 }
 
 #[test]
+fn a_directory_comes_back_whole_though_a_link_to_it_has_taken_its_place() {
+    let (mut world, listing) = model(false);
+    world.run(&[Move("d", "e"), SoftLink("e", "d")]);
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), listing);
+}
+
+#[test]
 fn a_rotated_file_that_was_moved_away_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Move("a", "c"), Write("a", 0, 10)]);
