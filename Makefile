@@ -2,6 +2,8 @@
 # make install PREFIX=DIR   the same layout in DIR
 # make demo                 run the coastal model, kill a machine, and check the answer
 # make test                 formatting, lints and every test
+# make dependencies         check the crates' licences, sources and duplicates, with cargo-deny
+# make advisories           check them against RustSec's database, which is fetched from GitHub
 
 BUILD ?= build
 PREFIX ?= /usr/local
@@ -11,7 +13,7 @@ export CARGO CARGO_TARGET_DIR
 
 RELEASE := $(CARGO_TARGET_DIR)/release
 
-.PHONY: all release install packages demo test clean
+.PHONY: all release install packages demo test dependencies advisories cargo-deny clean
 .NOTPARALLEL:
 
 all: release
@@ -33,6 +35,15 @@ demo:
 
 test: packages all
 	@scripts/test "$(BUILD)"
+
+dependencies: cargo-deny
+	$(CARGO) deny check bans licenses sources
+
+advisories: cargo-deny
+	$(CARGO) deny check advisories
+
+cargo-deny:
+	@$(CARGO) deny --version >/dev/null 2>&1 || $(CARGO) install --locked cargo-deny
 
 clean:
 	$(CARGO) clean

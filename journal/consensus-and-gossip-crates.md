@@ -13,7 +13,7 @@ clock, socket, thread or randomness of their own. It must also replace voters 84
 | Gossip | `foca` 2 | built, source read, run under the seeded tests | **chosen**: no I/O, and it takes its generator as an argument. MPL-2.0 |
 
 `raft` was last released in 2023 and pulls in `protobuf` 2; an earlier survey found two advisories against
-them. It decodes only messages that carry the job's key, and only `consensus.rs` knows of it.
+them. It decodes only messages that carry the job's key, and only `consensus.rs` knows of it. See [dependencies](dependencies.md).
 
 ## What it took to use them
 

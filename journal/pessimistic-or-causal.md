@@ -11,7 +11,7 @@ a survivor is an orphan, and has to roll back. The families differ in where a re
 |---|---|---|---|
 | Pessimistic | saved first | a round trip before a send that follows a receive | MPICH-V2 waited for a remote logger on every receipt (abstract) |
 | Causal | carried on the messages that depend on it | bytes, bookkeeping, and a recovery that gathers from many | Bouteiller and others, 2005: it still needs a logger to keep piggybacks small (abstract) |
-| Optimistic | saved in the background | survivors may roll back | ruled out by the brief |
+| Optimistic | saved in the background | survivors may roll back | ruled out: survivors must never roll back |
 
 ## Why not causal
 

@@ -34,3 +34,10 @@ fn every_decoder_survives_garbage() {
         assert!(outcome.is_ok(), "{}: {outcome:?}", target.name);
     }
 }
+
+/// RUSTSEC-2024-0437: some versions of `protobuf` recurse for each unknown group that opens inside another.
+#[test]
+fn groups_nested_a_million_deep_do_not_overflow_the_stack() {
+    const OPEN_GROUP_OF_FIELD_100: [u8; 2] = [0xa3, 0x06];
+    regrow_control::fuzz::raft(&OPEN_GROUP_OF_FIELD_100.repeat(1_000_000));
+}

@@ -1,0 +1,74 @@
+//! The repository's documents hang together.
+
+use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+use regrow_tests::repository;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Without hidden directories, and those that a build makes.
+fn documents(directory: &Path) -> Vec<PathBuf> {
+    let is_made = |path: &Path| path.join("CACHEDIR.TAG").exists() || path.join("bin/regrow").exists();
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let (path, is_hidden) = (entry.path(), entry.file_name().as_encoded_bytes().starts_with(b"."));
+        if entry.file_type().unwrap().is_dir() && !is_hidden && !is_made(&path) {
+            found.extend(documents(&path));
+        } else if path.extension().is_some_and(|extension| extension == "md") {
+            found.push(path);
+        }
+    }
+    found
+}
+
+fn links(document: &Path) -> Vec<String> {
+    let text = fs::read_to_string(document).unwrap();
+    let links = Parser::new_ext(&text, Options::ENABLE_TABLES).filter_map(|event| match event {
+        Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) => Some(dest_url.to_string()),
+        _ => None,
+    });
+    links.filter(|link| !link.contains("://")).collect()
+}
+
+/// Of its headings, as GitHub makes them.
+fn anchors(document: &Path) -> Vec<String> {
+    let (mut anchors, mut heading) = (Vec::new(), None);
+    for event in Parser::new(&fs::read_to_string(document).unwrap()) {
+        match (event, &mut heading) {
+            (Event::Start(Tag::Heading { .. }), _) => heading = Some(String::new()),
+            (Event::Text(text) | Event::Code(text), Some(heading)) => {
+                let text = text.to_lowercase().replace(' ', "-");
+                heading.extend(text.chars().filter(|&it| it.is_alphanumeric() || "-_".contains(it)));
+            }
+            (Event::End(TagEnd::Heading(_)), _) => anchors.extend(heading.take()),
+            _ => {}
+        }
+    }
+    anchors
+}
+
+fn leads_somewhere(document: &Path, link: &str) -> bool {
+    let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+    let target = if file.is_empty() { document.into() } else { document.with_file_name(file) };
+    target.exists() && (anchor.is_empty() || anchors(&target).iter().any(|it| it == anchor))
+}
+
+#[test]
+fn every_relative_link_leads_somewhere() {
+    let mut broken = Vec::new();
+    // A template's links are checked in what is generated from it.
+    for document in documents(repository()).iter().filter(|it| !it.parent().unwrap().ends_with("templates")) {
+        let links = links(document).into_iter().filter(|link| !leads_somewhere(document, link));
+        broken.extend(links.map(|link| format!("{}: {link}", document.display())));
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_journal_lists_each_entry_once() {
+    let index = repository().join("journal/README.md");
+    let listed = links(&index);
+    for entry in documents(index.parent().unwrap()).iter().filter(|&entry| *entry != index) {
+        let lines = listed.iter().filter(|link| index.with_file_name(link) == *entry).count();
+        assert_eq!(lines, 1, "the lines for {} in journal/README.md", entry.display());
+    }
+}
