@@ -10,6 +10,7 @@
 //! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | watchdog | ends the daemon if the courier is stuck |
+#![deny(unsafe_code)]
 
 mod archivist;
 mod checkpoint;
@@ -21,6 +22,7 @@ mod courier;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod gauges;
+#[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
 mod life;
 mod links;
@@ -29,14 +31,18 @@ mod loopback;
 mod member;
 mod metrics;
 mod platform;
+#[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
+#[expect(unsafe_code, reason = "sets a kernel timer")]
 mod rehearsal;
+#[expect(unsafe_code, reason = "forks, and takes inherited descriptors")]
 mod script;
 mod site;
 mod start;
 mod tenant;
 mod time_to_saved;
 mod warming;
+#[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 
 pub use life::run;

@@ -2,21 +2,28 @@
 //!
 //! Each word has one writer, apart from the two flags that say who is asleep. The daemon treats
 //! what it reads as untrusted: a program with a wild pointer may crash itself, but not its machine.
+#![deny(unsafe_code)]
 
 mod bell;
+#[expect(unsafe_code, reason = "borrows an inherited descriptor")]
 mod board;
+#[expect(unsafe_code, reason = "reads shared memory")]
 mod daemon_end;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 #[cfg(all(test, loom))]
 mod interleavings;
+#[expect(unsafe_code, reason = "maps shared memory")]
 mod layout;
+#[expect(unsafe_code, reason = "writes shared memory")]
 mod rank_end;
 mod record;
+#[expect(unsafe_code, reason = "lives in shared memory")]
 mod ring;
 mod runs;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
+#[allow(unsafe_code, reason = "borrows the descriptor of the bell")]
 mod sync;
 
 pub use board::{Board, Turn};

@@ -2,17 +2,21 @@
 //!
 //! A checkpoint is an opaque blob here. All work happens on the vault's own threads, and its outcome
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
+#![deny(unsafe_code)]
 
 mod blanks;
 mod block;
 mod calls;
+#[expect(unsafe_code, reason = "sets the scheduling policy")]
 mod courtesy;
 mod crew;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+#[expect(unsafe_code, reason = "maps files")]
 mod huge;
 mod loan;
 mod message;
+#[expect(unsafe_code, reason = "calls sync_file_range")]
 mod pen;
 mod room;
 mod scratch;

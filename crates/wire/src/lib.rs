@@ -3,6 +3,7 @@
 //! A [`Listener`] and [`dial`] make a [`Connection`] once both ends have proved that they hold the
 //! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`]. Gossip goes through
 //! [`seal`] and [`open`]. What this does and does not stop is in `docs/security.md`.
+#![deny(unsafe_code)]
 
 mod bare;
 mod connection;
@@ -16,7 +17,9 @@ pub mod fuzz;
 mod handshake;
 mod listener;
 mod mesh;
+#[expect(unsafe_code, reason = "asks the kernel for TCP_INFO")]
 mod route;
+#[expect(unsafe_code, reason = "sets options that rustix lacks")]
 mod socket;
 
 pub use bare::Bare;

@@ -10,7 +10,6 @@ use crate::{Command, Silence, electing, pace};
 use rand::seq::IndexedRandom;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{MachineId, Time};
-use std::collections::HashSet;
 use std::time::Duration;
 
 /// Every machine pays for each decision, so a large job makes fewer and larger ones.
@@ -230,8 +229,11 @@ impl Control {
             commands.extend(self.ledger().next_link_review().map(Command::ReviewLinks));
         }
         if self.now >= self.agenda.next_batch {
-            // The set is only asked what it contains, so its random order never shows.
-            let mut seen = HashSet::new();
+            #[expect(
+                clippy::disallowed_types,
+                reason = "it is only asked what it contains, so its order never shows"
+            )]
+            let mut seen = std::collections::HashSet::new();
             commands.extend(self.agenda.queue.iter().filter(|&command| seen.insert(command)).cloned());
             self.agenda.queue.clear();
         }

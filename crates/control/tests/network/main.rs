@@ -1,6 +1,12 @@
 //! The whole control plane, on a seeded network. All times are simulated.
 //!
 //! `SEEDS=1000` runs more of them, and `SEED=7` runs one.
+#![allow(
+    clippy::disallowed_macros,
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "this is a driver: it reads its settings, and times and prints what it sees"
+)]
 
 mod busy;
 mod cluster;

@@ -331,6 +331,7 @@ fn a_joiner_improves_short_sets_and_sets_poor_in_racks() {
 
 /// Also prints the figures in `journal/replica-sets.md`.
 #[test]
+#[expect(clippy::disallowed_macros, reason = "the journal quotes these figures")]
 fn load_stays_even_and_sets_few_through_many_losses() {
     let mut job = Job::in_racks(3, &[32; 16]);
     assert!(job.loads().values().all(|&load| load == 5));
