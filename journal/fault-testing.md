@@ -106,7 +106,7 @@ The whole audit then held on cecf6f7.
 | the same | `sysinfo` was not recorded, so printing the free memory halted a replay | It is recorded |
 
 A replayed hello from a daemon that the roster has forgotten does not oust its successor, because joins are ordered by the
-daemon's start. `crates/control/tests/rules.rs` holds that.
+daemon's start. `crates/control/tests/rules` holds that.
 
 ## False alarms, and checks that were replaced
 

@@ -67,7 +67,7 @@ Its first two faults fell before the first step, so their times mean nothing. Th
 
 It showed a real fault. Two machines fell silent every ten seconds and came straight back, and were given ranks again while thirty sound
 spares stood idle. Now a machine that has returned is the last spare to be used. The clean run does not test that, since it had no such
-machines; a story in `crates/control/tests/rules.rs` does.
+machines; a story in `crates/control/tests/rules` does.
 
 The cluster was then to grow to 1,000 while the last trials ran. That did not finish within half an hour, and the cluster was closed with
 their records still on it. An attempt to copy those had just failed, and we had not looked. Copy the printed report after each trial.

@@ -54,7 +54,7 @@ small stand-ins, written to the same contracts.
 
 ## Bugs that it found
 
-The first six have a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/rules.rs`, except the fifth, which
+The first six have a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/rules`, except the fifth, which
 `--real-control --marathon` looks for.
 
 1. **Replay did not end at a repeated miss.** The rank and its daemon may both record one missed poll. The second receipt stayed at

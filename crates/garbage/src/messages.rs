@@ -18,7 +18,7 @@ pub fn datagram(bytes: &[u8]) {
         let credentials = Credentials::fresh(Key::generate(), encrypt);
         assert_eq!(regrow_wire::open(&credentials, bytes), None);
         assert_eq!(
-            regrow_wire::open(&credentials, &regrow_wire::seal(&credentials, bytes)).as_deref(),
+            regrow_wire::open(&credentials, &regrow_wire::protect(&credentials, bytes)).as_deref(),
             Some(bytes)
         );
     }

@@ -237,7 +237,7 @@ impl Runtime {
     }
 
     /// A checkpoint can be taken before a session, and never inside one.
-    pub fn look_outside<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+    fn look_outside<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
         self.checkpoint_if_due();
         self.session(action)
     }

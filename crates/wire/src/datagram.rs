@@ -14,11 +14,11 @@ use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305};
 const NONCE: usize = 24;
 const TAG: usize = 16;
 
-/// How many bytes [`seal`] adds.
+/// How many bytes [`protect`] adds.
 pub const DATAGRAM_OVERHEAD: usize = NONCE + TAG;
 
 /// Makes a packet that only a holder of the job's key could have made.
-pub fn seal(credentials: &Credentials, payload: &[u8]) -> Vec<u8> {
+pub fn protect(credentials: &Credentials, payload: &[u8]) -> Vec<u8> {
     let nonce = random::<NONCE>();
     let mut packet = Vec::with_capacity(payload.len() + DATAGRAM_OVERHEAD);
     packet.extend(nonce.iter().chain(payload));

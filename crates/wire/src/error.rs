@@ -57,7 +57,7 @@ impl Error {
     }
 
     /// Whether something answered that is not part of this job. Trying again will not help.
-    pub fn is_mismatch(&self) -> bool {
+    fn is_mismatch(&self) -> bool {
         matches!(self, Error::NotRegrow | Error::Version { .. } | Error::WrongKey | Error::EncryptionDiffers)
     }
 }

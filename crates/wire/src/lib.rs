@@ -2,7 +2,7 @@
 //!
 //! A [`Listener`] and [`dial`] make a [`Connection`] once both ends have proved that they hold the
 //! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`]. Gossip goes through
-//! [`seal`] and [`open`]. What this does and does not stop is in `docs/security.md`.
+//! [`protect`] and [`open`]. What this does and does not stop is in `docs/security.md`.
 #![deny(unsafe_code)]
 
 mod bare;
@@ -25,7 +25,7 @@ mod socket;
 pub use bare::Bare;
 pub use connection::Connection;
 pub use credentials::{Credentials, Key, Lane, MAX_FRAME};
-pub use datagram::{DATAGRAM_OVERHEAD, open, seal};
+pub use datagram::{DATAGRAM_OVERHEAD, open, protect};
 pub use dial::dial;
 pub use error::Error;
 pub use listener::{Listener, Serving};

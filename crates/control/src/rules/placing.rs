@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// How many ranks each machine has that may take more, including those placed so far.
 pub(super) struct Loads<'a> {
-    hosts: Vec<Host<'a>>,
+    candidates: Vec<Candidate<'a>>,
 }
 
-struct Host<'a> {
+struct Candidate<'a> {
     id: MachineId,
     machine: &'a Machine,
     doubted: bool,
@@ -28,14 +28,21 @@ impl<'a> Loads<'a> {
         let lost =
             ledger.roster.machines.iter().filter(|&(&id, it)| it.lost && !ledger.roster.is_drained(id));
         let lost: BTreeSet<&str> = lost.map(|(_, machine)| machine.name.as_str()).collect();
-        let host = |&id| Host {
+        let candidate = |&id| Candidate {
             id,
             machine: &ledger.roster.machines[&id],
             doubted: doubted.contains(&id),
             has_returned: lost.contains(ledger.roster.name(id)),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };
-        Loads { hosts: ledger.seats.iter().filter(|&&id| !ledger.roster.is_draining(id)).map(host).collect() }
+        Loads {
+            candidates: ledger
+                .seats
+                .iter()
+                .filter(|&&id| !ledger.roster.is_draining(id))
+                .map(candidate)
+                .collect(),
+        }
     }
 
     /// A new home for each rank of `machine`. The caller has made sure that its platform has a machine left.
@@ -60,13 +67,14 @@ impl<'a> Loads<'a> {
     ) -> Option<Vec<MachineId>> {
         let mut homes = Vec::with_capacity(count);
         while homes.len() < count {
-            let fitting = self.hosts.iter_mut().filter(|host| fits(host.id, host.machine));
-            let host = fitting.min_by_key(|host| {
-                (host.doubted, host.ranks, host.has_returned, !holders.contains(&host.id))
+            let fitting =
+                self.candidates.iter_mut().filter(|candidate| fits(candidate.id, candidate.machine));
+            let candidate = fitting.min_by_key(|candidate| {
+                (candidate.doubted, candidate.ranks, candidate.has_returned, !holders.contains(&candidate.id))
             })?;
-            let taken = if host.ranks == 0 { count - homes.len() } else { 1 };
-            host.ranks += taken;
-            homes.extend(std::iter::repeat_n(host.id, taken));
+            let taken = if candidate.ranks == 0 { count - homes.len() } else { 1 };
+            candidate.ranks += taken;
+            homes.extend(std::iter::repeat_n(candidate.id, taken));
         }
         Some(homes)
     }

@@ -223,7 +223,7 @@ impl Driver {
             match output {
                 Output::Datagram { address, bytes } => {
                     if let Err(error) =
-                        self.udp.send_to(&regrow_wire::seal(&self.credentials, &bytes), address)
+                        self.udp.send_to(&regrow_wire::protect(&self.credentials, &bytes), address)
                     {
                         tracing::debug!("could not send a datagram to {address}: {error}");
                     }

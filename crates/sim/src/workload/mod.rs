@@ -1,14 +1,16 @@
 //! The programs that simulated ranks run: lists of [`Op`]s, interpreted over the real engine.
 
 mod diary;
+mod failure_free;
 mod phases;
 mod program;
-mod rehearsal;
+mod record;
 mod wild;
 
 pub(crate) use diary::{Entry, Sight};
-pub(crate) use program::{Letter, Program, Received, Record, Step, System};
-pub(crate) use rehearsal::failure_free;
+pub(crate) use failure_free::failure_free;
+pub(crate) use program::{Program, Step, System};
+pub(crate) use record::{Letter, Received, Record};
 
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::{Address, HowMany, Pattern, Timing};

@@ -1,6 +1,6 @@
 //! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
 
-use super::{Entry, Foresight, Op, Sight, Workload, wild};
+use super::{Entry, Foresight, Letter, Op, Received, Record, Sight, Workload, wild};
 use crate::dice::{Dice, mix};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::Exit;
@@ -37,35 +37,6 @@ pub enum Step {
     Linger,
     Exit(Exit),
     Crash,
-}
-
-/// What a message was, to the program that sent or received it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Letter {
-    pub peer: Rank,
-    pub context: u64,
-    pub tag: i32,
-    pub payload: Mark,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Received {
-    /// Still open, or forgotten.
-    Unseen,
-    Cancelled,
-    Letter(Letter),
-}
-
-/// The program's own account of what it has done.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Record {
-    pub state: u64,
-    pub steps: u64,
-    pub sent: Vec<Letter>,
-    /// In the order of posting.
-    pub receives: Vec<(Pattern, Received)>,
-    pub stdout: Vec<u8>,
-    pub stderr: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Default)]

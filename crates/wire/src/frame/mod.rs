@@ -72,7 +72,7 @@ impl Protection {
     }
 
     /// Appends the trailer of the frame that begins at `start`.
-    fn seal(&mut self, buffer: &mut Vec<u8>, start: usize) {
+    fn protect(&mut self, buffer: &mut Vec<u8>, start: usize) {
         let frame = &mut buffer[start..];
         match self {
             Protection::Checksum => {
@@ -120,7 +120,7 @@ impl Outbox {
     pub fn queue(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
         let start = self.buffer.len();
         append(&mut self.buffer, self.limit, fill);
-        self.protection.seal(&mut self.buffer, start);
+        self.protection.protect(&mut self.buffer, start);
     }
 
     pub fn queued(&self) -> usize {

@@ -1,12 +1,12 @@
 use proptest::prelude::*;
 use proptest::sample::Index;
-use regrow_wire::{Credentials, DATAGRAM_OVERHEAD, Key, open, seal};
+use regrow_wire::{Credentials, DATAGRAM_OVERHEAD, Key, open, protect};
 
 proptest! {
     #[test]
     fn a_packet_opens_only_in_its_own_job(encrypt: bool, payload: Vec<u8>) {
         let key = Key::generate();
-        let packet = seal(&Credentials::fresh(key.clone(), encrypt), &payload);
+        let packet = protect(&Credentials::fresh(key.clone(), encrypt), &payload);
         prop_assert_eq!(packet.len(), payload.len() + DATAGRAM_OVERHEAD);
         prop_assert_eq!(open(&Credentials::fresh(key.clone(), encrypt), &packet), Some(payload));
         prop_assert_eq!(open(&Credentials::fresh(key, !encrypt), &packet), None);
@@ -16,7 +16,7 @@ proptest! {
     #[test]
     fn an_altered_or_shortened_packet_does_not_open(encrypt: bool, payload: Vec<u8>, at: Index, bit in 0..8) {
         let credentials = Credentials::fresh(Key::generate(), encrypt);
-        let mut packet = seal(&credentials, &payload);
+        let mut packet = protect(&credentials, &payload);
         prop_assert_eq!(open(&credentials, &packet[..at.index(packet.len())]), None);
         *at.get_mut(&mut packet) ^= 1u8 << bit;
         prop_assert_eq!(open(&credentials, &packet), None);
@@ -33,7 +33,7 @@ proptest! {
 fn only_encryption_hides_gossip() {
     let rumour = b"n04 is suspect";
     for encrypt in [false, true] {
-        let packet = seal(&Credentials::fresh(Key::generate(), encrypt), rumour);
+        let packet = protect(&Credentials::fresh(Key::generate(), encrypt), rumour);
         assert_eq!(packet.windows(rumour.len()).any(|window| window == rumour), !encrypt);
     }
 }

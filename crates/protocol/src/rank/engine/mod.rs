@@ -102,7 +102,7 @@ impl<B: Buffer> Engine<B> {
     /// Prepares for a checkpoint. The engine must be captured before it is used again.
     pub fn capture(&mut self, port: &mut impl Port) -> Result<Capture, Stall> {
         // What is taken now, its sender may free.
-        self.drain(port, 16 * PIECES_PER_POLL)?;
+        self.take_pieces(port, 16 * PIECES_PER_POLL)?;
         self.replay(port)?;
         self.record_misses(port);
         self.report_reliance(port);
@@ -215,12 +215,12 @@ impl<B: Buffer> Engine<B> {
 
     /// The sender log is full. The ranks that could relieve it may be waiting for this one to take theirs.
     fn await_room(&mut self, port: &mut impl Port) -> Result<(), Stall> {
-        self.drain(port, PIECES_PER_POLL)?;
+        self.take_pieces(port, PIECES_PER_POLL)?;
         self.replay(port)?;
         Err(Stall::Pending)
     }
 
-    fn drain(&mut self, port: &mut impl Port, pieces: usize) -> Result<(), Stall> {
+    fn take_pieces(&mut self, port: &mut impl Port, pieces: usize) -> Result<(), Stall> {
         for _ in 0..pieces {
             match self.take_or_stall(port, None) {
                 Err(Stall::Pending) => break,
