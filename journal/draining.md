@@ -44,8 +44,8 @@ that was not enough. Both cases were mended in the rules, with the checkers and 
 - Draining the last machine of a third rack gave up, without a word, the promise to survive a whole rack (9 seeds of 30,000, and 2 of 4,000
   with Raft). That now takes `--force`.
 
-After that no promise was broken in seeds 0 to 100,000, in 15,000 with `--real-control`, or in 300 with `--marathon`. The simulator makes no
-archives in these runs, so only an end-to-end test has both.
+After that no promise was broken in seeds 0 to 100,000, in 15,000 with `--real-control`, or in 300 with `--marathon`. Nor was one in
+6,000 with `--archives`.
 
 ## Other things that had to be settled
 
