@@ -7,6 +7,7 @@ The folder holds, at any depth, the `*.record` files of programs/record.h, and b
     failed    what was failed on purpose, one HOST or HOST:PID a line
     frozen    `PID NANOSECONDS` of processes that were paused. One may record nothing until its successor has
     resumes   the time of each `regrow resume`, in nanoseconds, if there were any
+    late      `PID LEG NANOSECONDS` of processes that a leg's daemons were seen to have, even after the next had begun
     stdout.N  what was shown before the Nth of those, from 0. `stdout` is then what `attach` gave in the end
     out/      the files of programs/scribe.c
 
@@ -24,6 +25,8 @@ from pathlib import Path
 import files
 
 FILES, RESUMED = 36, 47
+# A pid does not come round again within this many nanoseconds.
+SAME_PROCESS = 5e9
 
 Event = namedtuple("Event", "number before after kind args")
 Incarnation = namedtuple("Incarnation", "rank host pid began events")
@@ -89,6 +92,9 @@ class Record:
         for pid, time in map(str.split, (optional("frozen") or "").splitlines()):
             lives = [life._replace(began=min(life.began, int(time)))
                      if life.pid == pid and self.leg(life) == bisect(self.resumes, int(time)) else life for life in lives]
+        for pid, leg, time in map(str.split, (optional("late") or "").splitlines()):
+            lives = [life._replace(began=min(life.began, self.resumes[int(leg)] - 1))
+                     if life.pid == pid and abs(life.began - int(time)) < SAME_PROCESS else life for life in lives]
         for life in sorted(lives, key=lambda life: life.began):
             if life.events:
                 self.incarnations[life.rank].append(life)

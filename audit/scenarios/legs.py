@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 from job import descendants, end_descendants, send
@@ -79,6 +80,19 @@ class Legs:
         self.job.ended(75)
         self.covered.update(self.shown())
         shutil.rmtree(self.job.store, ignore_errors=True)
+
+    def follow(self, daemons):
+        """A leg that is about to be superseded may still restart ranks. Those are its own, and not the next leg's."""
+        def watch(leg, seen):
+            while living := [pid for pid in daemons if self.job.owns(pid)]:
+                new = {pid for daemon in living for pid in descendants(daemon)} - seen
+                self.job.blame(new)
+                with open(self.job.folder / "late", "a") as late:
+                    late.writelines(f"{pid} {leg} {time.time_ns()}\n" for pid in new)
+                seen |= new
+                time.sleep(0.02)
+
+        threading.Thread(target=watch, args=(self.number, set()), daemon=True).start()
 
     def begin_resume(self, options=None, old_run_lives=False):
         """Records are put aside, since pids come round again. Those of processes that live must stay."""

@@ -110,6 +110,7 @@ def old_run_out_of_reach(job, seed):
     job.console.wait()
     job.filter(f"ip saddr != {hosts} ip daddr {hosts} drop")
     old = [machine["pid"] for machine in status["machines"]]
+    legs.follow(old)
     legs.begin_resume(old_run_lives=True)
     if not legs.runs_again():
         job.heal()
