@@ -70,5 +70,5 @@ impl Past {
 
 /// Only on the job directory's file system can a link hold it meanwhile.
 fn comes_back_as_copy(file: &File) -> bool {
-    file.is_copied || file.original.id.volume != 0
+    file.sibling.is_none() && (file.is_copied || file.original.id.volume != 0)
 }

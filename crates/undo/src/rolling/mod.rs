@@ -14,6 +14,7 @@ mod holding;
 mod names;
 mod past;
 mod report;
+mod siblings;
 
 pub use doubts::OnDoubt;
 pub use report::Report;

@@ -96,6 +96,9 @@ impl<'a> Rolling<'a> {
             Was::Directory { .. } => fs::create_dir(path).and_then(|()| self.mark_as_remade(path)),
             Was::File(id) => {
                 let file = &self.past.files[id];
+                if let Some(sibling) = &file.sibling {
+                    return fs::hard_link(as_path(sibling), path);
+                }
                 match (remade.get(id), file.links.first()) {
                     (Some(copy), _) => fs::hard_link(copy, path)?,
                     (None, Some(link)) if !file.is_copied => return fs::hard_link(as_path(link), path),

@@ -29,6 +29,8 @@ pub struct File {
     pub digests: BTreeMap<u64, u64>,
     /// The hard links that keep it. Those of earlier cuts are among them.
     pub links: Vec<Vec<u8>>,
+    /// Another of its names at the cut, which the job has left alone.
+    pub sibling: Option<Vec<u8>>,
     /// The names that it has had, or was about to be given, besides the first.
     pub places: Vec<Vec<u8>>,
 }
@@ -51,18 +53,19 @@ impl File {
         })
     }
 
-    /// A name that it has now, if the job gave it that.
+    /// A name that it has now, if it had that at the cut or the job gave it that.
     pub fn find(&self) -> Option<&[u8]> {
         [&self.original.path]
             .into_iter()
             .chain(&self.places)
+            .chain(&self.sibling)
             .map(Vec::as_slice)
             .find(|it| self.at(it).is_some())
     }
 
     /// Whether it can be given a name again.
     pub fn is_kept(&self) -> bool {
-        self.is_copied || !self.links.is_empty()
+        self.is_copied || self.sibling.is_some() || !self.links.is_empty()
     }
 
     /// Whether the blocks that the job has not changed are as they were when `link` was made.
@@ -113,6 +116,7 @@ impl Past {
             let links = cuts.iter().map(|&cut| undo.shelf(cut).link_to(id));
             file.links = links.filter(|link| file.at(link).is_some()).collect();
         }
+        past.find_siblings();
         Ok(past)
     }
 
@@ -152,6 +156,7 @@ impl Past {
                         blocks,
                         digests: BTreeMap::new(),
                         links,
+                        sibling: None,
                         places: Vec::new(),
                     });
                 }

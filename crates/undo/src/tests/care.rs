@@ -44,6 +44,20 @@ fn a_directory_comes_back_whole_though_a_link_to_it_has_taken_its_place() {
 }
 
 #[test]
+fn hard_links_in_one_directory_stay_one_file_on_another_file_system() {
+    for parting in [Move("a", "e"), Remove("a")] {
+        let (mut world, _) = model(true);
+        world.run(&[HardLink("a", "c")]);
+        let listing = world.pass_cut();
+        world.run(&[Append("a", 10), parting, Write("c", 0, 10)]);
+        world.roll_back(2).unwrap();
+        assert_eq!(world.listing(), listing);
+        let [a, c] = ["a", "c"].map(|name| fs::metadata(world.path(name)).unwrap().ino());
+        assert_eq!(a, c);
+    }
+}
+
+#[test]
 fn a_rotated_file_that_was_moved_away_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Move("a", "c"), Write("a", 0, 10)]);
