@@ -43,6 +43,8 @@ impl Keeper {
             if keeper.count_names(&examine(At(file, b""))?, id)? > 1 || keeper.copy(file)?.is_none() {
                 return Ok(());
             }
+            // If this process dies before it removes the name, that is the only way to the file itself.
+            keeper.keep_name(&path_of(file))?;
             keeper.sync()?;
             cuts(&keeper.directory)?
                 .into_iter()

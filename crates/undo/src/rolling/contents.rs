@@ -31,7 +31,7 @@ impl Rolling<'_> {
                     self.report.put_back.insert(path.into());
                 }
                 finish(&file.original, path).map_err(Error::io("put back", path))?;
-            } else if let Some(link) = only_link.filter(|_| !file.is_copied) {
+            } else if let Some(link) = only_link {
                 // It had no name at the cut, but was still open. A roll-back to an earlier cut would need it.
                 self.rewrite(file, as_path(link))
                     .and_then(|()| finish(&file.original, as_path(link)))

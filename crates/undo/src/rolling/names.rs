@@ -101,7 +101,7 @@ impl<'a> Rolling<'a> {
                 }
                 match (remade.get(id), file.links.first()) {
                     (Some(copy), _) => fs::hard_link(copy, path)?,
-                    (None, Some(link)) if !file.is_copied => return fs::hard_link(as_path(link), path),
+                    (None, Some(link)) => return fs::hard_link(as_path(link), path),
                     (None, _) => {
                         self.remake(file, path)?;
                         remade.insert(*id, path);

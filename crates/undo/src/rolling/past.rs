@@ -29,7 +29,7 @@ pub struct File {
     pub digests: BTreeMap<u64, u64>,
     /// The hard links that keep it. Those of earlier cuts are among them.
     pub links: Vec<Vec<u8>>,
-    /// Another of its names at the cut, which the job has left alone.
+    /// Another of its names at the cut, which it still has.
     pub sibling: Option<Vec<u8>>,
     /// The names that it has had, or was about to be given, besides the first.
     pub places: Vec<Vec<u8>>,
@@ -115,6 +115,8 @@ impl Past {
         for (&id, file) in &mut past.files {
             let links = cuts.iter().map(|&cut| undo.shelf(cut).link_to(id));
             file.links = links.filter(|link| file.at(link).is_some()).collect();
+            // The file itself is better than a copy, since it may have other names.
+            file.is_copied &= file.links.is_empty();
         }
         past.find_siblings();
         Ok(past)

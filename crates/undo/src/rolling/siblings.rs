@@ -1,6 +1,6 @@
 //! Finds another name of a file that has lost one. Without a link on a shelf, only that brings back the file itself.
 
-use super::past::{File, Past};
+use super::past::Past;
 use crate::record::{FileId, Names, Was};
 use crate::shelf::as_path;
 use std::collections::BTreeMap;
@@ -12,24 +12,30 @@ use std::path::Path;
 type Listing = BTreeMap<u64, Vec<Vec<u8>>>;
 
 impl Past {
-    /// Looks beside each file's own name, for one that the job has not touched.
+    /// Takes a name that is in place, or else looks beside the file's own for one that the job has not touched.
     pub fn find_siblings(&mut self) {
-        let mut touched = BTreeMap::<FileId, u32>::new();
-        for name in self.names.values() {
+        let mut touched = BTreeMap::<FileId, Vec<&Vec<u8>>>::new();
+        for (path, name) in &self.names {
             if let Was::File(id) = name.was {
-                *touched.entry(id).or_default() += 1;
+                touched.entry(id).or_default().push(path);
             }
         }
         let mut listings = BTreeMap::new();
         let mut found = Vec::new();
-        for (id, count) in touched {
+        for (id, paths) in touched {
+            let Some(file) = self.files.get(&id).filter(|it| it.is_old) else { continue };
+            let Names::Several(all) = file.original.names else { continue };
+            let mut sibling = paths.iter().copied().find(|it| self.stays(file, it));
             // If the job has touched them all, the inode may be another file's by now.
-            let has_more = |file: &&File| matches!(file.original.names, Names::Several(all) if count < all);
-            let Some(file) = self.files.get(&id).filter(has_more) else { continue };
-            let Some(directory) = as_path(&file.original.path).parent() else { continue };
-            let listing = listings.entry(directory).or_insert_with(|| list(directory));
-            let mut paths = listing.get(&id.inode).into_iter().flatten();
-            found.push((id, paths.find(|it| !self.names.contains_key(*it) && self.stays(file, it)).cloned()));
+            if sibling.is_none()
+                && paths.len() < all as usize
+                && let Some(directory) = as_path(&file.original.path).parent()
+            {
+                let listing = listings.entry(directory).or_insert_with(|| list(directory));
+                let mut beside = listing.get(&id.inode).into_iter().flatten();
+                sibling = beside.find(|it| !self.names.contains_key(*it) && self.stays(file, it));
+            }
+            found.push((id, sibling.cloned()));
         }
         for (id, sibling) in found {
             self.files.entry(id).and_modify(|file| file.sibling = sibling);

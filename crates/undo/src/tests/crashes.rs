@@ -143,6 +143,22 @@ fn a_rank_may_crash_at_every_step() {
 }
 
 #[test]
+fn a_rank_may_crash_as_it_makes_scratch_of_the_last_of_several_names() {
+    for steps in 0.. {
+        let (mut world, _) = model(false);
+        world.run(&[HardLink("a", "d/b")]);
+        let listing = world.pass_cut();
+        world.run(&[Remove("d/b")]);
+        let ran = crashing_after(Some(steps), || world.make(&mut world.keeper(), &UseAsScratch("a")));
+        world.roll_back(2).unwrap();
+        assert_eq!(world.listing(), listing, "after {steps} steps");
+        if ran.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_roll_back_may_crash_at_every_step() {
     for steps in 0.. {
         let (mut world, listing) = model(false);
