@@ -81,6 +81,9 @@ on a workstation's disk, and another renamed, was not synced for the archive.
 
 **Random histories found a third fault:** after `mv d e; ln -s e d` the files of `d` seemed to be in place, through the link, and were set aside with `e` without a word.
 
+With six times as many hard links they found needless refusals, now avoided by linking from a name that the file still has, and a link that an
+interrupted roll-back left in a half-deleted shelf.
+
 **A kept file had no checksum,** so damage to it went unnoticed. Reading all of a large one would make deleting it slow, so up to 64 blocks are digested.
 
 **NFS** clients remember what a name was, or that it was absent. The keeper now asks the server about the directory before it looks at a name. That is reasoned: no NFS was tried.

@@ -15,6 +15,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Where a shelf goes while it is being deleted.
+pub const BIN: &str = "bin";
 const KEPT: &[u8] = b".kept";
 const DROPPED: &[u8] = b".dropped";
 const TALLY: &[u8] = b".tally";
@@ -216,7 +218,7 @@ impl Shelf {
     /// Takes the shelf away in one step, since some of its records make no sense without the others.
     pub fn remove(&self) -> std::result::Result<(), Error> {
         let (path, tally) = (as_path(&self.path), self.tally());
-        let (directory, bin) = (path.parent().unwrap_or(path), path.with_file_name("bin"));
+        let (directory, bin) = (path.parent().unwrap_or(path), path.with_file_name(BIN));
         let unless_gone = |done: std::io::Result<()>| match done {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => Ok(step()?),

@@ -73,6 +73,11 @@ impl Undo {
             report = Rolling::run(self, &past)?;
             past.let_go()?;
         }
+        // A shelf that was half deleted may still have links to files that are back.
+        let bin = self.directory.join(crate::shelf::BIN);
+        if bin.exists() {
+            std::fs::remove_dir_all(&bin).map_err(Error::io("remove", &bin))?;
+        }
         let newest = self.directory.join(NEWEST);
         match step().map_err(Into::into).and_then(|()| std::fs::remove_file(&newest)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(report),

@@ -175,6 +175,21 @@ fn a_roll_back_may_crash_at_every_step() {
 }
 
 #[test]
+fn a_roll_back_that_crashes_leaves_no_link_behind() {
+    for steps in 0.. {
+        let (mut world, _) = model(false);
+        world.pass_cut();
+        world.run(&[Remove("a")]);
+        let rolled = crashing_after(Some(steps), || world.roll_back(1));
+        world.roll_back(1).unwrap();
+        assert_eq!(fs::metadata(world.path("a")).unwrap().nlink(), 1, "after {steps} steps");
+        if rolled.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
 fn ranks_may_race_for_the_same_bytes_and_names() {
     for _ in 0..20 {
         let (mut world, listing) = model(false);
