@@ -5,12 +5,14 @@ use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{0} already holds a job. Name a new directory, or remove that one if its job is over.")]
+    #[error(
+        "{0} already holds a job. To go on with it, use `regrow resume {0}`. To start afresh, name a new directory."
+    )]
     InUse(PathBuf),
     #[error("{0} is not empty, so it cannot become a job directory. Name a new or an empty one.")]
     NotEmpty(PathBuf),
     #[error(
-        "{0} is not a job directory. Name the one that `regrow run` or `regrow init` made, or copy that to this machine."
+        "{0} is not a job directory. Name the one that `regrow run` or `regrow init` made, by its path from here."
     )]
     NotAJob(PathBuf),
     #[error(

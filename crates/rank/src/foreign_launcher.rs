@@ -22,12 +22,12 @@ pub fn refuse() {
     for &(launcher, copies, index) in launchers {
         let Some(copies @ 2..) = number(copies) else { continue };
         if number(index).unwrap_or(0) == 0 {
-            let program = std::env::args_os().next().unwrap_or_default();
+            let command: Vec<_> = std::env::args_os().collect();
             eprintln!(
                 "regrow: {launcher} has started {copies} copies of this program, which cannot find each other. \
                  Regrow restarts ranks, so it has to be what starts them. Use this instead, without {launcher}: \
                  regrow run -n {copies} -- {}",
-                program.display()
+                command.join(" ".as_ref()).display()
             );
         } else {
             // The first copy to fail may get all killed, before the one that explains has done so.

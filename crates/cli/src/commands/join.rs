@@ -43,7 +43,7 @@ pub fn join(path: &Path) -> Result<i32> {
             allocation.name
         ));
     }
-    allocation.warning().into_iter().for_each(say);
+    allocation.warn();
 
     let signals = Signals::catch()?;
     let mut daemons = Daemons::join(&job, &allocation, &machines)?;

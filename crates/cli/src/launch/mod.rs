@@ -48,7 +48,7 @@ pub fn launch(
     // A default store is this leg's alone, and of no use once its daemons are gone.
     let _store = Litter(job.description().has_own_store.then(|| job.description().store.clone()));
     let allocation = machines::spanning_allocation(on)?;
-    allocation.iter().filter(|_| job.description().protection).filter_map(|it| it.warning()).for_each(say);
+    allocation.iter().filter(|_| job.description().protection).for_each(|it| it.warn());
     let mut console = Console::new(job, tag_output)?;
     console.is_terse = manner == Manner::Mpiexec;
     let mut daemons = Daemons::found(job, allocation.as_ref())?;

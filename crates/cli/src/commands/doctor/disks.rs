@@ -51,7 +51,7 @@ pub fn mark_job_directory(
     if fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
         let text =
             format!("{shown} is not empty, so `regrow run` would refuse it. Name a new one with --job.");
-        findings.warn(Topic::Files, text);
+        findings.fatal(Topic::Files, text);
     }
     let (free, archive) = (free(directory), u64::from(job.ranks) * state.bytes);
     let needed = LEAST_ROOM + archive * if job.archive_every.is_some() { ARCHIVES } else { 0 };

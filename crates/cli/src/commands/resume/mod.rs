@@ -79,7 +79,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
 fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     let job = match JobDir::open(path) {
         Err(regrow_job::Error::NotAJob(path)) => {
-            say(format_args!("there is no job in {} yet, so there is nothing to resume", path.display()));
+            say(format_args!("no job has been started in {} yet", path.display()));
             return Ok(NO_ARCHIVE);
         }
         job => job?,
@@ -102,11 +102,11 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
     let path = job.path().display();
     match &survey.end {
         None if !survey.answered.is_empty() => Err(refusal!(
-            "the job in {path} is still running, so nothing was changed. Watch it with `regrow attach`, or end it first with `regrow stop`."
+            "the job in {path} is still running, so nothing was changed. Watch it with `regrow attach {path}`, or end it first with `regrow stop {path}`."
         )),
         Some(end) if end.code == 0 => Ok(Err(Nothing(
             FINISHED,
-            format!("the job in {path} has finished, so there is nothing to resume. `regrow attach` prints its output."),
+            format!("the job in {path} has finished, so there is nothing to resume. `regrow attach {path}` prints its output."),
         ))),
         _ => Ok(choice::choose(job)?.ok_or_else(|| {
             Nothing(

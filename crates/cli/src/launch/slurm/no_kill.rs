@@ -32,13 +32,19 @@ impl Allocation {
         let name = &self.name;
         Some(match (line, given) {
             (None, None) => format!(
-                "warning: Slurm job {name} shows no sign of --no-kill. Unless that was on the command line, which this Slurm does not show, \
+                "Slurm job {name} shows no sign of --no-kill. Unless that was on the command line, which this Slurm does not show, \
                  Slurm will end the whole job when any one node fails. {remedy}."
             ),
             _ => format!(
-                "warning: Slurm job {name} was not given --no-kill, so Slurm will end the whole job when any one node fails. {remedy}."
+                "Slurm job {name} was not given --no-kill, so Slurm will end the whole job when any one node fails. {remedy}."
             ),
         })
+    }
+
+    pub fn warn(&self) {
+        if let Some(warning) = self.warning() {
+            crate::words::say(format_args!("warning: {warning}"));
+        }
     }
 
     /// Only recent releases show it, and older ones that keep accounts.
