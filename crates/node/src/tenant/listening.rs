@@ -6,7 +6,7 @@ use mio::Registry;
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::rank::{Capture, Report};
-use regrow_protocol::receipt::{Deliveries, Receipt};
+use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::roster::Proposal;
 use regrow_shm::{Corrupt, Record, Turn};
 
@@ -67,7 +67,7 @@ impl Tenant {
             self.has_unread = self.read_pipes(&mut output);
             self.printed[0] += output[0].len() + output[1].len();
         }
-        let missed = if with_output { self.link.missed() } else { self.missed };
+        let missed = if with_output { self.link.missed() } else { 0 };
         let mut is_paused = false;
         self.link.look();
         while let Some(record) = self.next_record(news)? {
@@ -79,12 +79,9 @@ impl Tenant {
             self.is_capturing = true;
             self.link.hear_pause();
         }
-        if output.iter().any(|bytes| !bytes.is_empty()) {
-            self.record_misses(missed, news);
-        }
         for (to, bytes) in OUTPUTS.into_iter().zip(output).filter(|(_, bytes)| !bytes.is_empty()) {
             self.log.append_output(to, &bytes);
-            news.events.push(RankEvent::Appended { to, len: bytes.len() as u64 });
+            self.push_after_misses(RankEvent::Appended { to, len: bytes.len() as u64 }, missed, news);
         }
         Ok(())
     }
@@ -100,11 +97,9 @@ impl Tenant {
         record
     }
 
-    fn record_misses(&mut self, through: u64, news: &mut News) {
-        if through > self.missed {
-            self.missed = through;
-            news.events.push(RankEvent::Report(Report::Receipt(Receipt::Missed { through })));
-        }
+    fn push_after_misses(&mut self, event: RankEvent, missed: u64, news: &mut News) {
+        news.events.extend(self.misses.receipt_before(&event, missed));
+        news.events.push(event);
     }
 
     fn read_pipes(&mut self, output: &mut [Vec<u8>; 2]) -> bool {
@@ -153,10 +148,7 @@ impl Tenant {
                 self.log.close_pages();
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
-            Record::Effect => {
-                self.record_misses(self.link.missed(), news);
-                news.events.push(RankEvent::Effect);
-            }
+            Record::Effect => self.push_after_misses(RankEvent::Effect, self.link.missed(), news),
             Record::Initialized { pid } => {
                 self.enter(Phase::Initialized);
                 self.pid = pid;
@@ -216,8 +208,6 @@ impl Tenant {
             (Phase::Starting, Death::Exited(code)) if code != 0 => Exit::Early(code),
             (Phase::Starting | Phase::Finalized, Death::Exited(code)) => Exit::Orderly(code),
         };
-        // The exit code may depend on a missed poll, just as output may.
-        self.record_misses(self.link.missed(), news);
-        news.events.push(RankEvent::Exited(exit));
+        self.push_after_misses(RankEvent::Exited(exit), self.link.missed(), news);
     }
 }

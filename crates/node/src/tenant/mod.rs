@@ -12,7 +12,7 @@ use crate::time_to_saved::Unsaved;
 use crate::warming::Warming;
 use mio::{Registry, Token};
 use regrow_job::{Description, Pauses};
-use regrow_protocol::machine::RankEvent;
+use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::{Life, Mark, Rank, Time};
 use regrow_shm::{Board, DaemonEnd, Setup, Turn};
@@ -89,7 +89,7 @@ pub struct Tenant {
     is_capturing: bool,
     /// What the rank has said so far of that capture.
     taken: Vec<(Rank, Mark)>,
-    missed: u64,
+    misses: Misses,
     pressure: Pressure,
 }
 
@@ -176,7 +176,7 @@ impl Tenant {
             is_exiting: false,
             is_capturing: false,
             taken: Vec::new(),
-            missed: 0,
+            misses: Misses::default(),
             pressure: Pressure::None,
         })
     }

@@ -10,6 +10,7 @@ mod host;
 mod incoming;
 mod inquest;
 mod manifest;
+mod misses;
 mod outgoing;
 mod recovery;
 mod replica;
@@ -25,6 +26,7 @@ mod world;
 pub use archiving::Task;
 pub use events::{RankEvent, RankStatus, VaultEvent, diverged};
 pub use manifest::{Exit, Manifest, Tail};
+pub use misses::Misses;
 pub use world::{Config, Limits, Peer, World};
 
 use crate::roster::{Proposal, Roster};

@@ -38,8 +38,8 @@ pub struct Link {
     backlog: usize,
     is_full: bool,
     pub events: VecDeque<RankEvent>,
-    /// The latest missed poll.
-    pub note: Option<Call>,
+    /// The latest missed poll, or zero.
+    pub note: Call,
     pub pipe: Vec<(Destination, Vec<u8>)>,
     pub diary: Vec<Entry>,
     /// The true time, in nanoseconds.
@@ -139,7 +139,7 @@ impl Port for Link {
     }
 
     fn missed(&mut self, call: Call) {
-        self.note = Some(call);
+        self.note = call;
     }
 }
 

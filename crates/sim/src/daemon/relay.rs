@@ -10,7 +10,7 @@ use super::process::State;
 use crate::checkers::Fact;
 use crate::env::{Env, trace};
 use crate::{Bug, Moment};
-use regrow_protocol::machine::RankEvent;
+use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::{Call, Deliveries, Receipt};
@@ -21,14 +21,20 @@ pub struct Relay {
     /// Read from the pipe, and not yet passed on.
     output: Vec<(Destination, Vec<u8>)>,
     /// The note, once it has been read after `output`.
-    note: Option<Option<Call>>,
-    receipted: Option<Call>,
+    note: Option<Call>,
+    misses: Misses,
     pressure: Pressure,
 }
 
 impl Default for Relay {
     fn default() -> Relay {
-        Relay { is_due: false, output: Vec::new(), note: None, receipted: None, pressure: Pressure::None }
+        Relay {
+            is_due: false,
+            output: Vec::new(),
+            note: None,
+            misses: Misses::default(),
+            pressure: Pressure::None,
+        }
     }
 }
 
@@ -91,31 +97,34 @@ impl Daemon {
         } else if let Some(note) = relay.note.take() {
             let output = std::mem::take(&mut relay.output);
             output.iter().for_each(|(to, bytes)| link.stream(*to).bytes.extend(bytes));
-            let is_new = std::mem::replace(&mut relay.receipted, note) != note;
-            if let Some(through) = note.filter(|_| is_new && !env.has(Bug::ForgetMisses)) {
-                self.pass(life, RankEvent::Report(Report::Receipt(Receipt::Missed { through })), env);
-            }
+            let note = if env.has(Bug::ForgetMisses) { 0 } else { note };
             // Like the real daemon, which reads all that a pipe holds at once.
             for to in [Destination::Stdout, Destination::Stderr] {
                 let len =
                     output.iter().filter(|part| part.0 == to).map(|(_, bytes)| bytes.len() as u64).sum();
                 if len > 0 {
-                    self.pass(life, RankEvent::Appended { to, len }, env);
+                    self.pass_after_misses(life, RankEvent::Appended { to, len }, note, env);
                 }
             }
         } else if let Some(event) = link.events.pop_front() {
+            let note = link.note;
             if let RankEvent::Captured { .. } = event {
                 process.must_capture = false;
                 process.wake(State::Captured, env);
-            } else if let (RankEvent::Exited(_) | RankEvent::Effect, Some(through)) = (&event, link.note) {
-                // As in the real daemon: an effect or the exit code may depend on a missed poll.
-                self.pass(life, RankEvent::Report(Report::Receipt(Receipt::Missed { through })), env);
             }
-            self.pass(life, event, env);
+            self.pass_after_misses(life, event, note, env);
         } else {
             return false;
         }
         true
+    }
+
+    fn pass_after_misses(&mut self, life: Life, event: RankEvent, note: Call, env: &mut Env) {
+        let process = self.here.process(life).expect("only a roster stops a rank");
+        if let Some(receipt) = process.relay.misses.receipt_before(&event, note) {
+            self.pass(life, receipt, env);
+        }
+        self.pass(life, event, env);
     }
 
     fn pass(&mut self, life: Life, mut event: RankEvent, env: &mut Env) {
