@@ -76,4 +76,5 @@ fn a_host_that_cannot_be_used_is_named_and_nothing_is_left_running() {
     let stderr =
         sshd.refusal(&job, "regrow run --job disk --store /proc/store -k 1 --host-list 10.0.0.2 true");
     assert!(stderr.contains("machine 10.0.0.2 cannot start: cannot use the store"), "{stderr}");
+    assert_eq!(stderr.matches("--store").count(), 1, "{stderr}");
 }

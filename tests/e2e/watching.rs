@@ -101,7 +101,7 @@ fn the_summary_and_the_report_span_a_stop_and_a_resume() {
 
     let outcome = job.finish_with(0);
     assert!(
-        outcome.stderr.contains("in 2 runs, and survived 1 failure (1 rank crashed)"),
+        outcome.stderr.contains("in 2 legs, and survived 1 failure (1 rank crashed)"),
         "{}",
         outcome.stderr
     );

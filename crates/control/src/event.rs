@@ -1,6 +1,7 @@
 //! The job's history, as `regrow events` shows it.
 
 use crate::rules::{list, name_ranks};
+use bytesize::ByteSize;
 use regrow_protocol::roster::{Archived, End};
 use regrow_protocol::{Incarnation, Rank};
 use serde::{Deserialize, Serialize};
@@ -134,7 +135,7 @@ impl fmt::Display for What {
                 write!(f, "redundancy is restored: any {can_lose} more machines may fail")
             }
             What::Archived(Archived { number, bytes, .. }) => {
-                write!(f, "archive {number} is written ({} MiB)", bytes.div_ceil(1 << 20))
+                write!(f, "archive {number} is written ({})", ByteSize(*bytes))
             }
             What::ArchiveGivenUp { number, reason, refuses_stop: false } => {
                 write!(f, "archive {number} is given up, and another will be tried: {reason}")

@@ -1,4 +1,4 @@
-//! The job's events, one line of JSON each. Daemons remember only the latest few thousand, and only of one run.
+//! The job's events, one line of JSON each. Daemons remember only the latest few thousand, and only of one leg.
 //!
 //! Lines are only ever appended, and may repeat or be torn. Reading puts that right.
 
@@ -31,7 +31,7 @@ impl JobDir {
         let bytes = fs::read(self.path().join(HISTORY)).unwrap_or_default();
         let kept = bytes.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
         let mut events: Vec<Event> = kept.chain(latest.iter().cloned()).collect();
-        // Numbers start again with each run.
+        // Numbers start again with each leg.
         events.sort_by_key(|event| (event.unix_ms, event.number));
         events.dedup();
         events

@@ -12,11 +12,13 @@
 //!   farewells/ views/  how each daemon left
 //!   left-output/       output that no console had collected when its rank exited
 //!   output.journal     output that a console has collected
-//!   history.jsonl      the events that consoles have seen, of all runs
 //!   console.lock       held by the console that collects
+//!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs
+//!   history.jsonl      the events that consoles have seen, of all legs
 //!   logs/NAME.log      the stderr of each daemon that `regrow run` started
 //!   archives/          what `regrow resume` goes on from. For these the directory must be shared
-//!   legs/N/            after the N-th resume: its own job.json and key, and the rest above, but for archives/
+//!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
+//!   resume.lock        held by the `regrow resume` that is at work
 //! ```
 #![forbid(unsafe_code)]
 

@@ -30,7 +30,7 @@ mod topology;
 mod window;
 
 /// MPI's named constants, without `MPI_`.
-#[allow(dead_code)]
+#[allow(dead_code, reason = "the table also has those that only programs use")]
 mod constants {
     include!(concat!(env!("OUT_DIR"), "/constants.rs"));
 }

@@ -41,8 +41,8 @@ pub enum StartError {
     Port(#[from] regrow_wire::Error),
     #[error("cannot use UDP port {0}: {1}. Free it, or give the machine another port.")]
     Datagrams(SocketAddr, io::Error),
-    #[error("cannot use the store {}: {}. Give a directory on this machine's own disk with --store.", .0.display(), .1)]
-    Store(PathBuf, io::Error),
+    #[error(transparent)]
+    Store(io::Error),
     #[error("the system refused: {0}")]
     System(#[from] io::Error),
 }
@@ -75,7 +75,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
 
     let notify_of_vault = notify.clone();
     let vault = Vault::open(&store, credentials.clone(), move |event| notify_of_vault(Notice::Vault(event)))
-        .map_err(|error| StartError::Store(store.clone(), error))?;
+        .map_err(StartError::Store)?;
     remove_old_spills(&store);
 
     let name = options.name.clone();

@@ -122,7 +122,7 @@ impl Session<'_> {
                 "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
             ));
         }
-        self.join_run();
+        self.join_leg();
         self.learn_identity();
         self.set_clocks();
         self.adopt_inherited_files();
@@ -154,7 +154,7 @@ impl Session<'_> {
         time::thaw(is_restored);
         if is_restored {
             self.outside.files.detach();
-            self.join_run();
+            self.join_leg();
         }
     }
 }

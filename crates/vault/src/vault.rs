@@ -71,11 +71,8 @@ impl Vault {
     ) -> io::Result<Vault> {
         let dir = dir.as_ref();
         let shelf = Shelf::open(dir).map_err(|error| {
-            let advice = "Choose another directory with --store";
-            io::Error::new(
-                error.kind(),
-                format!("cannot keep checkpoints in {}: {error}. {advice}", dir.display()),
-            )
+            let advice = "Give a directory on this machine's own disk with --store.";
+            io::Error::new(error.kind(), format!("cannot use the store {}: {error}. {advice}", dir.display()))
         })?;
         let share = Share::new();
         let background = || Priority::Background(Arc::clone(&share));

@@ -82,3 +82,16 @@ fn without_no_kill_there_is_a_warning_and_slurm_requeues_the_job_when_a_node_fai
     slurm.kill_and_report(&job, "n3");
     finish_after_one_requeue(&slurm, job);
 }
+
+#[test]
+fn scancel_is_no_failure_and_the_job_goes_on_when_it_is_submitted_again() {
+    let (slurm, mut job) = example(6, OFTEN);
+    job.wait_for_archive();
+    slurm.shell(&job, "scancel 1");
+    slurm.wait_for_end(&mut job);
+
+    slurm.submit(&mut job, "sbatch --nodes=6 --ntasks-per-node=1 coast.sbatch");
+    wait_for_resumption(&mut job);
+    let stderr = finish(&slurm, job).stderr;
+    assert!(stderr.contains("in 2 legs") && !stderr.contains("did not recover"), "{stderr}");
+}

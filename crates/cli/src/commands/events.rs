@@ -2,11 +2,11 @@
 
 use crate::args::Question;
 use crate::contact::survey::Survey;
-use crate::words::{Result, answer, say, story};
+use crate::words::{Result, answer, say, story, units};
 use regrow_control::{Event, What};
 use regrow_job::JobDir;
 use serde_json::{Value, json};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 pub fn events(question: &Question) -> Result<i32> {
     let job = JobDir::open(&question.job)?;
@@ -17,12 +17,16 @@ pub fn events(question: &Question) -> Result<i32> {
         Some(end) if !events.last().is_some_and(|event| matches!(event.what, What::Ended(_))) => {
             events.push(Event {
                 number: events.last().map_or(1, |last| last.number + 1),
-                unix_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
+                unix_ms: units::now_ms(),
                 what: What::Ended(end),
             })
         }
         None if survey.answered.is_empty() && job.has_started() => {
-            say("no machine answers, and none has left the job's history here");
+            say(if events.is_empty() {
+                "no machine answers, and none has left the job's history here"
+            } else {
+                "no machine answers, so this is only what a console wrote down"
+            });
         }
         _ => {}
     }
@@ -32,14 +36,15 @@ pub fn events(question: &Question) -> Result<i32> {
     if question.json {
         answer(Value::from_iter(events.iter().map(flatten)));
     } else {
-        story::condense(&events)
-            .iter()
-            .for_each(|(event, line)| answer(format_args!("{}  {line}", time(event))));
+        story::condense(&events).iter().for_each(|(event, line)| {
+            answer(format_args!("{}  {line}", units::date_and_exact_time(event.unix_ms)))
+        });
     }
     Ok(0)
 }
 
-fn time(event: &Event) -> String {
+/// For programs, which should not have to know this machine's zone.
+fn utc(event: &Event) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.unix_ms)).to_string()
 }
 
@@ -53,7 +58,7 @@ fn flatten(event: &Event) -> Value {
     };
     object["number"] = event.number.into();
     object["unix_ms"] = event.unix_ms.into();
-    object["time"] = time(event).into();
+    object["time"] = utc(event).into();
     object["kind"] = kind;
     object["message"] = event.what.to_string().into();
     object

@@ -74,7 +74,11 @@ fn supervise(
     let mut next_chores = Time::ZERO;
     loop {
         if let Some(ending) = console.turn(daemons.any_local()) {
-            return Ok(ending);
+            return Ok(match interruption {
+                // Slurm signals the daemons too. That they went before they could agree is no halt.
+                Some((signal, _)) if !ending.committed => interrupted(signal),
+                _ => ending,
+            });
         }
         let (now, is_placed) = (console.now(), !console.view().roster.ranks.is_empty());
         let reader_has_gone =

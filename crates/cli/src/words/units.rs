@@ -18,6 +18,11 @@ pub fn date_and_time(unix_ms: u64) -> String {
     local(unix_ms).strftime("%F %T").to_string()
 }
 
+/// "2027-01-04 14:03:22.518".
+pub fn date_and_exact_time(unix_ms: u64) -> String {
+    local(unix_ms).strftime("%F %T%.3f").to_string()
+}
+
 /// "40 ms", "4.2 s", "12 min 3 s", "5 h 20 min" or "21 d 4 h".
 pub fn duration(ms: u64) -> String {
     let (seconds, minutes, hours) = (ms / 1000, ms / 60_000, ms / 3_600_000);

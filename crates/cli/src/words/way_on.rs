@@ -7,12 +7,16 @@ use regrow_protocol::roster::{Archived, End};
 
 /// The end's report, and after it the way on. There is none if the program itself ended the job.
 pub fn after(end: &End, is_stopped: bool, job: &JobDir) -> String {
-    let is_interrupted = end.code > 128 && end.report.starts_with("interrupted");
     let way_on = match end.halted || is_stopped {
         true => Some(after_failure(job)),
-        false => is_interrupted.then(|| from_archive(job)).flatten(),
+        false => is_interruption(end).then(|| from_archive(job)).flatten(),
     };
     way_on.map_or_else(|| end.report.clone(), |way_on| format!("{} {way_on}", end.report))
+}
+
+/// Whether a signal to `regrow run` ended the job.
+pub fn is_interruption(end: &End) -> bool {
+    end.code > 128 && end.report.starts_with("interrupted")
 }
 
 pub fn after_failure(job: &JobDir) -> String {
@@ -37,5 +41,5 @@ fn from_archive(job: &JobDir) -> Option<String> {
 /// The local time of an archive's cut, with its date unless that is today.
 pub fn when(archive: &Archived) -> String {
     let cut = units::local(archive.unix_ms);
-    cut.strftime(if cut.date() == Zoned::now().date() { "%H:%M:%S" } else { "%Y-%m-%d %H:%M:%S" }).to_string()
+    cut.strftime(if cut.date() == Zoned::now().date() { "%T" } else { "%F %T" }).to_string()
 }

@@ -56,7 +56,7 @@ pub struct Files {
     pub directory: directory::Directory,
     put_off: syncing::PutOff,
     claims: claims::Claims,
-    run: resuming::Run,
+    leg: resuming::Leg,
     own_disk: attaching::OwnDisk,
 }
 
@@ -69,7 +69,7 @@ impl Files {
             directory: directory::Directory::default(),
             put_off: syncing::PutOff::default(),
             claims: claims::Claims::new(place),
-            run: resuming::Run::default(),
+            leg: resuming::Leg::default(),
             own_disk: attaching::OwnDisk::default(),
         }
     }

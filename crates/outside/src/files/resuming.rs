@@ -1,4 +1,4 @@
-//! A rank that is restored from an archive is in another run of the job, perhaps on other computers, or on the same
+//! A rank that is restored from an archive is in another leg of the job, perhaps on other computers, or on the same
 //! one after it has been started again.
 
 use super::attaching::own_host;
@@ -10,8 +10,8 @@ use std::os::fd::AsFd;
 
 /// Where the rank last was.
 #[derive(Default)]
-pub struct Run {
-    /// Each run has its own.
+pub struct Leg {
+    /// Each leg has its own.
     claims: Vec<u8>,
     /// The name of the computer, if the whole job was on one.
     only_computer: Option<Vec<u8>>,
@@ -23,14 +23,14 @@ fn computer() -> Vec<u8> {
 
 impl Session<'_> {
     /// Call as each incarnation begins.
-    pub(crate) fn join_run(&mut self) {
+    pub(crate) fn join_leg(&mut self) {
         let Some(board) = Board::inherited() else { return };
         let (files, spans_hosts) = (&mut self.outside.files, board.spans_hosts());
-        if files.run.claims == board.claims() {
+        if files.leg.claims == board.claims() {
             return;
         }
-        let run = Run { claims: board.claims(), only_computer: (!spans_hosts).then(computer) };
-        let is_same_computer = std::mem::replace(&mut files.run, run).only_computer == Some(computer());
+        let leg = Leg { claims: board.claims(), only_computer: (!spans_hosts).then(computer) };
+        let is_same_computer = std::mem::replace(&mut files.leg, leg).only_computer == Some(computer());
         files.claims.begin(spans_hosts);
 
         // What was on a computer's own disk was synced for the archive. It is here if that disk is, and has been put

@@ -3,7 +3,7 @@
 //! Everything is placed in percent, so it fits any window. Ten seconds are no pixel of three weeks, so
 //! marks have a least width, and a failure's cost is also drawn as a height.
 
-use crate::words::chronicle::{Chronicle, Failure, Outcome, Run};
+use crate::words::chronicle::{Chronicle, Failure, Leg, Outcome};
 use crate::words::units::{date_and_time, duration, local};
 use bytesize::ByteSize;
 use maud::{Markup, html};
@@ -70,7 +70,7 @@ impl Axis {
 }
 
 pub fn chart(chronicle: &Chronicle) -> Markup {
-    let (Some(first), Some(last)) = (chronicle.runs.first(), chronicle.runs.last()) else {
+    let (Some(first), Some(last)) = (chronicle.legs.first(), chronicle.legs.last()) else {
         return html! { p { "No events are known. The job has not started, or nothing was kept of it." } };
     };
     let axis = Axis { from_ms: first.began_ms, span_ms: last.ended_ms.saturating_sub(first.began_ms).max(1) };
@@ -83,7 +83,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
             } }
             .lane.job {
                 .name { "Job" }
-                @for run in &chronicle.runs { (self::run(run, run.began_ms < last.began_ms, &axis)) }
+                @for leg in &chronicle.legs { (self::leg(leg, leg.began_ms < last.began_ms, &axis)) }
                 @for (number, failure) in failures().filter(|(_, failure)| failure.lost_ms() > 0) {
                     a.mark.stall href={ "#failure-" (number) } title=(tip(failure))
                         style=(axis.place(failure.began_ms, failure.ended_ms)) {
@@ -159,8 +159,8 @@ fn label(failure: &Failure, among: usize) -> Option<String> {
     }
 }
 
-fn run(run: &Run, has_successor: bool, axis: &Axis) -> Markup {
-    let word = run.end.as_ref().map(|end| match end.code {
+fn leg(leg: &Leg, has_successor: bool, axis: &Axis) -> Markup {
+    let word = leg.end.as_ref().map(|end| match end.code {
         _ if end.halted => "halted",
         0 => "finished",
         regrow_control::STOPPED => "stopped",
@@ -168,31 +168,31 @@ fn run(run: &Run, has_successor: bool, axis: &Axis) -> Markup {
     });
     let word = word.or(has_successor.then_some("last heard of"));
     html! {
-        .mark.running style=(axis.place(run.began_ms, run.ended_ms))
-            title={ (date_and_time(run.began_ms)) " to " (date_and_time(run.ended_ms)) } {
+        .mark.running style=(axis.place(leg.began_ms, leg.ended_ms))
+            title={ (date_and_time(leg.began_ms)) " to " (date_and_time(leg.ended_ms)) } {
             @if let Some(word) = word { em class=(word) { (word) } }
         }
-        @if let Some(undone_ms) = run.undone_ms {
-            .mark.undone style=(axis.place(undone_ms, run.ended_ms))
+        @if let Some(undone_ms) = leg.undone_ms {
+            .mark.undone style=(axis.place(undone_ms, leg.ended_ms))
                 title={ "Done again, from the archive of " (date_and_time(undone_ms)) } {}
         }
     }
 }
 
-/// A line that steps down at each loss, and breaks between runs.
+/// A line that steps down at each loss, and breaks between legs.
 fn machines(chronicle: &Chronicle, axis: &Axis) -> Markup {
     let counts = || chronicle.machines.iter().map(|&(_, count)| count);
     let (Some(least), Some(most)) = (counts().min(), counts().max()) else { return html! {} };
     let height = |count: u32| 100.0 * f64::from(most - count) / f64::from((most - least).max(1));
     let mut path = String::new();
-    for run in &chronicle.runs {
-        let steps = chronicle.machines.iter().filter(|(at, _)| (run.began_ms..=run.ended_ms).contains(at));
+    for leg in &chronicle.legs {
+        let steps = chronicle.machines.iter().filter(|(at, _)| (leg.began_ms..=leg.ended_ms).contains(at));
         for (index, &(at, count)) in steps.enumerate() {
             let (x, y) = (axis.percent(at), height(count));
             path += &if index == 0 { format!("M{x:.3} {y:.1}") } else { format!("H{x:.3}V{y:.1}") };
         }
         if !path.is_empty() {
-            path += &format!("H{:.3}", axis.percent(run.ended_ms));
+            path += &format!("H{:.3}", axis.percent(leg.ended_ms));
         }
     }
     html! { .lane.machines {

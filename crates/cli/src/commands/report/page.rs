@@ -18,7 +18,7 @@ pub struct Page<'a> {
     pub k: u32,
     pub state: JobState,
     pub chronicle: &'a Chronicle,
-    /// Of the latest run, on the machines that are left.
+    /// Of the latest leg, on the machines that are left.
     pub waits: Waits,
     pub written_ms: u64,
 }
@@ -26,7 +26,7 @@ pub struct Page<'a> {
 impl Page<'_> {
     pub fn html(&self) -> String {
         let chronicle = self.chronicle;
-        let end = chronicle.runs.last().and_then(|run| run.end.as_ref());
+        let end = chronicle.legs.last().and_then(|leg| leg.end.as_ref());
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -41,7 +41,7 @@ impl Page<'_> {
                     h1 { (self.name) " " span class={ "state " (self.state) } { (self.state) } }
                     p.faint {
                         code { (self.program) } ", " (count(self.ranks as usize, "rank")) ", k = " (self.k)
-                        @if let Some(run) = chronicle.runs.first() { ". Started " (date_and_time(run.began_ms)) }
+                        @if let Some(leg) = chronicle.legs.first() { ". Started " (date_and_time(leg.began_ms)) }
                         @if let Some(end) = end { ". Exit code " (end.code) } "."
                     }
                     @if let Some(end) = end.filter(|end| !end.report.is_empty()) {
@@ -75,13 +75,13 @@ impl Page<'_> {
             (survived, all) if survived == all => all.to_string(),
             (survived, all) => format!("{survived} of {all}"),
         };
-        let runs = if chronicle.runs.len() > 1 {
-            format!("in {} runs", chronicle.runs.len())
+        let legs = if chronicle.legs.len() > 1 {
+            format!("in {} legs", chronicle.legs.len())
         } else {
             String::new()
         };
         html! { .totals {
-            (total("Ran for", duration(chronicle.ran_ms()), runs))
+            (total("Ran for", duration(chronicle.ran_ms()), legs))
             (total("Failures survived", survived, chronicle.toll()))
             (total("Time lost", duration(chronicle.lost_ms()), format!("{} of the time", percent(chronicle.share_lost()))))
             @if let Some(newest) = chronicle.archives.last() {
@@ -106,8 +106,8 @@ impl Page<'_> {
                 span { "waiting for:" }
                 @for (name, share) in waits { span { i class=(name) {} (name) " " (percent(share)) } }
             }
-            @if self.chronicle.runs.len() > 1 || !self.chronicle.failures.is_empty() {
-                p.faint { "In the latest run, on the machines that were not lost." }
+            @if self.chronicle.legs.len() > 1 || !self.chronicle.failures.is_empty() {
+                p.faint { "In the latest leg, on the machines that were not lost." }
             }
         } }
     }

@@ -58,7 +58,7 @@ fn title(picture: &Picture, width: usize) -> Line<'static> {
     if hosts > 0 {
         facts += &format!(" on {}", count(hosts, "machine"));
     }
-    if !picture.chronicle.runs.is_empty() {
+    if !picture.chronicle.legs.is_empty() {
         facts += &format!(", for {}", duration(picture.chronicle.ran_ms()));
     }
     let mut line = Line::from_iter([
@@ -107,7 +107,7 @@ fn can_lose(picture: &Picture) -> Spans {
 }
 
 fn failures(Picture { chronicle, .. }: &Picture) -> Option<Spans> {
-    chronicle.runs.first()?;
+    chronicle.legs.first()?;
     let text = match chronicle.failures.len() {
         0 => "none".to_owned(),
         _ => format!(

@@ -64,7 +64,7 @@ pub enum Condition {
     Suspect,
 }
 
-/// Since the last survey. After the job's end, over its whole last run.
+/// Since the last survey. After the job's end, over its whole last leg.
 #[derive(Clone, Copy, Default)]
 pub struct Rates {
     pub messages: f64,
@@ -107,13 +107,13 @@ impl Picture {
         let (view, ranks) = (&survey.view, status::ranks(survey));
         let mut ranks_on = HashMap::<&str, Vec<_>>::new();
         ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank));
-        let whole_run = chronicle.runs.last().filter(|_| survey.end.is_some());
+        let whole_leg = chronicle.legs.last().filter(|_| survey.end.is_some());
         let earlier = std::mem::take(readings);
         let machine = |status: MachineStatus| {
             let key = (status.name.to_owned(), status.pid);
-            let rates = match whole_run {
+            let rates = match whole_leg {
                 _ if status.costs.age_ms == 0 => None,
-                Some(run) => Rates::between(&Costs::default(), &status.costs, run.ended_ms - run.began_ms),
+                Some(leg) => Rates::between(&Costs::default(), &status.costs, leg.ended_ms - leg.began_ms),
                 None => earlier.get(&key).and_then(|earlier| {
                     Rates::between(earlier, &status.costs, status.costs.age_ms.checked_sub(earlier.age_ms)?)
                 }),

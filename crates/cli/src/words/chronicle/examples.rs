@@ -51,6 +51,10 @@ impl Story {
         self.restart(rank, "it was killed by SIGKILL".into())
     }
 
+    pub fn terminate(&mut self, rank: Rank) -> &mut Story {
+        self.restart(rank, "it was killed by SIGTERM".into())
+    }
+
     pub fn catch_up(&mut self, ranks: Range<Rank>) -> &mut Story {
         ranks.fold(self, |story, rank| story.tell(What::RankCaughtUp { rank, incarnation: 1 }))
     }
@@ -74,7 +78,11 @@ impl Story {
     }
 
     pub fn end(&mut self, code: i32) -> &mut Story {
-        let report = if code == 70 { "rank 17 cannot be recovered." } else { "" };
+        let report = match code {
+            70 => "rank 17 cannot be recovered.",
+            143 => "interrupted by SIGTERM.",
+            _ => "",
+        };
         self.tell(What::Ended(End { code, halted: code == 70, report: report.into() }))
     }
 

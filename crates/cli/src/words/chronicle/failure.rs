@@ -17,7 +17,7 @@ pub struct Failure {
     pub noticed_ms: Option<u64>,
     /// When the last of its ranks began to replay.
     pub restored_ms: Option<u64>,
-    /// When the last had caught up. If none has to, when it was noticed. If some never did, the run's end.
+    /// When the last had caught up. If none has to, when it was noticed. If some never did, the leg's end.
     pub ended_ms: u64,
     /// When there were k copies of everything again.
     pub repaired_ms: Option<u64>,
@@ -40,7 +40,7 @@ pub enum Outcome {
     Survived,
     /// The job is dealing with it now.
     Open,
-    /// The run ended first.
+    /// The leg ended first.
     Fatal,
 }
 

@@ -1,11 +1,13 @@
-//! Makes sense of a job's events: its runs, its failures, and the time that they cost. Pure.
+//! Makes sense of a job's events: its legs, its failures, and the time that they cost. Pure.
 
 #[cfg(test)]
 pub mod examples;
 mod failure;
+mod leg;
 mod summary;
 
 pub use failure::{Failure, Outcome};
+pub use leg::Leg;
 
 use regrow_control::{Event, What};
 use regrow_protocol::Rank;
@@ -14,7 +16,7 @@ use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub struct Chronicle {
-    pub runs: Vec<Run>,
+    pub legs: Vec<Leg>,
     /// In order, and never overlapping.
     pub failures: Vec<Failure>,
     pub archives: Vec<Archived>,
@@ -28,17 +30,6 @@ pub struct Chronicle {
     is_waiting: bool,
     /// When a machine was last lost. Its ranks are restarted in the same decision.
     last_loss_ms: Option<u64>,
-}
-
-/// From a start or a resumption.
-#[derive(Debug)]
-pub struct Run {
-    pub began_ms: u64,
-    /// Without an `end`, the last that is known of it.
-    pub ended_ms: u64,
-    pub end: Option<End>,
-    /// What it did from here on was done again, by a run that went on from an archive.
-    pub undone_ms: Option<u64>,
 }
 
 /// What is known of the job besides its events.
@@ -62,22 +53,25 @@ impl Chronicle {
             }
             chronicle.add(event);
         }
-        match (chronicle.runs.last_mut().filter(|run| run.end.is_none()), present) {
-            (Some(run), Present::RunningAt(now_ms)) => {
-                run.ended_ms = run.ended_ms.max(now_ms);
+        match (chronicle.legs.last_mut().filter(|leg| leg.end.is_none()), present) {
+            (Some(leg), Present::RunningAt(now_ms)) => {
+                leg.ended_ms = leg.ended_ms.max(now_ms);
                 chronicle.close_failure(Outcome::Open);
             }
-            (Some(run), Present::Ended(end)) => {
-                run.end = Some(end.clone());
+            (Some(leg), Present::Ended(end)) => {
+                leg.end = Some(end.clone());
                 chronicle.close_failure(Outcome::Fatal);
             }
             _ => chronicle.close_failure(Outcome::Fatal),
         }
         chronicle
+            .failures
+            .retain(|failure| !chronicle.legs.iter().any(|leg| leg.was_ended_by(failure, present)));
+        chronicle
     }
 
     pub fn ran_ms(&self) -> u64 {
-        self.runs.iter().map(|run| run.ended_ms - run.began_ms).sum()
+        self.legs.iter().map(|leg| leg.ended_ms - leg.began_ms).sum()
     }
 
     pub fn lost_ms(&self) -> u64 {
@@ -86,14 +80,14 @@ impl Chronicle {
 
     /// Without the time that is counted as lost already.
     pub fn redone_ms(&self) -> u64 {
-        let redone = |run: &Run| {
-            let (from, to) = (run.undone_ms?, run.ended_ms);
+        let redone = |leg: &Leg| {
+            let (from, to) = (leg.undone_ms?, leg.ended_ms);
             let stalls = self.failures.iter().filter(|failure| failure.lost_ms() > 0);
             let lost =
                 stalls.map(|failure| failure.ended_ms.min(to).saturating_sub(failure.began_ms.max(from)));
             Some((to - from).saturating_sub(lost.sum()))
         };
-        self.runs.iter().filter_map(redone).sum()
+        self.legs.iter().filter_map(redone).sum()
     }
 
     pub fn survived(&self) -> impl Iterator<Item = &Failure> {
@@ -103,27 +97,27 @@ impl Chronicle {
     fn add(&mut self, event: &Event) {
         let at = event.unix_ms;
         match &event.what {
-            &What::Started { machines, .. } => self.begin_run(at, machines),
+            &What::Started { machines, .. } => self.begin_leg(at, machines),
             &What::Resumed { machines, from, .. } => {
                 self.undo(from);
-                self.begin_run(at, machines);
+                self.begin_leg(at, machines);
             }
             // One that never came is lost before the start, and has no rack.
             What::MachineLost { rack, .. } if rack.is_empty() => {}
-            _ if self.follow_run(event) => return,
+            _ if self.follow_leg(event) => return,
             _ => {}
         }
         self.others.push(event.clone());
     }
 
     /// Says whether the event has found a place, other than among the `others`.
-    fn follow_run(&mut self, &Event { unix_ms: at, ref what, .. }: &Event) -> bool {
-        if self.runs.is_empty() {
-            self.runs.push(Run { began_ms: at, ended_ms: at, end: None, undone_ms: None });
+    fn follow_leg(&mut self, &Event { unix_ms: at, ref what, .. }: &Event) -> bool {
+        if self.legs.is_empty() {
+            self.legs.push(Leg { began_ms: at, ended_ms: at, end: None, undone_ms: None });
         }
-        let run = self.runs.last_mut().expect("there is one now");
+        let leg = self.legs.last_mut().expect("there is one now");
         // A console that was cut off may have taken the job for ended.
-        (run.ended_ms, run.end) = (run.ended_ms.max(at), None);
+        (leg.ended_ms, leg.end) = (leg.ended_ms.max(at), None);
         match what {
             What::MachineLost { machine, rack, reason, silent_ms } => {
                 let failure = self.fail(at, *silent_ms, Some(reason));
@@ -149,9 +143,9 @@ impl Chronicle {
             What::WaitOver if std::mem::take(&mut self.is_waiting) => _ = self.extend_failure(at),
             What::RankRestored { .. } | What::RankCaughtUp { .. } | What::WaitOver => {}
             What::RedundancyRestored { .. } => {
-                let began = run.began_ms;
-                let of_run = self.failures.iter_mut().rev().take_while(|failure| failure.began_ms >= began);
-                for failure in of_run.filter(|failure| !failure.machines.is_empty()) {
+                let began = leg.began_ms;
+                let of_leg = self.failures.iter_mut().rev().take_while(|failure| failure.began_ms >= began);
+                for failure in of_leg.filter(|failure| !failure.machines.is_empty()) {
                     failure.repaired_ms.get_or_insert(at);
                 }
             }
@@ -161,7 +155,7 @@ impl Chronicle {
                 return false;
             }
             What::Ended(end) => {
-                run.end = Some(end.clone());
+                leg.end = Some(end.clone());
                 // A loss that halts the job does so before any rank is restarted.
                 self.is_waiting |= end.halted && self.last_loss_ms == Some(at);
                 self.close_failure(Outcome::Fatal);
@@ -172,22 +166,22 @@ impl Chronicle {
         true
     }
 
-    fn begin_run(&mut self, at: u64, machines: u32) {
+    fn begin_leg(&mut self, at: u64, machines: u32) {
         self.close_failure(Outcome::Fatal);
-        self.runs.push(Run { began_ms: at, ended_ms: at, end: None, undone_ms: None });
+        self.legs.push(Leg { began_ms: at, ended_ms: at, end: None, undone_ms: None });
         self.machines.push((at, machines));
     }
 
-    /// A run that was stopped does nothing after the cut of its last archive.
+    /// A leg that was stopped does nothing after the cut of its last archive.
     fn undo(&mut self, from: Archived) {
         let is_stop = |end: &End| end.code == regrow_control::STOPPED && !end.halted;
-        let was_stopped = self.runs.last().and_then(|run| run.end.as_ref()).is_some_and(is_stop);
+        let was_stopped = self.legs.last().and_then(|leg| leg.end.as_ref()).is_some_and(is_stop);
         if was_stopped && self.archives.last() == Some(&from) {
             return;
         }
-        for run in self.runs.iter_mut().filter(|run| run.ended_ms > from.unix_ms) {
-            let undone = from.unix_ms.max(run.began_ms);
-            run.undone_ms = Some(run.undone_ms.map_or(undone, |earlier| earlier.min(undone)));
+        for leg in self.legs.iter_mut().filter(|leg| leg.ended_ms > from.unix_ms) {
+            let undone = from.unix_ms.max(leg.began_ms);
+            leg.undone_ms = Some(leg.undone_ms.map_or(undone, |earlier| earlier.min(undone)));
         }
     }
 
@@ -203,9 +197,9 @@ impl Chronicle {
     /// The failure that something belongs to, if it was known `at` and began `silent_ms` before.
     /// With a `reason`, the job has acted on it.
     fn fail(&mut self, at: u64, silent_ms: u64, reason: Option<&String>) -> &mut Failure {
-        let run_began = self.runs.last().map_or(0, |run| run.began_ms);
-        let began_ms = at.saturating_sub(silent_ms).max(run_began);
-        let overlaps = |last: &Failure| last.began_ms >= run_began && last.ended_ms >= began_ms;
+        let leg_began = self.legs.last().map_or(0, |leg| leg.began_ms);
+        let began_ms = at.saturating_sub(silent_ms).max(leg_began);
+        let overlaps = |last: &Failure| last.began_ms >= leg_began && last.ended_ms >= began_ms;
         if !self.has_open_failure() && !self.failures.last().is_some_and(overlaps) {
             self.failures.push(Failure { began_ms, ..Failure::default() });
         }
@@ -224,7 +218,7 @@ impl Chronicle {
 
     fn close_failure(&mut self, outcome: Outcome) {
         if self.has_open_failure() {
-            let at = self.runs.last().map_or(0, |run| run.ended_ms);
+            let at = self.legs.last().map_or(0, |leg| leg.ended_ms);
             self.extend_failure(at).outcome = outcome;
         }
         (self.replaying, self.is_waiting) = Default::default();
@@ -292,8 +286,29 @@ mod tests {
             .wait(1000)
             .end(0);
         let chronicle = Chronicle::of(&story.events, Present::Unknown);
-        assert_eq!((chronicle.runs.len(), chronicle.ran_ms(), chronicle.redone_ms()), (3, 78_100, 3000));
+        assert_eq!((chronicle.legs.len(), chronicle.ran_ms(), chronicle.redone_ms()), (3, 78_100, 3000));
         assert_eq!(chronicle.lost_ms(), 4000);
+    }
+
+    #[test]
+    fn a_sigterm_is_a_failure_only_if_it_was_not_for_the_whole_job() {
+        let failures = |then: fn(&mut Story) -> &mut Story, present| {
+            let mut story = Story::start(8);
+            then(story.wait(20_000).archive().terminate(3).wait(20));
+            Chronicle::of(&story.events, present).failures.len()
+        };
+        let (ended, running) = (Present::Unknown, Present::RunningAt(START + 21_000));
+        assert_eq!(failures(|story| story.end(143), ended), 0);
+        assert_eq!(failures(|story| story.catch_up(3..4).end(143), ended), 0);
+        assert_eq!(failures(|story| story.wait(500).resume(8), running), 0);
+
+        assert_eq!(failures(|story| story, running), 1);
+        assert_eq!(failures(|story| story.end(70), ended), 1);
+        assert_eq!(failures(|story| story.catch_up(3..4).end(0), ended), 1);
+        assert_eq!(failures(|story| story.catch_up(3..4).wait(60_000).end(143), ended), 1);
+
+        let daemon_first = Story::start(8).wait(20_000).lose(1..2).wait(20).end(143).events.clone();
+        assert!(Chronicle::of(&daemon_first, ended).failures.is_empty());
     }
 
     #[test]

@@ -7,11 +7,11 @@ use crate::words::units::{duration, percent};
 impl Chronicle {
     /// Empty for a job that never started.
     pub fn summary(&self) -> Vec<String> {
-        if self.runs.is_empty() {
+        if self.legs.is_empty() {
             return Vec::new();
         }
-        let runs = if self.runs.len() > 1 { format!(" in {} runs", self.runs.len()) } else { String::new() };
-        let mut lines = vec![format!("summary: ran for {}{runs}{}", duration(self.ran_ms()), self.fate())];
+        let legs = if self.legs.len() > 1 { format!(" in {} legs", self.legs.len()) } else { String::new() };
+        let mut lines = vec![format!("summary: ran for {}{legs}{}", duration(self.ran_ms()), self.fate())];
         if !self.failures.is_empty() {
             let longest =
                 self.failures.iter().map(Failure::lost_ms).max().filter(|_| self.failures.len() > 1);
@@ -51,8 +51,8 @@ impl Chronicle {
     fn fate(&self) -> String {
         let (survived, all) = (self.survived().count(), self.failures.len());
         match survived {
-            // What ends a whole run at once, such as a power cut, leaves no events.
-            _ if all == 0 && self.runs.iter().any(|run| run.end.as_ref().is_none_or(|end| end.halted)) => {
+            // What ends a whole leg at once, such as a power cut, leaves no events.
+            _ if all == 0 && self.legs.iter().any(|leg| leg.end.as_ref().is_none_or(|end| end.halted)) => {
                 String::new()
             }
             _ if all == 0 => ", with no failures".to_owned(),
@@ -86,7 +86,7 @@ mod tests {
         let long = summary(&examples::three_weeks());
         assert!(
             long[0]
-                .ends_with("in 4 runs, and survived 86 of 87 failures (116 machines lost, 1 rank crashed)"),
+                .ends_with("in 4 legs, and survived 86 of 87 failures (116 machines lost, 1 rank crashed)"),
             "{long:?}"
         );
         assert!(long[2].starts_with("done again"), "{long:?}");
