@@ -74,6 +74,7 @@ pub enum Fact<'a> {
     Decided(&'a Roster),
     /// The machine died, or was paused or cut off.
     Failed(MachineId),
+    DrainOrdered(MachineId),
     Crashed(Life),
     BeyondLimits,
     /// More machines than the job can lose have been cut off, and will come back.

@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub struct Survivors {
     failed: BTreeSet<MachineId>,
-    /// Those whose ranks have been ready to move.
-    drained: BTreeSet<MachineId>,
+    /// Those that the user has asked to drain.
+    ordered: BTreeSet<MachineId>,
+    /// Those that the latest roster shows as having given up their ranks.
+    emptied: BTreeSet<MachineId>,
     crashed: BTreeSet<Life>,
     started: BTreeSet<Life>,
     /// The latest roster's version and placements.
@@ -21,6 +23,7 @@ impl Survivors {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             Fact::Failed(machine) => drop(self.failed.insert(machine)),
+            Fact::DrainOrdered(machine) => drop(self.ordered.insert(machine)),
             Fact::Crashed(life) => drop(self.crashed.insert(life)),
             Fact::Started { life, .. } => {
                 ensure!(self.started.insert(life), "{life:?} was started twice");
@@ -29,15 +32,18 @@ impl Survivors {
                 ensure!(!common.is_current(life), "{life:?} was stopped, and has no successor");
             }
             Fact::Decided(roster) if roster.version > self.version => {
-                let has_left = |id: &&MachineId| roster.prepares_for(**id).is_none();
-                self.drained.extend(roster.orders.drains.keys().filter(has_left));
+                let drains = roster.orders.drains.keys().copied();
+                let emptied: BTreeSet<_> = drains.filter(|&id| roster.prepares_for(id).is_none()).collect();
+                // A drain excuses one move, in one decision. If it is called off later, it excuses nothing more.
+                let moving = &(&emptied - &self.emptied) & &self.ordered;
+                self.emptied = emptied;
                 for ((rank, old), new) in (0..).zip(self.placements.iter()).zip(roster.ranks.iter()) {
                     let life = Life { rank, incarnation: old.incarnation };
                     ensure!(
                         new.incarnation == old.incarnation
                             || self.crashed.contains(&life)
                             || self.failed.contains(&old.machine)
-                            || self.drained.contains(&old.machine),
+                            || moving.contains(&old.machine) && new.machine != old.machine,
                         "{life:?} was replaced, though nothing had happened to it or to {:?}",
                         old.machine
                     );

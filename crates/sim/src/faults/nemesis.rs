@@ -235,6 +235,7 @@ impl Sim {
 
     pub(crate) fn drain(&mut self, machines: &[Node]) {
         let number = self.ledger().map_or(0, |ledger| ledger.roster().orders.next);
+        machines.iter().for_each(|&node| self.env.observe(Fact::DrainOrdered(self.daemons[node].here.id)));
         let task = Task::Drain {
             machines: machines.iter().map(|&node| self.daemons[node].here.id).collect(),
             is_forced: false,
