@@ -80,16 +80,18 @@ def difference(expected, found):
             f"for {bytes(expected[at:at + 48])}")
 
 
-def complaints(histories, files):
-    """`histories` are those of a job that finished, and `files` is what `found_in` gave afterwards."""
+def complaints(histories, files, accepted=()):
+    """`histories` are those of a job that finished, and `files` is what `found_in` gave afterwards.
+
+    The `accepted` names are those that a resume was told to leave wrong."""
     model = Model()
     changes = [(int(event.args[0]), rank, event) for rank, history in histories.items()
                for event in history.values() if event.kind == "file"]
     for _, rank, event in sorted(changes):
-        if complaint := model.apply(rank, event):
+        if event.args[2] not in accepted and (complaint := model.apply(rank, event)):
             yield complaint
     expected = {name: content for name, content in model.files.items() if name not in model.hidden}
-    for name in sorted(expected.keys() | files.keys()):
+    for name in sorted((expected.keys() | files.keys()) - set(accepted)):
         if name not in files:
             yield f"{name} is missing"
         elif name not in expected:

@@ -10,6 +10,7 @@ The folder holds, at any depth, the `*.record` files of programs/record.h, and b
     late      `PID LEG NANOSECONDS` of processes that a leg's daemons were seen to have, even after the next had begun
     stdout.N  what was shown before the Nth of those, from 0. `stdout` is then what `attach` gave in the end
     out/      the files of programs/scribe.c
+    accepted  names among those that `--accept-wrong-files` warned of, and that are not checked
 
 A resume begins a *leg*, and rightly undoes what came after its archive. So what was seen in a leg is held against the
 history as it stood at that leg's end.
@@ -87,6 +88,7 @@ class Record:
         self.resumes = [int(time) for time in (optional("resumes") or "").split()]
         self.shown_earlier = [optional(f"stdout.{leg}") for leg in range(len(self.resumes))]
         self.files = files.found_in(folder / "out") if (folder / "out").is_dir() else None
+        self.accepted = set((optional("accepted") or "").split())
         self.incarnations = defaultdict(list)
         lives = [read_incarnation(path) for path in folder.rglob("*.record")]
         for pid, time in map(str.split, (optional("frozen") or "").splitlines()):
@@ -280,7 +282,7 @@ def output(record):
 def written(record):
     if not record.finished or len(record.whole) < len(record.history):
         raise Unchecked("the job did not finish, or its record has gaps")
-    yield from files.complaints(record.history, record.files)
+    yield from files.complaints(record.history, record.files, record.accepted)
 
 
 def readings(record):

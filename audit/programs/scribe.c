@@ -6,9 +6,12 @@
  * step the changes of different ranks commute, apart from the order of their appends to `shared.log`.
  * The last two ranks leave after a few steps, and what they sent last is received only at the very end.
  * With $CHILDREN, children append to files too. With $LEAVE_LINKS, files that have two names are left alone.
+ * With $WORLDLY, ranks also ask for random numbers, their pid, their machine's name and three clocks.
+ * Once FOLDER/errand exists, rank 0 runs it as a shell script, and then waits until it is gone.
  * While FOLDER/hush exists, ranks stop short of their files. While FOLDER/linger does, odd ranks write after MPI_Finalize. */
 #include "load.h"
 #include <errno.h>
+#include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -194,6 +197,30 @@ static void write_shared_files(void) {
     }
 }
 
+static long nanoseconds(clockid_t clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+static void ask_the_world(void) {
+    uint64_t drawn[2] = {0};
+    char host[65] = {0};
+    int device = open("/dev/urandom", O_RDONLY);
+    if (getrandom(&drawn[0], 8, 0) != 8 || read(device, &drawn[1], 8) != 8 || gethostname(host, 64)) MPI_Abort(WORLD, 94);
+    close(device);
+    void *block = malloc(1 + drawn[0] % 5000);
+    record("chose world %lx %lx %d %s %p", drawn[0], drawn[1], getpid(), host, block);
+    free(block);
+    record("chose clocks %ld %ld %ld", nanoseconds(CLOCK_REALTIME), nanoseconds(CLOCK_MONOTONIC),
+           nanoseconds(CLOCK_PROCESS_CPUTIME_ID));
+}
+
+static void run_errand(void) {
+    record("errand %d", system("cd .. && sh -e errand"));
+    while (signalled("errand")) nap(10000);
+}
+
 static void exchange(uint64_t *bulk, int bulk_words) {
     int left = (rank + stayers - 1) % stayers, right = (rank + 1) % stayers;
     MPI_Status status;
@@ -220,6 +247,8 @@ static void stay(MPI_Comm staying, long steps, long pause, int bulk_words) {
         record("chose wtime %a", MPI_Wtime());
         exchange(bulk, bulk_words);
         while (signalled("hush")) nap(10000);
+        if (rank == 0 && signalled("errand")) run_errand();
+        if (getenv("WORLDLY")) ask_the_world();
         write_own_files();
         write_shared_files();
         record("step %ld %lx", step, digest(field, CELLS));

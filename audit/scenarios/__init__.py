@@ -2,5 +2,5 @@
 
 # Importing a subject registers its scenarios.
 from . import (archives, crowds, damage, endings, forecasts, links, loggers, logs, losses, maintenance,  # noqa: F401
-               mistakes, resources, rivals, rounds, stops, strangers, watching)
+               mistakes, refusals, resources, rivals, rounds, stops, strangers, watching)
 from .common import RANKS, SCENARIOS, failure_free  # noqa: F401

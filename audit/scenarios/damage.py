@@ -8,6 +8,7 @@ import files
 
 from .common import MIB, require, scenario
 from .legs import SPARES, Legs
+from .refusals import ACCEPT, accept, own_disk, refuses, state
 
 
 def flip(path, other):
@@ -143,7 +144,7 @@ def all_damaged(job):
     legs.finish()
 
 
-@scenario("undo-gone", [48, 54])
+@scenario("undo-gone", [48, 54, 64, 65])
 def undo_gone(job):
     """First the newest archive's records are missing, and then all."""
     legs = Legs(job, archive_every="3s")
@@ -156,28 +157,45 @@ def undo_gone(job):
         legs.begin_resume()
         require(not legs.runs_again(), f"the job went on without {path}", 54)
         require(files.found_in(job.folder / "out") == before, "a resume that refused has changed the program's files")
+        refuses(job, "undo")
+        refuses(job, "undo", ACCEPT)
         shutil.rmtree(path, ignore_errors=True)
         (job.folder / "removed").rename(path)
     legs.resume()
     legs.finish()
 
 
+def resume_despite_links(legs):
+    """From another file system, hard links may not be found. Then it must refuse, and when told to, put back the rest."""
+    job, linked = legs.job, r"\b(?:large|twin|shape|swap)\.(\d+)"
+    before = state(job)
+    legs.begin_resume()
+    if legs.runs_again():
+        return
+    require(state(job) == before, "a resume that refused has changed something", 64)
+    refuses(job, linked)
+    warned = accept(legs, linked)
+    names = [f"{name}.{rank}\n" for rank in warned for name in ("large", "twin", "shape", "swap")]
+    (job.folder / "accepted").write_text("".join(names))
+
+
 @scenario("no-room-for-archives", [46, 53], needs="mounts", room=6 * MIB, cut=True, program="traffic")
 @scenario("no-room-for-undo", [46, 48, 53], needs="mounts", room=2 * MIB, cut=False)
 @scenario("no-room-at-all", [46, 48, 53], needs="mounts", room=0, cut=True)
 @scenario("no-room-for-a-while", [46, 48, 53], needs="mounts", room=0, cut=False)
-def no_room(job, room, cut, program="scribe"):
+@scenario("no-room-links-left-alone", [46, 48, 53], needs="mounts", room=2 * MIB, cut=False, links=False)
+def no_room(job, room, cut, program="scribe", links=True):
     """The job directory fills. The archive that it has must stay good, and `stop` must not claim to have written one."""
-    disk = job.folder / "disk"
-    disk.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "audit", disk], check=True)
-    job.directory = disk / "job"
+    def shrink():
+        """It fails if the job has meanwhile written more than would fit."""
+        size = shutil.disk_usage(disk).used + room + MIB
+        return subprocess.run(["mount", "-o", f"remount,size={size}", disk], capture_output=True).returncode == 0
+
+    disk = own_disk(job)
     try:
-        # From another file system, hard links cannot be put back. The documents say so, and `resume` warns.
-        legs = Legs(job, SPARES + " --env LEAVE_LINKS=1", archive_every="2s", program=program)
+        legs = Legs(job, SPARES + ("" if links else " --env LEAVE_LINKS=1"), archive_every="2s", program=program)
         legs.archived()
-        size = shutil.disk_usage(disk).used + room
-        subprocess.run(["mount", "-o", f"remount,size={size + MIB}", disk], check=True)
+        job.until("the disk is made small", shrink)
         subprocess.run(f"head -c {MIB} /dev/zero > {disk}/ballast", shell=True, capture_output=True)
         job.note(f"{room} bytes are left")
         time.sleep(5)
@@ -191,7 +209,7 @@ def no_room(job, room, cut, program="scribe"):
             legs.dither(1)
         if not cut:
             legs.cut_power()
-        legs.resume()
+        resume_despite_links(legs) if links and program == "scribe" else legs.resume()
         legs.finish()
     finally:
         shutil.copytree(disk / "job/logs", job.folder / "logs")

@@ -37,6 +37,22 @@ def lose_rack(job, rack):
     job.finish()
 
 
+@scenario("worldly", [67])
+def worldly(job):
+    """What ranks are told is part of their history, so the record shows whether replay was told the same."""
+    load(job, "--machines 6 --spares 4 --env WORLDLY=1", program="scribe", every="2s")
+    for lost in ["m0", "m3"], ["m1", "m6"]:
+        job.checkpointed()
+        redundant(job)
+        job.destroy(*lost)
+    redundant(job)
+    job.kill_rank(5)
+    job.finish()
+    for rank, history in Record(job.folder).history.items():
+        clocks = [[*map(int, event.args[1:])] for event in history.values() if event.args[:1] == ("clocks",)]
+        require(all(list(clock) == sorted(clock) for clock in zip(*clocks)), f"a clock of rank {rank} ran backwards")
+
+
 @scenario("first-and-last-moments", [13], quick=True)
 def first_and_last_moments(job):
     job.signal("linger")

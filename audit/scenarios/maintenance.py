@@ -129,11 +129,17 @@ def kill(job, options):
         redundant(job)
         before = job.status()
         doomed = ranks_on(before, *machines) or [7]
+        rehearsals = job.ask("events")[1].count("rehears")
         job.blame(before["ranks"][rank]["pid"] for rank in doomed)
         must(job, "kill", what, name, *(options.split() if machines else []))
+        # It returns once the job has agreed, which may be just before they die.
         job.until(f"ranks {doomed} are dead", lambda: not any(job.owns(before["ranks"][rank]["pid"]) for rank in doomed))
         job.advance()
         status = job.status()
+        restarts = {old["rank"]: new["incarnation"] - old["incarnation"]
+                    for old, new in zip(before["ranks"], status["ranks"]) if new["incarnation"] != old["incarnation"]}
+        require(restarts == dict.fromkeys(doomed, 1), f"`kill {what} {name}` caused these restarts: {restarts}")
+        require(job.ask("events")[1].count("rehears") > rehearsals, f"no event calls `kill {what} {name}` a rehearsal")
         require(set(up(before)) - set(up(status)) == set(machines), f"`kill {what} {name}` left {up(status)}")
     job.finish()
 

@@ -1,6 +1,7 @@
 """Commands that are given a wrong directory, a wrong key, another version or a job that has ended."""
 
 import json
+import re
 import shutil
 import subprocess
 from contextlib import suppress
@@ -17,10 +18,10 @@ JOINING = [["node", "--name", "stranger", "--address", "127.0.0.1:29999", "--rac
 
 
 def objections(job, directory, commands, what, naming=""):
-    """Each command must give 2, and an error that has the word `naming`."""
+    """Each command must give 2, and an error that fits the pattern `naming`."""
     for verb, command in [(words[0], job.begin(*words, directory=directory)) for words in commands]:
         code, said = job.answer(command)
-        if code != 2 or not said or "panicked" in said or naming not in said.replace(str(job.folder), ""):
+        if code != 2 or not said or "panicked" in said or not re.search(naming, said.replace(str(job.folder), "")):
             yield f"`{verb}` on {what} gave {code}: {said[:120]}"
 
 
@@ -59,11 +60,13 @@ def wrong_jobs(job):
     twin, forged, later = copy_of(job, "twin"), copy_of(job, "forged"), copy_of(job, "later")
     forge_key(forged)
     description = json.loads((later / "job.json").read_text())
-    (later / "job.json").write_text(json.dumps(description | {"format": description["format"] + 1}))
+    known = description["format"]
+    (later / "job.json").write_text(json.dumps(description | {"format": known + 1}))
+    both_and_advice = rf"(format|version) {known + 1}\b.*\b{known}\b.*Regrow"
     wrong = [*objections(job, job.directory, [RESUME], "a job that runs", "running"),
              *objections(job, twin, [RESUME], "a copy of a job that runs", "running"),
              *objections(job, forged, CHANGING + LOOKING[:1], "a copy with a wrong key", "key"),
-             *objections(job, later, CHANGING + JOINING, "a copy of another version", "Regrow")]
+             *objections(job, later, CHANGING + LOOKING + JOINING, "a copy of another version", both_and_advice)]
     legs.finish()
     before = files.found_in(job.directory / "archives"), files.found_in(job.folder / "out")
     wrong += objections(job, job.directory, CHANGING + JOINING, "a job that has finished")

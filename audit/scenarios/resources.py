@@ -70,7 +70,8 @@ def few_calls(job, size):
     # In 20 steps any one rank prints far more than this, and a daemon that is only watched says far less.
     talking, active = sum(gain > 16384 for gain in gains), sum(gain > 0 for gain in gains)
     # But one of those may be asked for its whole view, which is no more than `status` reads from the one that it asks.
-    view = min(max(received.values()) for received, _ in asked)
+    # However large views grow, what one rank prints must not pass for one.
+    view = min(*(max(received.values()) for received, _ in asked), sum(gains) // len(status["ranks"]) // 2)
     talking -= any(16384 < gain <= view for gain in gains)
     require(talking <= 16, f"output comes from {talking} daemons")
     require(active <= 16 + 5, f"the console hears from {active} daemons")

@@ -97,6 +97,24 @@ def old_run_wakes_in_resume(job, seed):
     legs.finish()
 
 
+def late_changes(job):
+    """What the first leg's ranks did to files once the next leg ran. Replay and stdio's buffers touch no file."""
+    old = {line.split()[0] for line in job.text("late").splitlines()}
+    lives = [(path.suffixes[-2][1:] in old, [line.split() for line in path.read_text().splitlines()])
+             for path in job.folder.glob("*.record")]
+    lives = sorted((life for life in lives if life[1]), key=lambda life: life[1][0][0])
+    asked = int(job.text("resumes"))
+    takeover = min(int(rows[0][0]) for is_old, rows in lives if not is_old and int(rows[0][0]) > asked)
+    done = set()
+    for rows in (rows for is_old, rows in lives if is_old):
+        for now, _, before, after, kind, *more in rows:
+            # A predecessor may have died between a change and its record, so the event after its last is replay too.
+            if kind == "file" and int(now) > takeover and before not in done:
+                if more[1] not in ("read", "failed", "create") and not more[2].startswith("log."):
+                    yield " ".join(more[1:3])
+        done |= {state for row in rows for state in row[2:4]}
+
+
 @scenario("old-run-out-of-reach", [48, 51], needs="network", seed=65)
 def old_run_out_of_reach(job, seed):
     """Its machines are all at work, on the same files, but nothing else can reach them."""
@@ -119,6 +137,8 @@ def old_run_out_of_reach(job, seed):
     job.advance(200)
     job.until("the old run has gone", lambda: not any(map(job.owns, old)), every=0.5)
     legs.finish()
+    changes = list(late_changes(job)) if legs.number == 1 else []
+    require(not changes, f"the old leg still changed files after the new one had begun: {changes[:5]}", 51)
 
 
 @scenario("two-resumes", [48, 52], seed=64)
