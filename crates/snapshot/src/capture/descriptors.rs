@@ -80,7 +80,7 @@ fn save_one(writer: &mut Writer, files: &[OpenFile], index: usize, text: &mut Ta
     match source {
         _ if writer.has_refused() => Ok(()),
         Source::Path(_) => save_locks(writer, file, text),
-        Source::Unlinked { .. } => save_unlinked_contents(writer, file),
+        Source::Unlinked { .. } => save_unlinked_contents(writer, file, files),
         Source::Pipe { capacity } => save_pipe_contents(writer, file, files, capacity),
         _ => Ok(()),
     }
@@ -144,6 +144,10 @@ impl OpenFile {
         self.flags & OFlags::ACCMODE
     }
 
+    fn reader_among<'f>(&self, files: &'f [OpenFile]) -> Option<&'f OpenFile> {
+        files.iter().find(|other| other.is(&self.status) && other.access() != OFlags::WRONLY)
+    }
+
     fn info<'t>(&self, text: &'t mut Table<u8>) -> Result<&'t [u8]> {
         procfs::read(ProcPath::new(format_args!("/proc/thread-self/fdinfo/{}", self.fd)).as_c_str(), text)
     }
@@ -185,7 +189,7 @@ fn is_private_pipe(end: &OpenFile, files: &[OpenFile]) -> Result<bool> {
 }
 
 fn save_pipe_contents(writer: &mut Writer, end: &OpenFile, files: &[OpenFile], capacity: u32) -> Result<()> {
-    let reader = files.iter().find(|other| other.is(&end.status) && other.access() != OFlags::WRONLY);
+    let reader = end.reader_among(files);
     let Some(reader) = reader.filter(|reader| io::ioctl_fionread(reader.borrow()) != Ok(0)) else {
         return Ok(());
     };
@@ -196,9 +200,13 @@ fn save_pipe_contents(writer: &mut Writer, end: &OpenFile, files: &[OpenFile], c
     save_contents(writer, end.fd, 0, |chunk, _| io::read(&copy, chunk))
 }
 
-fn save_unlinked_contents(writer: &mut Writer, file: &OpenFile) -> Result<()> {
-    // Our own description can read even if the program's cannot, and has its own offset.
-    let own = procfs::open(ProcPath::of_fd(file.fd).as_c_str())?;
+fn save_unlinked_contents(writer: &mut Writer, file: &OpenFile, files: &[OpenFile]) -> Result<()> {
+    // Our own description can read even if the program's cannot, and has its own offset to look for holes with.
+    let Ok(own) = procfs::open(ProcPath::of_fd(file.fd).as_c_str()) else {
+        // GlusterFS, for one, cannot open what has no name. The program's own descriptors are then the only way in.
+        let reader = file.reader_among(files).ok_or(Errno::BADF)?;
+        return save_contents(writer, file.fd, 0, |chunk, at| io::pread(reader.borrow(), chunk, at));
+    };
     let mut end = 0;
     loop {
         let start = match fs::seek(&own, SeekFrom::Data(end)) {

@@ -45,6 +45,9 @@ int main(void) {
   CHECK(write(log, "0", 1) == 1);
   int scratch = create("scratch", O_WRONLY), scratch_reader = open("scratch", O_RDONLY);
   CHECK(unlink("scratch") == 0 && pwrite(scratch, "far", 3, 1L << 32) == 3);
+  // This one cannot be opened again, as on a file system that needs a name for that.
+  int shut = create("shut", O_RDWR);
+  CHECK(unlink("shut") == 0 && fchmod(shut, 0) == 0 && write(shut, "kept", 4) == 4);
   int null = open("/dev/null", O_WRONLY), random = open("/dev/urandom", O_RDONLY), self = open("/proc/self/stat", 0);
   int ends[2], orphan[2], counter = eventfd(0, EFD_NONBLOCK);
   CHECK(pipe2(ends, O_NONBLOCK) == 0 && pipe(orphan) == 0 && write(orphan[1], "z", 1) == 1 && close(orphan[1]) == 0);
@@ -78,6 +81,7 @@ int main(void) {
     CHECK(size_of(common) == (strcmp(getenv("PROBE_MODE"), "crash") ? 1 : 101) + round);
     CHECK(read(scratch_reader, &byte, 1) == 1 && byte == '0' + round && read(scratch, &byte, 1) == -1);
     CHECK(pread(scratch_reader, text, 9, 1L << 32) == 3 && !memcmp(text, "far", 3));
+    CHECK(pread(shut, text, 9, 0) == 4 && !memcmp(text, "kept", 4) && lseek(shut, 0, SEEK_CUR) == 4);
     CHECK(write(null, "x", 1) == 1 && read(random, text, 8) == 8 && pread(self, text, 15, 0) == 15 && atoi(text) == getpid());
     CHECK(read(ends[0], &byte, 1) == 1 && byte == "pq"[round % 2] && fcntl(ends[0], F_GETFL) & O_NONBLOCK);
     CHECK(faccessat(directory, "input", R_OK, 0) == 0 && count_descriptors() == descriptors);
