@@ -1,0 +1,244 @@
+//! One real [`Machine`]. The test plays its ranks, its disk, the consensus group and every other machine.
+
+use regrow_protocol::machine::{
+    Config, Limits, Machine, Manifest, Peer, RankEvent, TICK, Task, VaultEvent, World,
+};
+use regrow_protocol::message::Message;
+use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
+use regrow_protocol::{Basis, CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Time};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The real machine, and the others in its job.
+pub const ME: MachineId = MachineId(1);
+pub const B: MachineId = MachineId(2);
+pub const C: MachineId = MachineId(3);
+pub const D: MachineId = MachineId(4);
+pub const E: MachineId = MachineId(5);
+
+pub const WAIT_FOR_MACHINES: Duration = Duration::from_secs(30);
+
+/// One call of [`World`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Act {
+    Send(Peer, Message, Vec<u8>),
+    Ship(Peer, Destination, Range<u64>),
+    Free(Rank, Destination, u64),
+    LeaveOutput(Rank, Destination, Range<u64>),
+    Deliver { rank: Rank, source: Rank, bytes: Vec<u8> },
+    Start { life: Life, checkpoint: Option<CheckpointId>, receipts: Vec<u8> },
+    Stop(Rank),
+    PermitEffect(Rank, Time),
+    RequestCapture(Rank),
+    Pin(CheckpointId, Manifest),
+    Repin(CheckpointId, Manifest),
+    Unpin(Rank),
+    Deposit(CheckpointId, MachineId),
+    Forward(CheckpointId, MachineId),
+    Fetch(CheckpointId, MachineId),
+    Remove(CheckpointId),
+    Archive(Task),
+    Propose(Proposal),
+}
+
+/// Each method lets one thing happen, and returns all that the machine did about it.
+pub struct Lone {
+    pub machine: Machine,
+    pub now: Time,
+}
+
+/// With k = 2, and no checkpoint that a test does not ask for.
+pub fn config() -> Config {
+    Config {
+        me: ME,
+        replicas: 2,
+        protected: true,
+        checkpoint_every: Duration::from_secs(86_400),
+        archive_every: None,
+        wait_for_machines: WAIT_FOR_MACHINES,
+        limits: Limits::default(),
+    }
+}
+
+pub fn set(version: u64, writer: Incarnation, members: &[MachineId]) -> ReplicaSet {
+    ReplicaSet { version, writer, members: members.into() }
+}
+
+/// A rank whose current incarnation is the writer of the last set, and runs on its first member.
+pub fn placed(sets: &[ReplicaSet]) -> Placement {
+    let own = sets.last().expect("a rank has a set");
+    let (machine, incarnation) = (own.members[0], own.writer);
+    Placement { machine, incarnation, sets: sets.to_vec(), recovering: incarnation > 0, exit: None }
+}
+
+/// An incarnation of rank 0, which most stories are about.
+pub fn life(incarnation: Incarnation) -> Life {
+    Life { rank: 0, incarnation }
+}
+
+pub fn checkpoint(incarnation: Incarnation, number: u64) -> CheckpointId {
+    CheckpointId { rank: 0, incarnation, number, basis: Basis::SelfContained }
+}
+
+impl Lone {
+    /// Knows of five machines, and of no ranks yet.
+    pub fn new(config: Config) -> Lone {
+        let machines = [ME, B, C, D, E].map(|id| {
+            let (name, address) = (format!("n{}", id.0), ([127, 0, 0, 1], 0).into());
+            (id, roster::Machine { rack: name.clone(), name, address, pid: 1, platform: 0, lost: false })
+        });
+        let mut lone = Lone { machine: Machine::new(config), now: Duration::from_secs(100) };
+        lone.decide(|roster| roster.machines = Arc::new(machines.into()));
+        lone
+    }
+
+    /// The consensus group makes the next roster.
+    pub fn decide(&mut self, change: impl FnOnce(&mut Roster)) -> Vec<Act> {
+        let mut roster = Roster::clone(self.machine.roster());
+        roster.version += 1;
+        change(&mut roster);
+        self.step(|machine, now, world| machine.handle_roster(Arc::new(roster), now, world))
+    }
+
+    /// Places the next rank, or moves an earlier one. As with any new set, that ends the round.
+    pub fn place(&mut self, rank: Rank, sets: &[ReplicaSet]) -> Vec<Act> {
+        self.decide(|roster| {
+            if roster.placement(rank).is_some() {
+                roster.ranks.update(rank, |placement| *placement = placed(sets));
+            } else {
+                roster.ranks.push(placed(sets));
+            }
+            let mut hosts: Vec<_> = roster.ranks.distinct().map(|placement| placement.machine).collect();
+            hosts.sort();
+            hosts.dedup();
+            (roster.hosts, roster.round) = (Arc::new(hosts), roster.round + 1);
+            roster.version = sets.iter().map(|set| set.version).fold(roster.version, u64::max);
+        })
+    }
+
+    pub fn hear(&mut self, from: MachineId, message: Message, body: &[u8]) -> Vec<Act> {
+        self.step(|machine, now, world| {
+            machine.handle_message(Peer::Machine(from), &message, body, now, world)
+        })
+    }
+
+    pub fn rank(&mut self, rank: Rank, event: RankEvent) -> Vec<Act> {
+        self.step(|machine, now, world| machine.handle_rank(rank, event, now, world))
+    }
+
+    pub fn vault(&mut self, event: VaultEvent) -> Vec<Act> {
+        self.step(|machine, now, world| machine.handle_vault(event, now, world))
+    }
+
+    /// Lets whole ticks pass, until at least this much time has.
+    pub fn wait(&mut self, time: Duration) -> Vec<Act> {
+        let (end, mut acts) = (self.now + time, Vec::new());
+        while self.now < end {
+            self.now += TICK;
+            acts.extend(self.step(|machine, now, world| machine.tick(now, world)));
+        }
+        acts
+    }
+
+    /// Any call of the machine, with the flush that follows each.
+    pub fn step(&mut self, happen: impl FnOnce(&mut Machine, Time, &mut Acts)) -> Vec<Act> {
+        let mut acts = Acts(Vec::new());
+        happen(&mut self.machine, self.now, &mut acts);
+        self.machine.flush(self.now, &mut acts);
+        acts.0
+    }
+}
+
+/// The messages among `acts` that go to one machine.
+pub fn sent_to(to: MachineId, acts: &[Act]) -> Vec<Message> {
+    let message = |act: &Act| match act {
+        Act::Send(peer, message, _) if *peer == Peer::Machine(to) => Some(message.clone()),
+        _ => None,
+    };
+    acts.iter().filter_map(message).collect()
+}
+
+/// Refuses nothing. Every stream in its sender logs consists of zeros.
+pub struct Acts(Vec<Act>);
+
+impl World for Acts {
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        self.0.push(Act::Send(to, message.clone(), body.to_vec()));
+    }
+
+    fn ship(&mut self, to: Peer, _from: Life, stream: Destination, range: Range<u64>) {
+        self.0.push(Act::Ship(to, stream, range));
+    }
+
+    fn digest(&mut self, _rank: Rank, _stream: Destination, start: Mark, end: u64) -> Mark {
+        start.after(&vec![0; (end - start.position) as usize])
+    }
+
+    fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
+        self.0.push(Act::Free(rank, stream, end));
+    }
+
+    fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        self.0.push(Act::LeaveOutput(rank, stream, range));
+        true
+    }
+
+    fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], _end: Mark) -> bool {
+        self.0.push(Act::Deliver { rank, source, bytes: bytes.to_vec() });
+        true
+    }
+
+    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
+        self.0.push(Act::Start { life, checkpoint, receipts: receipts.to_vec() });
+        true
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        self.0.push(Act::Stop(rank));
+    }
+
+    fn permit_effect(&mut self, rank: Rank, until: Time) {
+        self.0.push(Act::PermitEffect(rank, until));
+    }
+
+    fn request_capture(&mut self, rank: Rank) {
+        self.0.push(Act::RequestCapture(rank));
+    }
+
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        self.0.push(Act::Pin(id, manifest.clone()));
+    }
+
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        self.0.push(Act::Repin(id, manifest.clone()));
+    }
+
+    fn unpin(&mut self, rank: Rank) {
+        self.0.push(Act::Unpin(rank));
+    }
+
+    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+        self.0.push(Act::Deposit(id, to));
+    }
+
+    fn forward(&mut self, id: CheckpointId, to: MachineId) {
+        self.0.push(Act::Forward(id, to));
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+        self.0.push(Act::Fetch(id, from));
+    }
+
+    fn remove(&mut self, id: CheckpointId) {
+        self.0.push(Act::Remove(id));
+    }
+
+    fn archive(&mut self, task: Task) {
+        self.0.push(Act::Archive(task));
+    }
+
+    fn propose(&mut self, proposal: Proposal) {
+        self.0.push(Act::Propose(proposal));
+    }
+}

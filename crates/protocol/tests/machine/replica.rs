@@ -1,0 +1,84 @@
+//! Rank 0 runs elsewhere, and this machine is one of its loggers and vaults.
+
+use crate::lone::*;
+use regrow_protocol::machine::VaultEvent;
+use regrow_protocol::message::{Message, ReceiptSpan, Writer};
+use regrow_protocol::roster::Committed;
+use regrow_protocol::{CheckpointId, ORIGIN};
+
+const FIRST: Writer = Writer { life: regrow_protocol::Life { rank: 0, incarnation: 0 }, set: 2 };
+
+fn replica() -> Lone {
+    let mut lone = Lone::new(config());
+    lone.place(0, &[set(FIRST.set, 0, &[B, ME, C])]);
+    inquire(&mut lone, FIRST);
+    lone
+}
+
+fn inquire(lone: &mut Lone, writer: Writer) -> Vec<Act> {
+    lone.hear(B, Message::Inquire { writer, durable: None }, &[])
+}
+
+fn seal(lone: &mut Lone) -> Vec<Message> {
+    let committed = Committed { round: 0, since: 0 };
+    sent_to(D, &lone.hear(D, Message::Seal { by: life(1), committed }, &[]))
+}
+
+fn sealed_with(checkpoint: Option<CheckpointId>) -> [Message; 1] {
+    [Message::Sealed { by: life(1), receipts: None, checkpoint, durable: None }]
+}
+
+#[test]
+fn a_predecessors_receipts_are_freed_once_its_successor_has_saved_them_again() {
+    let mut lone = replica();
+    let mut save = |writer, inherited, at, len| {
+        let span = ReceiptSpan { base: ORIGIN, inherited: ORIGIN + inherited };
+        lone.hear(
+            B,
+            Message::Receipts { writer, span, at: ORIGIN + at, sent: lone.now, urgent: true },
+            &vec![0; len],
+        );
+        lone.machine.logger_bytes()
+    };
+    let second = Writer { life: life(1), set: 3 };
+    assert_eq!(save(FIRST, 0, 0, 100), 100);
+    assert_eq!(save(second, 100, 0, 60), 160);
+    assert_eq!(save(second, 100, 60, 40), 100);
+}
+
+#[test]
+fn a_checkpoint_that_arrives_after_the_seal_is_not_kept() {
+    let (mut lone, id) = (replica(), checkpoint(0, 1));
+    assert_eq!(seal(&mut lone), sealed_with(None));
+    assert_eq!(lone.vault(VaultEvent::Arrived(id)), [Act::Remove(id)]);
+    assert_eq!(seal(&mut lone), sealed_with(None));
+}
+
+#[test]
+fn a_damaged_copy_no_longer_counts_for_its_writer_but_is_owned_up_to_in_recovery() {
+    let (mut lone, id) = (replica(), checkpoint(0, 1));
+    let holding = |checkpoints| [Message::Holding { writer: FIRST, checkpoints }];
+    assert_eq!(sent_to(B, &lone.vault(VaultEvent::Arrived(id))), holding(vec![id]));
+    assert_eq!(sent_to(B, &lone.vault(VaultEvent::Damaged(id))), holding(vec![]));
+    assert_eq!(lone.hear(B, Message::Forward { checkpoint: id, to: C }, &[]), []);
+    assert_eq!(seal(&mut lone), sealed_with(Some(id)));
+}
+
+#[test]
+fn a_roster_that_lacks_the_incarnation_that_sealed_it_retires_nothing() {
+    let (mut lone, id) = (replica(), checkpoint(0, 1));
+    lone.vault(VaultEvent::Arrived(id));
+    seal(&mut lone);
+    assert!(!lone.place(0, &[set(3, 0, &[B, C, D])]).contains(&Act::Remove(id)));
+    assert!(lone.place(0, &[set(4, 1, &[D, B, C])]).contains(&Act::Remove(id)));
+}
+
+#[test]
+fn a_late_message_for_an_old_set_does_not_let_a_stale_roster_retire_it() {
+    let (mut lone, id) = (replica(), checkpoint(0, 1));
+    // Set 3 leaves this machine out, and set 9 takes it back. It hears of the second from the writer first.
+    inquire(&mut lone, Writer { set: 9, ..FIRST });
+    lone.vault(VaultEvent::Arrived(id));
+    inquire(&mut lone, FIRST);
+    assert!(!lone.place(0, &[set(3, 0, &[B, C, D])]).contains(&Act::Remove(id)));
+}
