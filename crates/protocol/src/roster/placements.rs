@@ -128,6 +128,25 @@ mod tests {
         Placement { machine: MachineId(machine), incarnation: 0, sets: vec![], recovering: false, exit: None }
     }
 
+    #[test]
+    fn it_is_empty_until_a_rank_is_placed() {
+        assert!(Placements::default().is_empty());
+        assert!(!Placements::from_iter([on(0)]).is_empty());
+    }
+
+    #[test]
+    fn runs_that_are_empty_out_of_order_or_endless_are_refused() {
+        let decode = |ends: &[Rank]| {
+            let runs =
+                ends.iter().zip(0..).map(|(&end, machine)| Run { end, placement: Arc::new(on(machine)) });
+            postcard::from_bytes::<Placements>(&postcard::to_stdvec(&Vec::from_iter(runs)).unwrap())
+        };
+        assert!(decode(&[2, MOST_RANKS]).is_ok());
+        for ends in [[0, 2], [2, 2], [3, 2], [2, MOST_RANKS + 1]] {
+            assert!(decode(&ends).is_err(), "{ends:?}");
+        }
+    }
+
     proptest! {
         #[test]
         fn it_reads_like_a_list_and_has_the_fewest_runs(moves in prop::collection::vec((0..12u32, 0..3u64), 0..40)) {

@@ -1,7 +1,15 @@
 //! Stories about one machine, for safeguards that the simulator's seeds reach too rarely, or that hide behind others.
 
+mod archiving;
+mod backlogs;
+mod captures;
+mod cuts;
+mod endings;
+mod hosting;
 mod lone;
+mod moving;
 mod recovery;
 mod replica;
+mod restarts;
 mod saving;
 mod storing;

@@ -1,0 +1,43 @@
+//! What the driver is told of all that waits, so that it can bound it and keep it moving.
+
+use crate::hosting::*;
+use crate::lone::*;
+use regrow_protocol::Destination;
+use regrow_protocol::machine::{Config, Limits, RankEvent};
+
+#[test]
+fn sends_that_are_held_stop_the_rank_even_if_all_its_receipts_are_saved() {
+    let mut lone =
+        restarted(Config { limits: Limits { unsaved: 1000, ..Limits::default() }, ..config() }, &[]);
+    save(&mut lone);
+    append(&mut lone, NEIGHBOUR, 1);
+    assert!(!lone.machine.is_congested(0));
+    // A restarted rank releases nothing to a receiver that has not answered.
+    for _ in 0..100 {
+        append(&mut lone, NEIGHBOUR, 1);
+    }
+    assert!(lone.machine.is_congested(0));
+    lone.hear(B, want(life(1), NEIGHBOUR, 0, 0), &[]);
+    assert!(!lone.machine.is_congested(0));
+}
+
+#[test]
+fn the_backlog_that_limits_spilling_is_what_only_awaits_a_checkpoint() {
+    let mut lone = running(config());
+    append(&mut lone, NEIGHBOUR, 100);
+    lone.hear(B, want(life(0), NEIGHBOUR, 0, 0), &[]);
+    lone.hear(B, want(life(0), NEIGHBOUR, 70, 20), &[]);
+    assert_eq!(lone.machine.received_backlog(0), 50);
+}
+
+#[test]
+fn the_driver_stays_awake_exactly_while_a_silent_logger_would_have_to_be_passed_over() {
+    let mut lone = running(config());
+    assert!(!lone.machine.is_waiting());
+    for event in [RankEvent::Effect, RankEvent::Appended { to: Destination::Stdout, len: 10 }] {
+        lone.rank(0, event);
+        assert!(lone.machine.is_waiting());
+        save(&mut lone);
+        assert!(!lone.machine.is_waiting());
+    }
+}

@@ -1,0 +1,70 @@
+//! What a rank says of its capture, and what its senders are told of that.
+
+use crate::hosting::*;
+use crate::lone::*;
+use regrow_protocol::machine::{Config, Exit, RankEvent};
+use regrow_protocol::message::Message;
+use regrow_protocol::rank::Capture;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Mark, Rank};
+
+fn assert_disowned(acts: &[Act]) {
+    assert!(!acts.iter().any(|act| matches!(act, Act::Pin(..))), "{acts:?}");
+    assert!(matches!(proposed(acts)[..], [Proposal::Crashed { signal: 11, .. }]), "{acts:?}");
+}
+
+#[test]
+fn a_capture_that_claims_what_the_rank_never_had_counts_as_a_crash() {
+    let claim = |taken: &[(Rank, Mark)], unreplayed, deliveries| Capture {
+        taken: taken.to_vec(),
+        unreplayed,
+        deliveries,
+    };
+    let too_much = claim(&[(1, mark(11))], 0, 0);
+    for capture in [too_much, claim(&[(7, mark(1))], 0, 0), claim(&[], 1, 0), claim(&[], 0, 1)] {
+        let mut lone = running(config());
+        receive(&mut lone, 10);
+        assert_disowned(&lone.rank(0, RankEvent::Captured { capture, image_len: 1000 }));
+    }
+}
+
+#[test]
+fn so_does_one_that_could_not_be_stored_now() {
+    assert_disowned(&capture(&mut running(Config { protected: false, ..config() }), 0));
+
+    let mut storing = running(config());
+    capture(&mut storing, 0);
+    assert_disowned(&capture(&mut storing, 0));
+
+    let mut exited = running(config());
+    exited.rank(0, RankEvent::Exited(Exit::Orderly(0)));
+    assert_disowned(&capture(&mut exited, 0));
+
+    let mut yet_to_be_archived = running(config());
+    cut(&mut yet_to_be_archived);
+    store(&mut yet_to_be_archived, 1);
+    assert_disowned(&capture(&mut yet_to_be_archived, 0));
+}
+
+#[test]
+fn a_sender_never_shortens_its_tail_by_a_capture_that_the_commit_would_not_wait_for() {
+    let mut lone = running(config());
+    let round = lone.machine.roster().round;
+    let ask =
+        |lone: &mut Lone| match sent_to(B, &lone.hear(B, Message::AskTaken { by: 1, of: 0, round }, &[]))[..]
+        {
+            [Message::Taken { mark, .. }] => mark,
+            ref answer => panic!("it answered {answer:?}"),
+        };
+    receive(&mut lone, 10);
+    // Its own checkpoint falls due, and calls the round.
+    lone.now += config().checkpoint_every;
+    assert!(lone.wait(SECOND).contains(&Act::RequestCapture(0)));
+    capture(&mut lone, 4);
+    store(&mut lone, 1);
+    assert_eq!(ask(&mut lone), mark(4));
+
+    lone.rank(0, RankEvent::WantsCheckpoint);
+    capture(&mut lone, 10);
+    assert!(ask(&mut lone).position <= mark(4).position);
+}
