@@ -2,8 +2,9 @@
 
 use crate::hosting::*;
 use crate::lone::*;
-use regrow_protocol::Destination;
 use regrow_protocol::machine::{Config, Limits, RankEvent};
+use regrow_protocol::{Destination, Life};
+use std::time::Duration;
 
 #[test]
 fn sends_that_are_held_stop_the_rank_even_if_all_its_receipts_are_saved() {
@@ -39,5 +40,25 @@ fn the_driver_stays_awake_exactly_while_a_silent_logger_would_have_to_be_passed_
         assert!(lone.machine.is_waiting());
         save(&mut lone);
         assert!(!lone.machine.is_waiting());
+    }
+}
+
+#[test]
+fn a_rank_that_keeps_a_link_full_does_not_starve_another() {
+    let mut lone = running(config());
+    lone.place(2, &[set(4, 0, &[ME, B, C])]);
+    lone.place(3, &[set(5, 0, &[B, C, D])]);
+    lone.room = 0;
+    for (rank, to) in [(0, NEIGHBOUR), (2, Destination::Rank(3))] {
+        lone.rank(rank, RankEvent::Appended { to, len: 1 << 20 });
+        lone.hear(B, want(Life { rank, incarnation: 0 }, to, 0, 0), &[]);
+    }
+    let mut acts = Vec::new();
+    for _ in 0..8 {
+        (lone.room, lone.now) = (1, lone.now + Duration::from_micros(7));
+        acts.extend(lone.step(|_, _, _| ()));
+    }
+    for to in [NEIGHBOUR, Destination::Rank(3)] {
+        assert!(acts.iter().any(|act| matches!(act, Act::Ship(_, stream, _) if *stream == to)), "{to:?}");
     }
 }

@@ -46,6 +46,8 @@ pub enum Act {
 pub struct Lone {
     pub machine: Machine,
     pub now: Time,
+    /// How many more payloads its links take.
+    pub room: u64,
 }
 
 /// With k = 2, and no checkpoint that a test does not ask for.
@@ -88,7 +90,7 @@ impl Lone {
             let (name, address) = (format!("n{}", id.0), ([127, 0, 0, 1], 0).into());
             (id, roster::Machine { rack: name.clone(), name, address, pid: 1, platform: 0, lost: false })
         });
-        let mut lone = Lone { machine: Machine::new(config), now: Duration::from_secs(100) };
+        let mut lone = Lone { machine: Machine::new(config), now: Duration::from_secs(100), room: u64::MAX };
         lone.decide(|roster| roster.machines = Arc::new(machines.into()));
         lone
     }
@@ -143,10 +145,11 @@ impl Lone {
 
     /// Any call of the machine, with the flush that follows each.
     pub fn step(&mut self, happen: impl FnOnce(&mut Machine, Time, &mut Acts)) -> Vec<Act> {
-        let mut acts = Acts(Vec::new());
+        let mut acts = Acts { done: Vec::new(), room: self.room };
         happen(&mut self.machine, self.now, &mut acts);
         self.machine.flush(self.now, &mut acts);
-        acts.0
+        self.room = acts.room;
+        acts.done
     }
 }
 
@@ -159,16 +162,24 @@ pub fn sent_to(to: MachineId, acts: &[Act]) -> Vec<Message> {
     acts.iter().filter_map(message).collect()
 }
 
-/// Refuses nothing. Every stream in its sender logs consists of zeros.
-pub struct Acts(Vec<Act>);
+/// Refuses nothing, while its links have room. Every stream in its sender logs consists of zeros.
+pub struct Acts {
+    done: Vec<Act>,
+    room: u64,
+}
 
 impl World for Acts {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
-        self.0.push(Act::Send(to, message.clone(), body.to_vec()));
+        self.done.push(Act::Send(to, message.clone(), body.to_vec()));
+    }
+
+    fn has_room(&mut self, _to: Peer, _len: u64) -> bool {
+        self.room > 0
     }
 
     fn ship(&mut self, to: Peer, _from: Life, stream: Destination, range: Range<u64>) {
-        self.0.push(Act::Ship(to, stream, range));
+        self.room -= 1;
+        self.done.push(Act::Ship(to, stream, range));
     }
 
     fn digest(&mut self, _rank: Rank, _stream: Destination, start: Mark, end: u64) -> Mark {
@@ -176,69 +187,69 @@ impl World for Acts {
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
-        self.0.push(Act::Free(rank, stream, end));
+        self.done.push(Act::Free(rank, stream, end));
     }
 
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
-        self.0.push(Act::LeaveOutput(rank, stream, range));
+        self.done.push(Act::LeaveOutput(rank, stream, range));
         true
     }
 
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], _end: Mark) -> bool {
-        self.0.push(Act::Deliver { rank, source, bytes: bytes.to_vec() });
+        self.done.push(Act::Deliver { rank, source, bytes: bytes.to_vec() });
         true
     }
 
     fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
-        self.0.push(Act::Start { life, checkpoint, receipts: receipts.to_vec() });
+        self.done.push(Act::Start { life, checkpoint, receipts: receipts.to_vec() });
         true
     }
 
     fn stop(&mut self, rank: Rank) {
-        self.0.push(Act::Stop(rank));
+        self.done.push(Act::Stop(rank));
     }
 
     fn permit_effect(&mut self, rank: Rank, until: Time) {
-        self.0.push(Act::PermitEffect(rank, until));
+        self.done.push(Act::PermitEffect(rank, until));
     }
 
     fn request_capture(&mut self, rank: Rank) {
-        self.0.push(Act::RequestCapture(rank));
+        self.done.push(Act::RequestCapture(rank));
     }
 
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
-        self.0.push(Act::Pin(id, manifest.clone()));
+        self.done.push(Act::Pin(id, manifest.clone()));
     }
 
     fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
-        self.0.push(Act::Repin(id, manifest.clone()));
+        self.done.push(Act::Repin(id, manifest.clone()));
     }
 
     fn unpin(&mut self, rank: Rank) {
-        self.0.push(Act::Unpin(rank));
+        self.done.push(Act::Unpin(rank));
     }
 
     fn deposit(&mut self, id: CheckpointId, to: MachineId) {
-        self.0.push(Act::Deposit(id, to));
+        self.done.push(Act::Deposit(id, to));
     }
 
     fn forward(&mut self, id: CheckpointId, to: MachineId) {
-        self.0.push(Act::Forward(id, to));
+        self.done.push(Act::Forward(id, to));
     }
 
     fn fetch(&mut self, id: CheckpointId, from: MachineId) {
-        self.0.push(Act::Fetch(id, from));
+        self.done.push(Act::Fetch(id, from));
     }
 
     fn remove(&mut self, id: CheckpointId) {
-        self.0.push(Act::Remove(id));
+        self.done.push(Act::Remove(id));
     }
 
     fn archive(&mut self, task: Task) {
-        self.0.push(Act::Archive(task));
+        self.done.push(Act::Archive(task));
     }
 
     fn propose(&mut self, proposal: Proposal) {
-        self.0.push(Act::Propose(proposal));
+        self.done.push(Act::Propose(proposal));
     }
 }
