@@ -6,6 +6,7 @@ mod captures;
 mod cuts;
 mod endings;
 mod hosting;
+mod leases;
 mod lone;
 mod moving;
 mod recovery;
