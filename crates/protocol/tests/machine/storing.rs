@@ -82,3 +82,12 @@ fn holders_take_turns_to_forward_so_that_a_stuck_one_cannot_keep_redundancy_from
         assert!(sent_to(holder, &acts).contains(&Message::Forward { checkpoint: checkpoint(0, 1), to: C }));
     }
 }
+
+#[test]
+fn another_vault_is_tried_when_one_never_finishes_the_first_checkpoint() {
+    let mut lone = captured(2, &[ME, B, C]);
+    tell(&mut lone, &[ME], 2, true);
+    let deposit = Act::Deposit(checkpoint(0, 1), C);
+    assert!(!lone.wait(SECOND).contains(&deposit));
+    assert!(lone.wait(10 * SECOND).contains(&deposit));
+}
