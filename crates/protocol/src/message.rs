@@ -210,3 +210,40 @@ impl Message {
         Some((Message::Payload { from, to: Destination::Rank(to), at }, body))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ORIGIN;
+
+    const LIFE: Life = Life { rank: 70_000, incarnation: 3 };
+
+    fn saved(urgent: bool) -> Message {
+        Message::Saved {
+            writer: Writer { life: LIFE, set: 5 },
+            end: ORIGIN,
+            sent: Time::ZERO,
+            gap: false,
+            urgent,
+        }
+    }
+
+    #[test]
+    fn a_frame_gives_back_its_message_and_body_unless_it_is_cut_short() {
+        let payload = |to| Message::Payload { from: LIFE, to, at: 3 * ORIGIN };
+        for message in [payload(Destination::Rank(9)), payload(Destination::Stdout), saved(true)] {
+            let mut frame = Vec::new();
+            message.encode(&mut frame);
+            assert!((0..frame.len()).all(|len| Message::decode(&frame[..len]).is_none()));
+            frame.extend_from_slice(b"body");
+            assert_eq!(Message::decode(&frame), Some((message, &b"body"[..])));
+        }
+    }
+
+    #[test]
+    fn only_what_holds_nobody_up_can_wait() {
+        assert!(saved(false).can_wait());
+        assert!(!saved(true).can_wait());
+        assert!(!Message::Payload { from: LIFE, to: Destination::Rank(9), at: ORIGIN }.can_wait());
+    }
+}

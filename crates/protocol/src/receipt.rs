@@ -138,3 +138,41 @@ impl Receipt {
         all.map(|(receipt, rest)| (receipt, log.len() - rest.len()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encoded(receipt: Receipt) -> Vec<u8> {
+        let mut log = Vec::new();
+        receipt.encode(&mut log);
+        log
+    }
+
+    #[test]
+    fn a_row_of_deliveries_takes_whole_deliveries_and_nothing_else() {
+        let delivery = encoded(Receipt::Delivery { source: 1, sequence: 2, receive: 3 });
+        let mut row = Deliveries::default();
+        assert!(row.push(&delivery));
+        for other in [&encoded(Receipt::Missed { through: 1 }), &delivery[..3], &delivery.repeat(2)] {
+            assert!(!row.push(other));
+        }
+        assert!(row.push(&delivery));
+        assert_eq!((row.count(), row.encoded()), (2, &delivery.repeat(2)[..]));
+    }
+
+    #[test]
+    fn a_tally_shows_any_one_bit_by_which_an_earlier_send_differed() {
+        let tally = |send| {
+            let mut tally = Tally::default();
+            [[4, 3, 2, 1], send, [5, 6, 7, 8]].into_iter().for_each(|words| tally.add(words));
+            tally
+        };
+        let first_time = [1, 0, 99, 4096];
+        for (word, bit) in (0..4).flat_map(|word| (0..64).map(move |bit| (word, bit))) {
+            let mut replayed = first_time;
+            replayed[word] ^= 1 << bit;
+            assert_ne!(tally(replayed), tally(first_time), "bit {bit} of word {word}");
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Rank 0 is restarted here, and its replay is compared with what its predecessor sent and printed.
+
+use crate::hosting::mark;
+use crate::lone::*;
+use crate::sending::{ONE, TWO, answer, place_receivers, shipment, write};
+use regrow_protocol::Destination::{Stderr, Stdout};
+use regrow_protocol::machine::{Exit, Manifest, RankEvent, Tail};
+use regrow_protocol::message::{Message, ReceiptLog};
+use regrow_protocol::receipt::Receipt;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Mark, ORIGIN};
+
+/// From a checkpoint with these tails, and with these receipts to replay.
+fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
+    let mut lone = Lone::new(config());
+    lone.place(0, &[set(1, 0, &[B, C, D]), set(2, 1, &[ME, B, C])]);
+    place_receivers(&mut lone);
+
+    let mut log = Vec::new();
+    script.iter().for_each(|receipt| receipt.encode(&mut log));
+    let receipts = Some(ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + log.len() as u64 });
+    for replica in [B, C] {
+        let sealed =
+            Message::Sealed { by: life(1), receipts, checkpoint: Some(checkpoint(0, 1)), durable: None };
+        lone.hear(replica, sealed, &[]);
+    }
+    let (taken, tails) = (Vec::new(), tails.to_vec());
+    let manifest = Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, image_len: 1, exit: None };
+    lone.step(|machine, _, _| assert!(machine.handle_fetched(checkpoint(0, 1), &manifest)));
+    lone.hear(B, Message::Excerpt { by: life(1), writer: 0, at: ORIGIN }, &log);
+    assert_eq!(lone.machine.statuses().count(), 1, "it runs");
+    lone
+}
+
+/// The mark after `len` bytes that are not what replay writes.
+fn ones(len: usize) -> Mark {
+    Mark::START.after(&vec![1; len])
+}
+
+fn diverges(acts: &[Act]) -> bool {
+    let is_halt =
+        |act: &Act| matches!(act, Act::Propose(Proposal::Halt { reason, .. }) if reason.contains("diverged"));
+    acts.iter().any(is_halt)
+}
+
+fn exit(lone: &mut Lone) -> Vec<Act> {
+    lone.rank(0, RankEvent::Exited(Exit::Orderly(0)))
+}
+
+#[test]
+fn nothing_that_follows_a_replayed_message_leaves_before_that_has_been_compared() {
+    for (first_time, is_faithful) in [(mark(100), true), (ones(100), false)] {
+        let mut lone = restored(&[], &[]);
+        write(&mut lone, ONE, 100);
+        write(&mut lone, TWO, 50);
+        assert!(!answer(&mut lone, TWO, Mark::START, Mark::START).contains(&shipment(C, TWO, 50)));
+
+        let acts = answer(&mut lone, ONE, first_time, Mark::START);
+        assert_eq!(acts.contains(&shipment(C, TWO, 50)), is_faithful);
+        assert_eq!(diverges(&acts), !is_faithful);
+    }
+}
+
+/// A checkpoint in the middle of the replay would start from the receiver's digest, and hide the difference for good.
+#[test]
+fn what_a_receiver_has_covered_is_compared_before_it_is_freed() {
+    for (to, is_compared) in [(ONE, true), (Stdout, true), (Stderr, false)] {
+        let mut lone = restored(&[], &[]);
+        answer(&mut lone, to, ones(100), ones(40));
+        let acts = write(&mut lone, to, 50);
+        assert_eq!(diverges(&acts), is_compared, "{to:?}");
+        assert_eq!(acts.contains(&Act::Free(0, to, ORIGIN + 40)), !is_compared, "{to:?}");
+    }
+}
+
+#[test]
+fn a_replay_that_prints_less_halts_even_with_no_console() {
+    let mut lone = restored(&[], &[Receipt::Printed(mark(80))]);
+    assert!(!diverges(&write(&mut lone, Stdout, 79)));
+    assert!(diverges(&exit(&mut lone)));
+}
+
+/// A rank that captures during a replay may have printed a line, and not yet passed its receipt.
+#[test]
+fn what_a_checkpoint_has_printed_need_not_be_printed_again() {
+    let printed = Tail { stream: Stdout, base: Mark::START, end: ORIGIN + 80 };
+    assert!(!diverges(&exit(&mut restored(&[printed], &[Receipt::Printed(mark(80))]))));
+}
