@@ -68,3 +68,9 @@ otherwise it halts. A fixed number of losses was the simpler rule, but would hal
 
 `crates/control/tests/network/links.rs` has links that come back, machines that stay sick, and a network that is sick all over. The old
 rule, at commit 6ef26b0, fails the first and the last. The new one has not met a real sick network.
+
+## A second expiry is not a failed cure
+
+After `--wait-for-machines`, one end of each overdue link is replaced, and at first that was done only once. On an overloaded computer the
+audit saw a job halt with three spares left: a second link expired a millisecond after the first, and had not been reported as overdue. Now
+the cure counts as having failed only if a link expires at a machine that it gave ranks to.

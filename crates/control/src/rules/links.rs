@@ -39,8 +39,8 @@ pub(super) struct Links {
     losses: u32,
     /// Before this review, no machine is lost for a link that has not expired.
     next_turn: u64,
-    /// Machines with ranks have been lost for expired links, since the trouble began.
-    has_purged: bool,
+    /// The machines that took over ranks from those lost for expired links, since the trouble began.
+    heirs: BTreeSet<MachineId>,
     /// Until when, by name: a daemon that is lost comes straight back, behind the same links.
     shunned: BTreeMap<String, u64>,
 }
@@ -54,7 +54,7 @@ impl Links {
         self.reviews += 1;
         self.bad.retain(|_, (_, noted)| self.reviews < *noted + LAPSE);
         if self.bad.is_empty() && self.reviews >= self.next_turn + LAPSE {
-            (self.losses, self.has_purged) = (0, false);
+            (self.losses, self.heirs) = (0, BTreeSet::new());
         }
     }
 
@@ -125,7 +125,7 @@ impl Ledger {
         ends.into_iter().filter(can_go).min_by_key(|end| ranks[end])
     }
 
-    /// The last resort but halting. It is not tried again on hosts, if it has not ended the trouble.
+    /// The last resort but halting. It is not tried again on hosts for a link that has followed ranks to their new machine.
     fn purge(&mut self, expired: Ends) {
         let (ranks, counts) = (self.rank_counts(), self.links.counts());
         let is_host = |end: &MachineId| ranks.contains_key(end);
@@ -147,16 +147,19 @@ impl Ledger {
                 continue;
             }
             ends.sort_by_key(|end| (!is_general && is_host(end), Reverse(counts[end]), ranks.get(end)));
+            let has_followed = ends.iter().any(|end| self.links.heirs.contains(end));
             let can_go = |end: &&MachineId| {
-                !(self.links.has_purged && is_host(end)) && self.can_do_without(&(&lost | &[**end].into()))
+                !(has_followed && is_host(end)) && self.can_do_without(&(&lost | &[**end].into()))
             };
             match ends.iter().find(can_go) {
                 Some(&end) => lost.insert(end),
                 None => return self.halt_for_links(expired),
             };
         }
-        self.links.has_purged |= lost.iter().any(is_host);
         self.lose_for_links(&lost, "it cannot connect to other machines, and waiting has not helped");
+        let has_gained = |(host, count): &(MachineId, usize)| Some(count) > ranks.get(host);
+        let heirs = self.rank_counts().into_iter().filter(has_gained).map(|(host, _)| host);
+        self.links.heirs.extend(heirs);
     }
 
     fn can_do_without(&self, silent: &BTreeSet<MachineId>) -> bool {

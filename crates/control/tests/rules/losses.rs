@@ -91,3 +91,12 @@ fn a_bad_link_between_machines_that_are_both_needed_halts_the_job_after_the_wait
     assert_eq!(job.bad_link([0, 1], Urgency::Overdue).0.state(), JobState::Running);
     job.bad_link([0, 1], Urgency::Expired).assert_halted(&["m0 and m1", "TCP"]);
 }
+
+#[test]
+fn a_link_that_expires_just_after_another_is_cured_in_its_turn_unless_it_has_followed_the_ranks() {
+    let mut job = Job::on(8);
+    job.join(8, machine(8, 0)).join(9, machine(9, 1));
+    assert_eq!(job.bad_link([0, 1], Urgency::Expired).bad_link([4, 5], Urgency::Expired).lost(), [0, 4]);
+    assert_ne!(job.0.state(), JobState::Halted);
+    job.bad_link([1, 8], Urgency::Expired).assert_halted(&["m1 and m8", "TCP"]);
+}
