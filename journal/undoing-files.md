@@ -109,3 +109,12 @@ No network file system has been measured. The figures are from before marks and 
 
 Without an archive a change costs one more load of a shared word. With one, a model that writes over a restart file of 1 GiB in place pays 4 to 8 s
 once for each archive (calculated). One that writes a new file and renames it pays a few milliseconds.
+
+## What a network file system showed
+
+The audit on GlusterFS found a wrong reading with no failure at all. One rank replaces a file by renaming over it, and tells another, which
+opens that name and gets the old contents: 13 times in 79 steps with archives, and never in 173 without. A client remembers which file a
+name stood for, and looks again only when the server says that the file is gone. Our hard link kept it from going. So where names are
+cached like that, a replaced file is now copied. We had thought of a link as something that nobody else could notice, and after `gzip` this was the second time.
+
+There too, the loser of a race to make a directory is told that it exists a moment before it can see it. It now waits.

@@ -5,15 +5,26 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::time::Duration;
 
 /// Makes a directory that only its owner can enter, unless it exists. Its parent must exist,
 /// so that a straggler never brings back a job directory that the user has removed.
 pub fn private_directory(path: &Path) -> io::Result<()> {
     match DirBuilder::new().mode(0o700).create(path) {
         Ok(()) => path.parent().map_or(Ok(()), sync_directory),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.is_dir() => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && appears(path) => Ok(()),
         Err(error) => Err(error),
     }
+}
+
+/// On a network file system, a directory that another machine is making can be in the way before it can be seen.
+fn appears(directory: &Path) -> bool {
+    (0..100).any(|_| {
+        directory.is_dir() || {
+            std::thread::sleep(Duration::from_millis(50));
+            false
+        }
+    })
 }
 
 /// Makes `bytes` appear whole and synced under `name`, with mode 0600, or not at all.

@@ -8,6 +8,7 @@ use crate::{Error, step};
 use rustix::fs::{self, Dir, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use rustix::rand::{GetRandomFlags, getrandom};
+use rustix::thread::{Timespec, nanosleep};
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
@@ -48,6 +49,18 @@ pub fn cuts(directory: &[u8]) -> Result<Vec<u64>> {
     cuts.sort_unstable();
     cuts.dedup();
     Ok(cuts)
+}
+
+/// On a network file system, a directory that another machine is making can be in the way before it can be seen.
+fn make_directory(path: &[u8]) -> Result<()> {
+    for _ in 0..100 {
+        match fs::mkdir(path, Mode::RWXU) {
+            Err(Errno::EXIST) if fs::stat(path).is_ok() => return Ok(()),
+            Err(Errno::EXIST) => _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec: 50_000_000 }),
+            made => return made,
+        }
+    }
+    Err(Errno::EXIST)
 }
 
 fn sync_directory(path: &[u8]) -> Result<()> {
@@ -133,15 +146,10 @@ impl Shelf {
         let levels: Vec<&[u8]> = crate::record::ancestors(&self.path).chain([&self.path[..]]).collect();
         for pair in levels[levels.len().saturating_sub(3)..].windows(2) {
             step()?;
-            match fs::mkdir(pair[1], Mode::RWXU) {
-                Ok(()) | Err(Errno::EXIST) => sync_directory(pair[0])?,
-                failed => return failed,
-            }
+            make_directory(pair[1])?;
+            sync_directory(pair[0])?;
         }
-        match fs::mkdir(self.marks(), Mode::RWXU) {
-            Err(Errno::EXIST) => Ok(()),
-            made => made,
-        }
+        make_directory(&self.marks())
     }
 
     pub fn has(&self, key: Key) -> bool {

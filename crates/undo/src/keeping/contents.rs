@@ -1,6 +1,6 @@
 //! The records of what files held. An append needs only the old length, and a file made since the cut needs nothing.
 
-use super::looking::{At, Volume, birth_of, examine, glance, kind_of, parent, path_of};
+use super::looking::{At, Volume, birth_of, caches_names, examine, glance, kind_of, parent, path_of};
 use super::{Keeper, apart};
 use crate::record::{BLOCK, FileId, Names, Original, Record, Subject, Was};
 use crate::shelf::{Shelf, cuts, list};
@@ -57,6 +57,11 @@ impl Keeper {
         let Some(id) = self.keep_range(file, 0..0)? else { return Ok(()) };
         if self.has(Subject::Copied(id)) {
             return Ok(());
+        }
+        // Other machines learn that a name has changed hands when its old file is gone. A link would keep them reading that.
+        let has_one_name = self.files[&id].as_ref().is_some_and(|it| !matches!(it.names, Names::Several(_)));
+        if has_one_name && caches_names(file) {
+            return self.copy(file).map(drop);
         }
         step()?;
         self.owes_sync = true;

@@ -89,6 +89,15 @@ pub fn is_on_own_disk(file: BorrowedFd) -> bool {
     fs::fstatfs(file).is_ok_and(|system| own.contains(&system.f_type))
 }
 
+/// Whether `file` is on a file system whose machines remember what a name stood for, and are not told when that changes.
+pub(super) fn caches_names(file: BorrowedFd) -> bool {
+    const CIFS: i64 = 0xff53_4d42;
+    const SMB2: i64 = 0xfe53_4d42;
+    const BEEGFS: i64 = 0x1983_0326;
+    let caching = [libc::NFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC, CIFS, SMB2, BEEGFS];
+    fs::fstatfs(file).is_ok_and(|system| caching.contains(&system.f_type))
+}
+
 /// Whether a roll-back could get at a file system.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
