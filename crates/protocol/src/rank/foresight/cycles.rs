@@ -226,4 +226,13 @@ mod tests {
         let surprises = surprises(noise.chain((0..5).cycle().take(5000)).map(|source| (source, 0)));
         assert!(surprises.last() < Some(&51_000), "{:?}", surprises.last());
     }
+
+    #[test]
+    fn a_receive_that_is_never_matched_does_not_keep_all_later_deliveries() {
+        let mut cycles = Cycles::new();
+        for receive in (ORIGIN + 2 * OVERDUE as u64..).take(10) {
+            cycles.note_delivery(receive, 1, receive, 0);
+            assert!(cycles.recent.len() <= OVERDUE);
+        }
+    }
 }

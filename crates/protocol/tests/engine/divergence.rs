@@ -1,0 +1,165 @@
+//! A replay that does something else halts. It neither goes on to a wrong answer nor waits for ever.
+
+use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any, wait_any};
+use regrow_protocol::ORIGIN;
+use regrow_protocol::forecast::Outcomes;
+use regrow_protocol::rank::{Answer, Report, Stall};
+use std::fmt::Debug;
+
+#[track_caller]
+fn assert_diverged(result: Result<impl Debug, Stall>) {
+    assert!(matches!(result, Err(Stall::Diverged(_))), "{result:?}");
+}
+
+#[test]
+fn it_sends_to_another_rank_or_another_length_or_in_another_mode() {
+    let mut first = Solo::plain();
+    for to in [1, 2] {
+        first.send(to);
+        first.read(7).unwrap();
+    }
+    let second_send = |to, len, synchronous| {
+        let mut second = first.successor();
+        second.send(1);
+        second.read(7).unwrap();
+        second.try_send(to, len, synchronous)
+    };
+    assert_eq!(second_send(2, 8, false), Ok(None));
+    assert_diverged(second_send(3, 8, false));
+    assert_diverged(second_send(2, 9, false));
+    assert_diverged(second_send(2, 8, true));
+}
+
+#[test]
+fn it_sends_elsewhere_while_replay_lags_behind_its_sends() {
+    let mut first = Solo::plain();
+    first.post(from(3));
+    first.hear_from([3]);
+    first.checkpoint();
+    for to in [1, 2] {
+        first.send(to);
+        first.glance(7).unwrap();
+    }
+
+    // The message from 3 has not come again, so replay is still at the first receipt.
+    let mut second = first.successor();
+    second.post(from(3));
+    second.send(1);
+    assert_diverged(second.try_send(3, 8, false));
+}
+
+#[test]
+fn it_waits_for_a_message_that_is_not_sent_again() {
+    let mut first = Solo::plain();
+    first.hear_from([1]);
+    first.receive(ANY);
+
+    let mut second = first.successor();
+    let request = second.post(ANY);
+    assert_eq!(second.wait(request), Err(Stall::Pending));
+    second.hear_no_more(1);
+    assert_diverged(second.wait(request));
+}
+
+#[test]
+fn it_waits_for_an_acknowledgement_that_is_not_sent_again() {
+    let mut first = Solo::plain();
+    let request = first.send_synchronously(1);
+    first.hear(1, &acknowledgement());
+    first.wait(request).unwrap();
+
+    let mut second = first.successor();
+    let request = second.send_synchronously(1);
+    assert_eq!(second.wait(request), Err(Stall::Pending));
+    assert_eq!(second.times_reported(Report::Awaiting { source: 1, taken: ORIGIN }), 1);
+    second.hear_no_more(1);
+    assert_diverged(second.wait(request));
+}
+
+#[test]
+fn it_waits_for_a_synchronous_send_where_it_received() {
+    let mut first = Solo::plain();
+    first.hear_from([2]);
+    first.receive(ANY);
+
+    let mut second = first.successor();
+    let request = second.send_synchronously(1);
+    assert_diverged(second.wait(request));
+}
+
+#[test]
+fn it_polls_where_it_received() {
+    let mut first = Solo::plain();
+    first.hear_from([1]);
+    first.receive(ANY);
+    assert_diverged(first.successor().ask(probe(ANY)));
+
+    first.read(7).unwrap();
+    assert_diverged(first.successor().ask(probe(ANY)));
+}
+
+#[test]
+fn it_waits_where_it_tested() {
+    let mut first = Solo::plain();
+    first.hear_from([1]);
+    let request = first.post(ANY);
+    assert_eq!(first.ask(test_any(&[request])), Ok(Answer::One(0)));
+
+    let mut second = first.successor();
+    second.hear_from([1]);
+    let request = second.post(ANY);
+    assert_diverged(second.wait(request));
+}
+
+#[test]
+fn it_waits_for_any_where_a_test_missed() {
+    let mut first = Solo::plain();
+    let request = first.post(ANY);
+    assert_eq!(first.ask(test_any(&[request])), Ok(Answer::Missed));
+    first.send(1);
+
+    let mut second = first.successor();
+    let request = second.post(ANY);
+    assert_diverged(second.ask(wait_any(&[request])));
+}
+
+#[test]
+fn it_tests_where_it_probed() {
+    let mut first = Solo::plain();
+    first.hear_from([1]);
+    first.ask(probe(ANY)).unwrap();
+
+    let mut second = first.successor();
+    second.hear_from([1]);
+    let request = second.post(from(2));
+    assert_diverged(second.ask(test_any(&[request])));
+}
+
+#[test]
+fn it_tests_fewer_requests_than_the_answer_needs() {
+    let mut first = Solo::plain();
+    first.hear_from([2]);
+    let requests = [1, 2].map(|source| first.post(from(source)));
+    assert_eq!(first.ask(test_any(&requests)), Ok(Answer::One(1)));
+
+    let mut second = first.successor();
+    second.hear_from([2]);
+    let requests = [1, 2].map(|source| second.post(from(source)));
+    assert_diverged(second.ask(test_any(&requests[..1])));
+}
+
+#[test]
+fn it_leaves_out_a_receive_that_a_foreseen_choice_acknowledged() {
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Choices { count: 1 });
+    first.foresee(1, ORIGIN);
+    let requests = [1, 2].map(|source| first.post(from(source)));
+    first.hear(2, &synchronous_message());
+    first.hear_from([1]);
+    assert_eq!(first.ask(wait_any(&requests[..1])), Ok(Answer::One(0)));
+
+    let mut second = first.successor();
+    second.hear_from([1]);
+    let request = second.post(from(1));
+    assert_diverged(second.ask(wait_any(&[request])));
+}

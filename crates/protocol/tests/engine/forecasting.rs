@@ -1,0 +1,110 @@
+//! Forecasts are guesses. But they must not pile up, keep a rank waiting, or be miscounted.
+
+use crate::solo::{ANY, Solo, from, wait_any, wait_some};
+use regrow_protocol::ORIGIN;
+use regrow_protocol::forecast::Outcomes;
+use regrow_protocol::rank::{Answer, Report, Stall, Timing};
+use regrow_protocol::receipt::Receipt;
+
+/// A rank that has made many choices, all of which came in order.
+fn used_to_choosing() -> Solo {
+    let mut rank = Solo::new(Timing::Ahead);
+    for _ in 0..100 {
+        rank.hear_from([1]);
+        let request = rank.post(from(1));
+        rank.ask(wait_any(&[request])).unwrap();
+        rank.wait(request).unwrap();
+        rank.send(1);
+    }
+    rank
+}
+
+#[test]
+fn a_rank_that_stops_holding_out_takes_the_request_that_is_complete() {
+    let mut rank = used_to_choosing();
+    let requests = [1, 2].map(|source| rank.post(from(source)));
+    rank.hear_from([2]);
+    assert_eq!(rank.ask(wait_any(&requests)), Err(Stall::Pending));
+    assert!(rank.engine.is_holding_out());
+
+    // Rank 1 may be waiting for what this one does about rank 2's message.
+    rank.engine.stop_holding_out();
+    assert_eq!(rank.ask(wait_any(&requests)), Ok(Answer::One(1)));
+}
+
+#[test]
+fn a_master_that_answers_each_worker_at_once_is_never_kept_waiting() {
+    let mut master = used_to_choosing();
+    let slow = master.post(from(1));
+    let first = master.post(from(2));
+    master.hear_from([2]);
+    master.ask(wait_any(&[first, slow])).unwrap();
+    master.wait(first).unwrap();
+    for _ in 0..100 {
+        master.send(2);
+        master.hear_from([2]);
+        let quick = master.post(from(2));
+        assert_eq!(master.ask(wait_any(&[slow, quick])), Ok(Answer::One(1)));
+        master.wait(quick).unwrap();
+    }
+}
+
+#[test]
+fn one_forecast_serves_for_many_choices() {
+    let rank = used_to_choosing();
+    assert_eq!(rank.forecasts().filter(|it| matches!(it.outcomes, Outcomes::Choices { .. })).count(), 1);
+}
+
+#[test]
+fn a_foreseen_wait_for_some_needs_no_receipt_unless_it_is_for_very_many() {
+    for (count, named, receipts) in [(2, 2, 0), (4097, 4096, 1)] {
+        let mut rank = Solo::plain();
+        rank.forecast(ORIGIN, Outcomes::Choices { count: 1 });
+        let requests: Vec<_> = (0..count).map(|_| rank.post(from(1))).collect();
+        rank.hear_from(std::iter::repeat_n(1, count).chain([2]));
+        rank.receive(from(2));
+        assert_eq!(rank.ask(wait_some(&requests)).unwrap().indices().len(), named);
+        assert_eq!(rank.receipts().filter(|it| matches!(it, Receipt::Decided { .. })).count(), receipts);
+    }
+}
+
+#[test]
+fn a_steady_loop_has_few_forecasts_and_none_reaches_beyond_25_000_receives() {
+    let mut rank = Solo::new(Timing::Ahead);
+    let mut forecasts = 0;
+    for source in [1, 2, 3].into_iter().cycle().take(70_000) {
+        rank.hear_from([source]);
+        rank.receive(from(source));
+        let [next, ..] = rank.engine.next_numbers();
+        assert!(rank.forecasts().all(|forecast| forecast.end() <= next + 25_000));
+        forecasts += rank.forecasts().count();
+        rank.link.reports.clear();
+    }
+    assert!(forecasts < 100, "{forecasts} forecasts");
+}
+
+#[test]
+fn a_send_is_held_for_forecasts_as_its_own_incarnation_counts_them() {
+    let exchange = |rank: &mut Solo, sequence| {
+        rank.foresee(1, sequence);
+        rank.hear_from([1]);
+        rank.receive(ANY);
+        rank.send(1);
+    };
+    let mut first = Solo::plain();
+    (ORIGIN..ORIGIN + 3).for_each(|sequence| exchange(&mut first, sequence));
+    let checkpoint = first.checkpoint();
+
+    let mut second = first.successor_from(checkpoint);
+    second.read(7).unwrap();
+    exchange(&mut second, ORIGIN + 3);
+    assert_eq!(second.link.reports.last(), Some(&Report::Foreseen { forecasts: 1, deliveries: 1 }));
+}
+
+#[test]
+fn a_rank_that_has_no_use_for_forecasts_makes_none() {
+    let mut rank = Solo::plain();
+    rank.hear_from([1]);
+    rank.receive(from(1));
+    assert_eq!(rank.forecasts().count(), 0);
+}

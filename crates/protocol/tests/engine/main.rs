@@ -1,0 +1,9 @@
+//! Stories of one rank's engine, for what the simulator's programs never do or its checkers do not see.
+
+mod clock;
+mod divergence;
+mod forecasting;
+mod matching;
+mod memory;
+mod replay;
+mod solo;

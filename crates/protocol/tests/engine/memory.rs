@@ -1,0 +1,66 @@
+//! What a rank keeps is bounded, and what it takes or needs is told to its daemon.
+
+use crate::solo::{ANY, Solo, UNMATCHED_LIMIT, from, message, probe};
+use regrow_protocol::rank::{Report, Stall};
+
+#[test]
+fn a_request_that_is_freed_gives_up_its_buffer_once_it_is_complete() {
+    let mut rank = Solo::plain();
+    let [early, late] = [1, 2].map(|source| rank.post(from(source)));
+    rank.engine.forget(early);
+    assert_eq!(rank.buffers_in_use(), 2);
+
+    rank.hear_from([1, 2, 3]);
+    rank.receive(from(3));
+    assert_eq!(rank.buffers_in_use(), 1);
+    rank.engine.forget(late);
+    assert_eq!(rank.buffers_in_use(), 0);
+}
+
+#[test]
+fn a_source_stays_throttled_until_half_of_its_backlog_has_been_received() {
+    let mut rank = Solo::plain();
+    for _ in 0..10 {
+        rank.hear(1, &message(UNMATCHED_LIMIT / 10));
+    }
+    rank.ask(probe(from(2))).unwrap();
+    assert_eq!(rank.times_reported(Report::Throttle(1)), 1);
+
+    for left in (4..10).rev() {
+        rank.receive(from(1));
+        rank.ask(probe(from(2))).unwrap();
+        assert_eq!(rank.times_reported(Report::Unthrottle(1)), usize::from(left < 5), "with {left} left");
+    }
+}
+
+#[test]
+fn a_capture_takes_what_is_in_the_inbox_so_that_its_senders_may_free_it() {
+    let mut rank = Solo::plain();
+    rank.hear_from([1; 1000]);
+    let end = rank.hear(1, &message(8));
+    rank.receive(ANY);
+    rank.receive(ANY);
+
+    let capture = rank.engine.capture(&mut rank.link).unwrap();
+    assert!(matches!(capture.taken[..], [(1, mark)] if mark.position == end), "{capture:?}");
+    assert_eq!(capture.deliveries, 2);
+}
+
+#[test]
+fn a_rank_says_once_that_it_needs_the_rest_of_a_message() {
+    let (mut rank, long) = (Solo::plain(), message(5000));
+    let request = rank.post(ANY);
+    let end = rank.hear(1, &long[..1000]) + long[1000..].len() as u64;
+    for _ in 0..3 {
+        assert_eq!(rank.wait(request), Err(Stall::Pending));
+        assert_eq!(rank.times_reported(Report::Needs { source: 1, end }), 1);
+    }
+}
+
+#[test]
+fn a_rank_needs_nothing_of_a_message_that_is_all_in_its_inbox() {
+    let mut rank = Solo::plain();
+    message(5000).chunks(1000).for_each(|piece| _ = rank.hear(1, piece));
+    rank.receive(ANY);
+    assert!(!rank.link.reports.iter().any(|report| matches!(report, Report::Needs { .. })));
+}

@@ -1,0 +1,67 @@
+//! A faithful replay is told what its predecessor was.
+
+use crate::solo::{ANY, Solo, acknowledgement, from, synchronous_message};
+use regrow_protocol::rank::{Recalled, Stall};
+use regrow_protocol::receipt::Outcome;
+
+#[test]
+fn a_write_that_another_rank_may_know_of_is_not_made_again() {
+    let mut first = Solo::plain();
+    assert_eq!(first.recall(), Ok(Recalled::Live));
+    first.engine.pass();
+    first.send(1);
+
+    assert_eq!(first.successor().recall(), Ok(Recalled::Missed));
+}
+
+#[test]
+fn a_glance_waits_for_the_deliveries_that_came_before_its_receipt() {
+    let mut first = Solo::plain();
+    first.post(from(1));
+    first.hear_from([1]);
+    first.checkpoint();
+    first.glance(7).unwrap();
+
+    // That checkpoint never became durable.
+    let mut second = first.successor();
+    second.post(from(1));
+    assert_eq!(second.glance(8), Err(Stall::Pending));
+    second.hear_from([1]);
+    assert_eq!(second.glance(8), Ok(Some(Outcome::Number(7))));
+}
+
+#[test]
+fn an_acknowledgement_is_repeated_in_the_call_that_made_it_and_no_earlier() {
+    let mut first = Solo::plain();
+    first.hear(1, &synchronous_message());
+    first.receive(ANY);
+
+    let mut second = first.successor();
+    second.hear(1, &synchronous_message());
+    let request = second.post(ANY);
+    second.checkpoint();
+    assert_eq!(second.glance(7), Ok(None));
+    assert!(second.link.appended.is_empty());
+    second.wait(request).unwrap();
+    assert_eq!(second.link.appended, acknowledgement());
+}
+
+#[test]
+fn a_program_goes_on_from_where_its_script_left_the_receipts() {
+    let mut script = Solo::plain();
+    script.read(1).unwrap();
+    let (call, _) = script.engine.bookmark(&mut script.link);
+    let mut program = Solo::plain();
+    program.link = script.link;
+    program.engine.skip_to(call);
+    program.read(2).unwrap();
+
+    // The next incarnation is one process all along, which shows that the calls were numbered as one's.
+    let mut second = program.successor();
+    assert_eq!(second.read(8), Ok(Some(Outcome::Number(1))));
+    let mut rest = Vec::new();
+    program.receipts().last().unwrap().encode(&mut rest);
+    assert_eq!(second.engine.bookmark(&mut second.link), (call, rest.len() as u64));
+    assert_eq!(second.engine.left_to_replay(), rest.len() as u64);
+    assert_eq!(second.read(9), Ok(Some(Outcome::Number(2))));
+}
