@@ -77,9 +77,16 @@ fn a_clock_that_is_off_comes_back_to_the_true_time_with_no_interval_out_of_bound
     for (from, to) in [(100_000, 180_000), (180_000, 100_000)] {
         let mut timed = Timed::drifted(from, to);
         timed.run(&[10_000], 5);
-        timed.run(&[20_000_000], 100);
+        timed.run(&[50_000_000], 100);
         assert_eq!(timed.shown, timed.now);
     }
+}
+
+#[test]
+fn a_pause_among_long_intervals_is_not_taken_for_jitter() {
+    let mut timed = Timed::new();
+    timed.run(&[300_000], 500);
+    assert!(timed.read_after(3_000_000).abs_diff(3_000_000) <= SLACK / 4);
 }
 
 #[test]

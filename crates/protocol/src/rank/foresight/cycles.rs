@@ -228,6 +228,13 @@ mod tests {
     }
 
     #[test]
+    fn the_longest_cycle_outlasts_the_trimming_of_the_history() {
+        let lap = (0..HORIZON as u64).map(|i| ((i * i).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 60) as Rank);
+        let surprises = surprises(lap.cycle().take(4 * HORIZON).map(|source| (source, 0)));
+        assert!(surprises.last() < Some(&(2 * HORIZON as u64)), "{:?}", surprises.last());
+    }
+
+    #[test]
     fn a_receive_that_is_never_matched_does_not_keep_all_later_deliveries() {
         let mut cycles = Cycles::new();
         for receive in (ORIGIN + 2 * OVERDUE as u64..).take(10) {
