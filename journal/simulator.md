@@ -190,3 +190,4 @@ Settling without the loggers first showed in only 1 run of 8,000, which led to t
 heard of a later set showed in 1 of 8,000. Six went unnoticed in 25,000 seeds: hearing from a receiver before releasing, owning up to
 a damaged copy, refusing an old sender's payloads, favouring a probed message after replay, draining before a capture, and ignoring
 acknowledgements for an old set. Each is either backed by a second safeguard, or needs a rarer run than these.
+[Mutation testing](mutation-testing.md) later tried this all over the protocol.
