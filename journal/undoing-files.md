@@ -118,3 +118,7 @@ name stood for, and looks again only when the server says that the file is gone.
 cached like that, a replaced file is now copied. We had thought of a link as something that nobody else could notice, and after `gzip` this was the second time.
 
 There too, the loser of a race to make a directory is told that it exists a moment before it can see it. It now waits.
+
+Then the file server itself lost power, and everything that children had appended was gone, even from before the archive. One resume
+refused, and another ended with code 0 and 14 wrong files. We had trusted `syncfs`, which succeeds on FUSE without telling the server.
+Children and scripts now open files there with `O_SYNC`. Syncing on close would be cheaper, but a shell leaves that to `exit` or `dup2`.

@@ -22,7 +22,9 @@ pub fn sync_working_directory() {
     if let Ok(directory) = rustix::fs::open(c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
         && super::attaching::own_host(directory.as_fd()).is_none()
     {
-        let _ = rustix::fs::syncfs(directory);
+        let _ = rustix::fs::syncfs(&directory);
+        // That much does reach the server of a FUSE file system.
+        let _ = rustix::fs::fsync(directory);
     }
 }
 

@@ -31,6 +31,7 @@ mod scratch;
 mod syncing;
 mod table;
 mod writing;
+pub mod writing_through;
 
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,

@@ -77,6 +77,6 @@ impl Session<'_> {
     /// The same for a child. It keeps its own records if it starts while the result is held.
     pub(crate) fn await_lease_for_child(&mut self) -> Option<others::Loan> {
         self.await_lease_for_others();
-        (self.recorder.cut() > 0).then(others::Loan::begin)
+        (self.recorder.cut() > 0 || crate::files::writing_through::is_needed_here()).then(others::Loan::begin)
     }
 }

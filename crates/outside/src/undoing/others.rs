@@ -2,6 +2,7 @@
 //! No cut passes while one of them runs, since an archive could not bring it back.
 
 use super::{calls, complaint, with_keeper};
+use crate::files::writing_through;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
@@ -38,7 +39,7 @@ pub fn watch() {
     HAS_LOAN.fetch_or(Board::lent().is_some(), Relaxed);
 }
 
-/// Whether this process descends from a rank that had passed a cut.
+/// Whether this process descends from a rank that had passed a cut, or works on FUSE.
 pub fn is_child() -> bool {
     HAS_LOAN.load(Relaxed) && !crate::threads::is_rank()
 }
@@ -49,7 +50,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
         // Python closes every descriptor before it starts a program.
         SYS_close if call.int(0) == fd::LENT_BOARD => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
-        _ => keep_for(&Board(borrow(fd::LENT_BOARD)), call),
+        _ => keep_for(&Board(borrow(fd::LENT_BOARD)), call).or_else(|| writing_through::open(call)),
     }
 }
 
