@@ -95,3 +95,10 @@ Short runs on the same machines, in which no checkpoint falls due, divide the co
 At commit 6dfc6aa, the yardstick with wildcards ran as 64 ranks on eight machines with no spare and a checkpoint every 3 s. One machine
 lost power while its neighbour was cut off for 8 s. Their 16 ranks were restarted on the other six, and the `RESULT` was that of a run
 with protection off.
+
+## A switch that takes the file server with it
+
+On 22 virtual machines with a shared job directory, the audit cut all racks from each other and from the file server for 40 s. Every daemon
+exited. Having no quorum, each had looked in the job directory for news of the job's end, from its main loop, and its watchdog took that
+wait for a dead disk. Every earlier partition had left the job directory within reach. Now that look has a thread of its own, and so
+does the daemon's log, which is usually on the same server.

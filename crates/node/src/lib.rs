@@ -27,6 +27,7 @@ mod heap;
 mod life;
 mod links;
 mod log;
+mod lookout;
 mod loopback;
 mod member;
 mod metrics;

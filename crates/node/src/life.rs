@@ -4,6 +4,7 @@ use crate::archivist::Fence;
 use crate::counters::{costs, reports};
 use crate::courier::Courier;
 use crate::heap::Holes;
+use crate::lookout::Lookout;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
 use crate::tenant::Tenant;
@@ -24,8 +25,6 @@ const LINGER: Duration = Duration::from_secs(3);
 const LINGER_AS_LOGGER: Duration = Duration::from_millis(200);
 /// How long other machines get to hear of the end from this one.
 const SPREAD: Duration = Duration::from_secs(10);
-/// How often a machine without a quorum looks whether the job has ended without it.
-const LOOK_FOR_FAREWELL: Duration = Duration::from_secs(2);
 
 /// As for a halt: this daemon's part of the job has come to nothing.
 const SUPERSEDED: i32 = 70;
@@ -84,7 +83,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
 }
 
 fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
-    let (mut looked, mut holes) = (Instant::now(), Holes::default());
+    let (mut lookout, mut holes) = (Lookout::new(), Holes::default());
     let mut rehearsal = Rehearsal::default();
     loop {
         courier.run_for_a_tick()?;
@@ -102,13 +101,8 @@ fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
         if courier.site.fence.as_ref().is_some_and(Fence::is_superseded) {
             return Ok(Parting::Superseded);
         }
-        if courier.view.has_quorum {
-            looked = Instant::now();
-        } else if looked.elapsed() > LOOK_FOR_FAREWELL {
-            looked = Instant::now();
-            if let Some(end) = courier.site.job.committed_end() {
-                return Ok(Parting::Missed(end));
-            }
+        if let Some(end) = lookout.poll(&courier.site.job, courier.view.has_quorum) {
+            return Ok(Parting::Missed(end));
         }
     }
 }

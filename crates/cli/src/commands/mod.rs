@@ -10,6 +10,7 @@ pub mod join;
 pub mod kill;
 pub mod mpiexec;
 pub mod node;
+mod node_log;
 pub mod report;
 pub mod resume;
 pub mod run;

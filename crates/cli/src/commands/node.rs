@@ -43,12 +43,12 @@ fn serve(args: &NodeArgs) -> Result<i32> {
     }
 
     let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,regrow=info"));
+    let log = super::node_log::Log::spawn(io::stderr())
+        .map_err(|cause| refusal!("it cannot start a thread: {cause}"))?;
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
+        .with_writer(move || log.clone())
         .with_ansi(io::stderr().is_terminal())
-        // Reporting a failed write would panic once ssh has gone, and the job must outlive it.
-        .log_internal_errors(false)
         .init();
     if args.signals_on_stdin {
         std::thread::spawn(relay_signals);
