@@ -7,12 +7,14 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `identity` | tells one file from another, on every machine |
 //! | `record` | what a record says, and its bytes |
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
 
 mod error;
+pub mod identity;
 mod keeping;
 mod record;
 mod rolling;
@@ -21,7 +23,8 @@ mod shelf;
 mod tests;
 
 pub use error::Error;
-pub use keeping::{At, Keeper, is_on_own_disk};
+pub use identity::is_on_own_disk;
+pub use keeping::{At, Keeper};
 pub use rolling::{OnDoubt, Report};
 
 use std::fs;

@@ -1,6 +1,7 @@
 //! What a path or a descriptor is, in terms that every machine shares.
 
 use super::Keeper;
+use crate::is_on_own_disk;
 use crate::record::{FileId, Time, ancestors};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::Result;
@@ -72,21 +73,6 @@ pub fn birth_of(status: &Statx) -> Option<Time> {
 
 fn device_of(status: &Statx) -> u64 {
     fs::makedev(status.stx_dev_major, status.stx_dev_minor)
-}
-
-/// Whether `file` is on a file system that only this computer has.
-pub fn is_on_own_disk(file: BorrowedFd) -> bool {
-    const ZFS: i64 = 0x2fc1_2fc1;
-    let own = [
-        libc::EXT4_SUPER_MAGIC,
-        libc::XFS_SUPER_MAGIC,
-        libc::BTRFS_SUPER_MAGIC,
-        libc::F2FS_SUPER_MAGIC,
-        libc::TMPFS_MAGIC,
-        libc::OVERLAYFS_SUPER_MAGIC,
-        ZFS,
-    ];
-    fs::fstatfs(file).is_ok_and(|system| own.contains(&system.f_type))
 }
 
 /// Whether `file` is on a file system whose machines remember what a name stood for, and are not told when that changes.

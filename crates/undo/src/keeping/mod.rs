@@ -12,7 +12,7 @@ mod meeting;
 mod names;
 mod own_disk;
 
-pub use looking::{At, is_on_own_disk};
+pub use looking::At;
 pub(crate) use looking::{birth_of, examine};
 
 use crate::record::{FileId, Key, Original, Record, Subject, Was};

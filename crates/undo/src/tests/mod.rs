@@ -2,6 +2,7 @@
 
 mod care;
 mod crashes;
+mod identity;
 pub mod power;
 
 use crate::record::BLOCK;

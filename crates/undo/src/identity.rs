@@ -1,0 +1,134 @@
+//! Tells one file from another, in terms that outlast a rename and are the same on every machine.
+//!
+//! An inode number is not enough, since it is given out again as soon as its file is gone. Device numbers are left out,
+//! since they differ between machines. So only two files of one file system can be told apart.
+
+use rustix::fs::{self, AtFlags, StatxFlags};
+use rustix::io::{Errno, Result};
+use serde::{Deserialize, Serialize};
+use std::arch::asm;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use xxhash_rust::xxh3::xxh3_64;
+
+const ZFS: i64 = 0x2fc1_2fc1;
+const LUSTRE: i64 = 0x0bd0_0bd0;
+const GPFS: i64 = 0x4750_4653;
+const CEPH: i64 = 0x00c3_6400;
+
+/// The file systems that only one computer has.
+const OWN_DISKS: [i64; 7] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::F2FS_SUPER_MAGIC,
+    libc::TMPFS_MAGIC,
+    libc::OVERLAYFS_SUPER_MAGIC,
+    ZFS,
+];
+
+/// Those whose file handles come from the server. A FUSE client makes up its own, and BeeGFS puts the directory in.
+const SHARED_WITH_HANDLES: [i64; 4] = [libc::NFS_SUPER_MAGIC, LUSTRE, GPFS, CEPH];
+
+/// Whether `file` is on a file system that only this computer has.
+pub fn is_on_own_disk(file: BorrowedFd) -> bool {
+    fs::fstatfs(file).is_ok_and(|system| OWN_DISKS.contains(&system.f_type))
+}
+
+/// Which file, directory or link this is, among all that its file system has ever held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    pub inode: u64,
+    pub generation: Generation,
+}
+
+/// What tells a file from others that have had its inode number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Generation {
+    /// A digest of the file's handle, which the file system gives to no other file.
+    Handle(u64),
+    /// Seconds and nanoseconds. Two files that are made within one tick of the kernel's clock have the same.
+    Birth(i64, u32),
+    #[default]
+    Unknown,
+}
+
+impl FileId {
+    /// `file` may have been opened with `O_PATH`, and may have no name. This does not call the C library.
+    pub fn of(file: BorrowedFd) -> Result<FileId> {
+        FileId::on(fs::fstatfs(file)?.f_type, file)
+    }
+
+    /// The same, for a caller that knows the file system's `f_type`. Asking for that is a round trip to its server.
+    pub fn on(system: i64, file: BorrowedFd) -> Result<FileId> {
+        // Asking for more would make NFS flush the file.
+        let ask = |what, sync| fs::statx(file, c"", AtFlags::EMPTY_PATH | sync, what);
+        let inode = ask(StatxFlags::INO, AtFlags::STATX_DONT_SYNC)?.stx_ino;
+        let generation = match handle_of(system, file) {
+            Ok(digest) => Generation::Handle(digest),
+            // A container may forbid the call. Any other error may pass, and must not change the answer.
+            Err(
+                Errno::OPNOTSUPP
+                | Errno::NODATA
+                | Errno::NOSYS
+                | Errno::PERM
+                | Errno::INVAL
+                | Errno::OVERFLOW,
+            ) => {
+                let status = ask(StatxFlags::BTIME, AtFlags::empty())?;
+                // An overlay gives a file a new time of birth when it is first written.
+                match status.stx_mask & StatxFlags::BTIME.bits() != 0 && system != libc::OVERLAYFS_SUPER_MAGIC
+                {
+                    true => Generation::Birth(status.stx_btime.tv_sec, status.stx_btime.tv_nsec),
+                    false => Generation::Unknown,
+                }
+            }
+            Err(errno) => return Err(errno),
+        };
+        Ok(FileId { inode, generation })
+    }
+
+    /// Whether a file with an equal id is certainly this one. If not, it may be a later file with the same inode number.
+    pub fn is_proof(self) -> bool {
+        matches!(self.generation, Generation::Handle(_))
+    }
+}
+
+fn handle_of(system: i64, file: BorrowedFd) -> Result<u64> {
+    match system {
+        libc::FUSE_SUPER_MAGIC => {
+            // GlusterFS shows the random id that its servers know the file by.
+            let (path, mut id) = (format!("/proc/self/fd/{}", file.as_raw_fd()), [0; 16]);
+            fs::getxattr(path, c"glusterfs.gfid", &mut id).map(|len| xxh3_64(&id[..len]))
+        }
+        // An overlay has no handle that a file can be opened by. Since Linux 6.6 it has one that can be compared.
+        libc::OVERLAYFS_SUPER_MAGIC => name_to_handle(file, libc::AT_HANDLE_FID),
+        _ if OWN_DISKS.contains(&system) || SHARED_WITH_HANDLES.contains(&system) => name_to_handle(file, 0),
+        _ => Err(Errno::OPNOTSUPP),
+    }
+}
+
+fn name_to_handle(file: BorrowedFd, flags: i32) -> Result<u64> {
+    #[repr(C)]
+    struct Handle {
+        len: u32,
+        kind: i32,
+        bytes: [u8; libc::MAX_HANDLE_SZ as usize],
+    }
+    let (mut handle, mut mount) = (Handle { len: libc::MAX_HANDLE_SZ as u32, kind: 0, bytes: [0; _] }, 0i32);
+    let result: i64;
+    // SAFETY: the kernel reads the empty path, and writes the mount's number and no more of the handle than `len` allows.
+    unsafe {
+        asm!(
+            "syscall",
+            inlateout("rax") libc::SYS_name_to_handle_at => result,
+            in("rdi") i64::from(file.as_raw_fd()), in("rsi") c"".as_ptr(), in("rdx") &raw mut handle,
+            in("r10") &raw mut mount, in("r8") i64::from(libc::AT_EMPTY_PATH | flags),
+            lateout("rcx") _, lateout("r11") _,
+            options(nostack),
+        );
+    }
+    match result {
+        0 => Ok(xxh3_64(&handle.bytes[..handle.len as usize])),
+        _ => Err(Errno::from_raw_os_error(-result as i32)),
+    }
+}
