@@ -18,7 +18,7 @@ def promises():
 class Verdicts:
     def __init__(self):
         self.findings = defaultdict(list)
-        self.passed = self.failed = 0
+        self.passed = self.failed = self.skipped = 0
 
     def add(self, promise, verdict, where, why=""):
         self.findings[promise].append((verdict, where, why))
@@ -59,5 +59,7 @@ class Verdicts:
                 print(" " * 16 + (how if how.startswith("not here") else "none of its scenarios was run"))
             if verdict != UNCHECKED:
                 self.count(verdict == HELD)
-        print(f"{self.passed} passed, {self.failed} failed")
+            # A promise that held in one scenario must not hide that it went unchecked in another.
+            self.skipped += sum(kind == UNCHECKED for kind, _, _ in found) if found else 1
+        print(f"{self.passed} passed, {self.failed} failed, {self.skipped} skipped")
         return int(self.failed > 0)

@@ -14,7 +14,7 @@ fn rerun_with_a_small_disk(test: &str) {
         command
     };
     if !mounted().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped {test}: this machine does not let users mount a file system");
+        return eprintln!("skipped: this machine does not let users mount a file system");
     }
     let output = mounted().arg(env::current_exe().unwrap()).args(["--exact", test]).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
