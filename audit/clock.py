@@ -5,9 +5,7 @@ from collections import defaultdict, namedtuple
 from itertools import takewhile
 
 Reading = namedtuple("Reading", "number before shown after")
-ROUNDING, GRACE = 1e-6, 5e-6
-LONG_INTERVAL = 250e-6
-MOST_INHERITED = 200  # for each 10 ms of slack
+RESOLUTION = 1e-6  # what MPI_Wtick says
 
 
 def incarnations(folder):
@@ -20,46 +18,34 @@ def incarnations(folder):
     return {rank: sorted(lives, key=lambda life: life[0].after) for rank, lives in found.items()}
 
 
-def fresh(life, predecessors, origin, slack):
-    """Leaves out what is replayed. A successor cannot know where its predecessor stopped, so that includes one reading
-    that was saved but never noted, and those that were forecast, until the first that is true."""
+def fresh(life, predecessors):
+    """Leaves out what is replayed, which includes one reading that may have been saved but never noted."""
     if not predecessors:
         return life
     reached = max(other[-1].number for other in predecessors)
-    new = [reading for reading in life if reading.number > reached]
-    inherited = list(errors(new[:max(1, round(MOST_INHERITED * slack / 0.010))], origin))
-    # After a quick restart, inherited readings may come within the slack before the jump to the true time.
-    # Without such a jump, only those that are beyond the slack are excused.
-    bound = GRACE if min(inherited, default=0) <= GRACE else slack + ROUNDING
-    return new[len(list(takewhile(lambda error: error > bound, inherited))):]
+    return [reading for reading in life if reading.number > reached + 1]
 
 
 def errors(readings, origin):
-    """How far each reading surely is from the truth. `origin` is the rank's first, which cannot have been forecast."""
+    """How far each reading surely is from the truth. `origin` is the rank's first."""
     for reading in readings:
         shown = reading.shown - origin.shown
         yield max(0, shown - (reading.after - origin.before), (reading.before - origin.after) - shown)
 
 
-def is_near(shown, true, slack):
-    if min(shown, true) >= LONG_INTERVAL - ROUNDING and abs(shown - true) <= slack / 4 + ROUNDING:
-        return True
-    return true / 2 - GRACE - ROUNDING <= shown <= 2 * true + GRACE + ROUNDING
-
-
-def complaints(lives, slack):
+def complaints(lives):
     for place, life in enumerate(lives):
         for earlier, later in zip(life, life[1:]):
             if later.shown < earlier.shown:
                 yield f"reading {later.number:.0f} is {earlier.shown - later.shown:.6f} s before the last"
-        readings = fresh(life, lives[:place], lives[0][0], slack)
+        readings = fresh(life, lives[:place])
         for reading, error in zip(readings, errors(readings, lives[0][0])):
-            if error > slack + ROUNDING:
+            if error > RESOLUTION:
                 yield f"reading {reading.number:.0f} of incarnation {place} is off by {error:.6f} s"
         for earlier, later in zip(readings, readings[1:]):
             shown = later.shown - earlier.shown
             least, most = later.before - earlier.after, later.after - earlier.before
-            if not is_near(shown, min(max(shown, least), most), slack):
+            if not least - RESOLUTION <= shown <= most + RESOLUTION:
                 yield (f"the interval before reading {later.number:.0f} was {least * 1e6:.0f} to {most * 1e6:.0f} us, "
                        f"and is shown as {shown * 1e6:.0f}")
 

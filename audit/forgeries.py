@@ -156,4 +156,4 @@ def forgeries_caught(clean):
 def false_clocks_caught():
     for name, (shown, complaint) in FALSE_CLOCKS.items():
         readings = [clock.Reading(n, n / 1e4, shown(n) / 1e4, n / 1e4) for n in range(1000)]
-        yield name, any(complaint in text for text in clock.complaints([readings], slack=0.010))
+        yield name, any(complaint in text for text in clock.complaints([readings]))

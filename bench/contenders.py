@@ -1,4 +1,4 @@
-"""The ways of running a program. A contender is written as a name and any flags, such as `regrow --clock-slack 0`."""
+"""The ways of running a program. A contender is written as a name and any flags, such as `regrow --protection off`."""
 
 import argparse
 import json

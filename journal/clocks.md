@@ -9,7 +9,7 @@ other bytes, and the job halts. And a monotonic clock counts from boot, so on an
 
 ## One time for the job
 
-Every clock shows the time since the job was created, plus a constant that makes it agree with the first machine's. After a
+Every clock, `MPI_Wtime` among them, shows the time since the job was created, plus a constant that makes it agree with the first machine's. After a
 move the time is taken from the calendar, or from the latest reading if that is later. Processor time carries on from its
 latest reading. Deadlines for futexes and `clock_nanosleep` are translated back to the kernel's clocks. The test moves a rank
 into time namespaces that are 30 s behind and 11 days ahead.
@@ -32,9 +32,14 @@ records nothing.
 A glance that replay adds repeats the last reading. That is still a possible run of the program, and if it changes anything
 that had left the rank, a digest halts the job.
 
-A program that spins on a clock would make ten million receipts a second. After 16 readings less than 2 us apart, the clock
-moves only in steps of 20 us, and a reading that has not moved costs no receipt. Nor does `time` within one second.
-Spinning then took 0.08-0.13 us a reading, against 0.03 without Regrow (`bench/outside.c`).
+A program that spins on a clock would make ten million receipts a second. After 16 readings less than 1 us apart, the clock
+moves only in steps of 1 us, and a reading that has not moved costs no receipt. Nor does `time` within one second. `MPI_Wtick` and
+`clock_getres` report that step, so no interval is off by more than the resolution that the program is told.
+
+The steps were 20 us at first, while both calls reported a nanosecond, so a short interval after a spin could read as zero. Reporting
+20 us would have been honest too, but `gettimeofday`, `clock` and `getrusage` count microseconds and have no way to report a coarser step.
+The finer step costs up to twenty times the receipts while a program spins. A reading then took 0.18 and 0.10 us in two runs on a loaded
+computer, against 0.09 and 0.11 with the old step (`bench/outside.c`). Without Regrow it takes 0.03.
 
 ## Before `MPI_Init`
 

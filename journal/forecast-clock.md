@@ -1,7 +1,20 @@
 # `MPI_Wtime` in a fast loop
 
-**Decision:** in a loop that repeats quickly, `MPI_Wtime` shows each real interval a few steps late, and stays within 10 ms of
-the true time. `--clock-slack 0` makes it exact. The code is `crates/protocol/src/rank/foresight/clock.rs`.
+**Decision:** `MPI_Wtime` is exact, and is recorded like [every other clock](clocks.md). For a time it was predicted: in a fast loop it
+showed each real interval a few steps late. The last commit with that is a9a5e63, in `crates/protocol/src/rank/foresight/clock.rs`.
+`--clock-slack`, which bounded the error, is still accepted, and says that it has no effect.
+
+## Why it was removed
+
+An independent review timed a loop that runs one of two kernels at random, of 300 and 1,500 us. The program's own profiler showed both as
+about 900 us. A predicted interval belongs to an earlier step, so totals are right only for timers that recur in a fixed order, and
+every test of ours had such a loop. The document stated the bound, but nobody who reads a profile would think to doubt it. The
+prediction also helped only `MPI_Wtime`, where real models call `CPU_TIME` or `system_clock` as often.
+
+The price is that a send which follows a reading waits a round trip for the loggers. The rows for exact readings below say what that
+costs. `tests/programs/intervals.c` now holds every interval against the kernel's clock.
+
+The rest of this entry describes the predicted clock as it was.
 
 ## The problem
 

@@ -59,7 +59,7 @@ that have the option. The engine can still do without forecasts: with protection
 | deliveries that repeat | a cycle of (source, sequence number, stride), for up to 16,384 receives | a `Delivery` receipt |
 | any other named receive | its source's next message, written as it is posted | the same |
 | `Waitany`, `Waitsome` | the first request, or all of them. The rank waits up to 2 ms for that | a `Decided` receipt |
-| `MPI_Wtime` | [the intervals of a few steps ago](forecast-clock.md) | the same |
+| `MPI_Wtime` | the intervals of a few steps ago, [since removed](forecast-clock.md) | the same |
 
 Polls, probes, cancels, synchronous sends, files and other clocks always get a receipt afterwards. A wildcard receive is never
 made to wait for its forecast, so one that really races is corrected each time; its receipt then travels during the

@@ -2,12 +2,13 @@
  *
  * usage: regular FOLDER STEPS [PAUSE_MICROSECONDS]      (STEPS as for traffic.c, rounded up to 50)
  *
- * Each step reads MPI_Wtime three times, and drains two wildcard receives, for which tags usually leave one sender each.
+ * Each step drains two wildcard receives, for which tags usually leave one sender each. Some steps read MPI_Wtime
+ * three times, and the others need no receipt but their forecasts.
  * All that goes into the history, and so into every message. Each reading is also appended to
  * FOLDER/RANK.PID.readings as four doubles: its number, the true time before it, its value, and the true time after. */
 #include "load.h"
 
-enum { SPAN = 64, SEASON = 700, RACE_EVERY = 331, STUMBLE_EVERY = 509, MEET_EVERY = 50, RACE = PROMPT };
+enum { SPAN = 64, SEASON = 700, RACE_EVERY = 331, STUMBLE_EVERY = 509, MEET_EVERY = 50, TIME_EVERY = 37, RACE = PROMPT };
 
 static double true_time(void) {
     struct timespec now = {0};
@@ -55,7 +56,7 @@ static void exchange(long step) {
     relax(SPAN);
 }
 
-/* The pace drifts, so that old intervals are all too short, and now and then it jumps. */
+/* The pace drifts, and now and then it jumps. */
 static long pace(long step, long pause) { return pause * (50 + step % 400 / 4) / 100; }
 
 int main(int argc, char **argv) {
@@ -72,11 +73,12 @@ int main(int argc, char **argv) {
     record("start %d", ranks);
 
     for (long step = 1, last = 0; !last; step++) {
-        double began = read_clock();
+        int is_timed = step % TIME_EVERY == 1;
+        double began = is_timed ? read_clock() : 0;
         if (pause) nap(pace(step, pause));
-        double computed = read_clock();
+        double computed = is_timed ? read_clock() : 0;
         if (pause) nap(pause / 4);
-        record("chose wtime %a %a %a", began, computed, read_clock());
+        if (is_timed) record("chose wtime %a %a %a", began, computed, read_clock());
         exchange(step);
         record("step %ld %lx", step, digest(field, SPAN));
         if ((step + rank) % 16 == 0) say();

@@ -10,7 +10,6 @@ from record import Unchecked
 
 from .common import RANKS, load, redundant, require, scenario, up
 
-SLACK = 0.010
 MOST_UNSAVED_RECEIVES = 25000
 
 
@@ -19,40 +18,32 @@ def load_regularly(job, options, **settings):
     job.advance(300)
 
 
-def finish(job, slack=SLACK):
-    """Ends the job, and checks its clock. Returns the number of readings that were forecast, if not all of them."""
+def finish(job):
+    """Ends the job, and checks its clock."""
     job.advance(100)
     job.finish()
     ranks = clock.incarnations(job.folder)
-    found = [f"rank {rank}: {text}" for rank, lives in ranks.items() for text in clock.complaints(lives, slack)]
-    errors = [error for first, *_ in ranks.values() for error in clock.errors(first, first[0])]
-    inexact = sum(error > clock.ROUNDING for error in errors)
-    job.note(f"{inexact} of {len(errors)} readings were inexact, by at most {max(errors):.6f} s")
+    found = [f"rank {rank}: {text}" for rank, lives in ranks.items() for text in clock.complaints(lives)]
     job.note("rank 0's timers: " + ", ".join("%.3f s for %.3f to %.3f" % total for total in clock.totals(ranks[0][0])))
     require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
-    return inexact
 
 
 def is_lost(job, name):
     return any(machine["name"] == name and machine["state"] == "lost" for machine in job.status()["machines"])
 
 
-@scenario("forecast-losses", [30, 32], quick=True, options="", every="1s", slack=SLACK)
-@scenario("forecast-losses-from-start", [30, 32], options="", every="1h", slack=SLACK)
-@scenario("forecast-losses-exact-clock", [30, 32], options="--clock-slack 0", every="1s", slack=0)
-@scenario("forecast-losses-tight-clock", [30, 32], options="--clock-slack 3ms", every="1s", slack=0.003)
-@scenario("forecast-losses-loose-clock", [30, 32], options="--clock-slack 100ms", every="1s", slack=0.1)
-def forecast_losses(job, options, every, slack):
+@scenario("forecast-losses", [30, 32], quick=True, every="1s")
+@scenario("forecast-losses-from-start", [30, 32], every="1h")
+def forecast_losses(job, every):
     """Senders die with their receivers: two machines side by side, and then three ranks in a row."""
-    load_regularly(job, f"--machines 6 --spares 2 {options}", every=every)
+    load_regularly(job, "--machines 6 --spares 2", every=every)
     if every != "1h":
         job.checkpointed()
     job.destroy("m1", "m2")
     job.advance(200)
     redundant(job)
     job.kill_ranks(5, 6, 7)
-    if not finish(job, slack) and slack == SLACK:
-        raise Unchecked("no reading was forecast")
+    finish(job)
 
 
 @scenario("forecast-storm", [30, 32], waves=30, seed=7)

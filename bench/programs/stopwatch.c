@@ -1,6 +1,6 @@
 /* Times the steps of a program that it is linked with, by a clock that no MPI library can touch.
  *
- * Regrow records and forecasts MPI_Wtime, so the program's own step times are not evidence. This takes each call of
+ * Regrow records MPI_Wtime, so the program's own step times are not evidence. This takes each call of
  * MPI_Wtime as the end of a step, reads the processor's counter, and passes the call on. As rank 0 ends it prints
  *
  *     STEPS count=70000 seconds=15.912 p50_us=211.0 p99_us=373.2 max_ms=6.1

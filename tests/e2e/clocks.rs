@@ -52,3 +52,11 @@ fn python_is_replayed_from_its_start_and_from_checkpoints() {
         job.stop().assert_passed();
     }
 }
+
+#[test]
+fn no_interval_is_off_by_more_than_the_resolution_even_with_the_option_that_once_allowed_it() {
+    let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", ""));
+    let outcome = job.finish();
+    outcome.assert_passed();
+    assert!(outcome.stderr.contains("--clock-slack has no effect"), "{}", outcome.stderr);
+}

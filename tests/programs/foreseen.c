@@ -1,14 +1,14 @@
 /* Like orphans.c, but regular enough to be forecast, so that most of what timing decides has no receipt.
  *
- * In a fast loop each rank reads MPI_Wtime, sends to both neighbours, and drains two wildcard receives
- * with MPI_Waitany. The reading, each source and the order go into its `history`, and that into every
- * message. A tag usually leaves a wildcard one sender. Now and then both neighbours race for it instead.
+ * In a fast loop each rank sends to both neighbours, and drains two wildcard receives with MPI_Waitany.
+ * Each source and the order go into its `history`, and that into every message. A tag usually leaves a
+ * wildcard one sender. Now and then both neighbours race for it instead, or the rank reads MPI_Wtime.
  *
  * It goes on until there is a file named `enough`.
  */
 #include "testing.h"
 
-enum { PAUSE_US = 100, RACE_EVERY = 257, REPORT_EVERY = 200, RACE_TAG = 2 };
+enum { PAUSE_US = 100, RACE_EVERY = 257, CLOCK_EVERY = 101, REPORT_EVERY = 200, RACE_TAG = 2 };
 
 typedef struct {
     uint64_t channel_before, history;
@@ -20,7 +20,7 @@ static void step(long number) {
     Message in[2], out;
     MPI_Request requests[2];
     int is_race = number % RACE_EVERY == 0;
-    history = mix(history, bits_of(MPI_Wtime()));
+    if (number % CLOCK_EVERY == 0) history = mix(history, bits_of(MPI_Wtime()));
     for (int side = 0; side < 2; side++)
         MPI_Irecv(&in[side], sizeof(Message), MPI_BYTE, MPI_ANY_SOURCE, is_race ? RACE_TAG : side, MPI_COMM_WORLD,
                   &requests[side]);

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 const RANKS: u8 = 3;
-const SLACK: u64 = 10_000_000;
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -33,7 +32,7 @@ enum Step {
     Cancel,
     Read,
     Capture,
-    /// Reads `MPI_Wtime` this many times, this many microseconds apart.
+    /// Glances at a clock this many times, this many microseconds apart.
     Time {
         readings: u8,
         apart: u16,
@@ -113,7 +112,7 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
                 for _ in 0..readings {
                     now += 1000 * u64::from(apart);
                     engine.begin_glance();
-                    engine.poll_time(link, now, SLACK)?;
+                    engine.poll_read(link, || Some(Outcome::Number(now)))?;
                 }
             }
             Step::Forget => requests.pop().into_iter().for_each(|request| engine.forget(request)),
@@ -156,8 +155,7 @@ fn forecast_sample(time: u64, bytes: Vec<u8>) -> Vec<u8> {
     let receipts = encode(&[
         forecast(Outcomes::Deliveries { count: 9, lead: 0, cycle }),
         forecast(Outcomes::Choices { count: 2 }),
-        forecast(Outcomes::Intervals(vec![100_000; 6])),
-        Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Time(time) },
+        Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Number(time) },
     ]);
     let start = encode(&[
         Step::Time { readings: 2, apart: 100 },

@@ -50,8 +50,6 @@ pub struct Description {
     pub failure_timeout: Duration,
     /// False for no log, receipts or checkpoints.
     pub protection: bool,
-    /// How far `MPI_Wtime` may be from the true time, so that its readings can be forecast.
-    pub clock_slack: Duration,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
     /// `None` in the first leg.

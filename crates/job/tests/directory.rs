@@ -33,7 +33,6 @@ fn description() -> Description {
         wait_for_machines: Duration::from_secs(300),
         failure_timeout: Duration::from_secs(3),
         protection: true,
-        clock_slack: Duration::ZERO,
         metrics_port: None,
         encrypt: false,
     }

@@ -130,7 +130,7 @@ pub fn wtime() -> f64 {
 }
 
 pub fn wtick() -> f64 {
-    1e-9
+    regrow_rank::CLOCK_RESOLUTION.as_secs_f64()
 }
 
 /// For profilers to intercept.

@@ -34,8 +34,8 @@ pub use canary::main_stack;
 pub use children::is_starting_child;
 pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
-pub use threads::{Entrance, Patience, has_had_threads, note_recorded_thread, thread};
-pub use time::{now as job_time, now_for_any_thread, reach as reach_job_time};
+pub use threads::{Entrance, Patience, note_recorded_thread, thread};
+pub use time::{CLOCK_RESOLUTION, now_for_any_thread};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;

@@ -32,15 +32,6 @@ pub fn thread() -> usize {
     pointer
 }
 
-/// Whether the process has ever started a thread.
-pub fn has_had_threads() -> bool {
-    unsafe extern "C" {
-        static __libc_single_threaded: u8;
-    }
-    // SAFETY: the C library writes it only while there is one thread.
-    unsafe { (&raw const __libc_single_threaded).read_volatile() == 0 }
-}
-
 /// Makes the calling thread the one whose clock readings and random numbers are recorded. Other
 /// threads take theirs in an order that timing decides, which one sequence of receipts cannot hold.
 pub fn note_recorded_thread() {

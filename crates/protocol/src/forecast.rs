@@ -7,7 +7,7 @@
 use crate::Rank;
 use serde::{Deserialize, Serialize};
 
-/// Receives, choices and readings of the clock are each numbered in the order in which the program makes
+/// Receives and choices are each numbered in the order in which the program makes
 /// them. A forecast is for some that it has not made yet, and replaces all earlier ones from `first` on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Forecast {
@@ -21,8 +21,6 @@ pub enum Outcomes {
     Deliveries { count: u32, lead: u32, cycle: Vec<Turn> },
     /// A wait for any of several receives returns the first, and a wait for some of them returns all.
     Choices { count: u32 },
-    /// Each reading of `MPI_Wtime` is this many nanoseconds after the one before.
-    Intervals(Vec<u32>),
 }
 
 /// One place in a cycle of deliveries.
@@ -43,10 +41,8 @@ impl Forecast {
     }
 
     pub fn end(&self) -> u64 {
-        self.first.saturating_add(match &self.outcomes {
-            &Outcomes::Deliveries { count, .. } | &Outcomes::Choices { count } => count.into(),
-            Outcomes::Intervals(intervals) => intervals.len() as u64,
-        })
+        let (Outcomes::Deliveries { count, .. } | Outcomes::Choices { count }) = self.outcomes;
+        self.first.saturating_add(count.into())
     }
 
     pub fn covers(&self, index: u64) -> bool {
@@ -60,10 +56,5 @@ impl Forecast {
         let laps = place.checked_div(cycle.len() as u64)?;
         let turn = cycle[(place % cycle.len() as u64) as usize];
         Some((turn.source, turn.sequence.wrapping_add(laps.wrapping_mul(turn.stride.into()))))
-    }
-
-    pub fn interval_for(&self, reading: u64) -> Option<u32> {
-        let Outcomes::Intervals(intervals) = &self.outcomes else { return None };
-        intervals.get(reading.checked_sub(self.first)? as usize).copied()
     }
 }

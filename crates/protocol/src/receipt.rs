@@ -108,8 +108,6 @@ pub enum Outcome {
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
     Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// A reading of `MPI_Wtime`, in nanoseconds.
-    Time(u64),
 }
 
 impl Receipt {

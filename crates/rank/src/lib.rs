@@ -15,6 +15,7 @@ mod stack;
 mod start;
 mod turn;
 
+pub use regrow_outside::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
 

@@ -62,7 +62,6 @@ pub struct Runtime {
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
-    clock_slack: Duration,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -124,7 +123,6 @@ impl Runtime {
         let timing = if is_protected { Timing::Ahead } else { Timing::After };
         let mut runtime = Runtime {
             engine: Engine::new(link.place().1, UNMATCHED_LIMIT).with_timing(timing),
-            clock_slack: setup.as_ref().map_or(Duration::ZERO, |setup| setup.clock_slack),
             checkpointer: Checkpointer::new(),
             outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),
@@ -223,17 +221,7 @@ impl Runtime {
 
     /// `MPI_Wtime`.
     pub fn time(&mut self) -> Duration {
-        // How often one of several threads reads the clock may depend on timing, and forecasts count readings.
-        let slack = if regrow_outside::has_had_threads() { 0 } else { self.clock_slack.as_nanos() as u64 };
-        self.engine.begin_glance();
-        let is_replaying = self.engine.is_replaying();
-        let now = || regrow_outside::job_time().as_nanos() as u64;
-        let time = Duration::from_nanos(self.drive(|engine, link| engine.poll_time(link, now(), slack)));
-        // A forecast that is followed after the last receipt does not prove that its time has come.
-        if is_replaying {
-            regrow_outside::reach_job_time(time);
-        }
-        time
+        self.look_outside(|session| session.job_time())
     }
 
     /// A checkpoint can be taken before a session, and never inside one.

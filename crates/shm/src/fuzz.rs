@@ -13,7 +13,6 @@ pub fn setup() -> Setup {
         incarnation: 0,
         ranks: 4,
         protected: true,
-        clock_slack: Default::default(),
         daemon: 0,
         machine: String::new(),
         created: Duration::ZERO,

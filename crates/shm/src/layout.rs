@@ -43,8 +43,6 @@ pub struct Setup {
     pub incarnation: Incarnation,
     pub ranks: u32,
     pub protected: bool,
-    /// How far `MPI_Wtime` may be from the true time.
-    pub clock_slack: std::time::Duration,
     pub machine: String,
     /// When the job was created, since 1970.
     pub created: std::time::Duration,

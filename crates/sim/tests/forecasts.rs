@@ -18,18 +18,22 @@ fn sensitive(ranks: impl IntoIterator<Item = Vec<Op>>) -> Scenario {
     Scenario::calm(Workload { sensitive: true, ..Workload::of(ranks) }, 3)
 }
 
-/// A ring in which each rank reads the clock, and drains both of its neighbours' messages with `Waitany`.
+/// A ring in which each rank drains both of its neighbours' messages with `Waitany`.
 fn halo(steps: usize) -> Story {
+    Story::new(halo_scenario(steps))
+}
+
+fn halo_scenario(steps: usize) -> Scenario {
     let step = |rank: Rank| {
         let neighbours = [(rank + 1) % 4, (rank + 3) % 4];
         let posts = neighbours.map(|source| receive(Some(source))[0]);
         let drain = Op::Complete { how_many: HowMany::One, blocking: true };
-        let work = [drain, Op::Fold, Op::Compute(SECOND / 1000), Op::Time];
+        let work = [drain, Op::Fold, Op::Compute(SECOND / 1000)];
         [&posts[..], &neighbours.map(|to| Op::send(to, 0, 40)), &work].concat()
     };
     let mut scenario = sensitive((0..4).map(|rank| step(rank).repeat(steps)));
-    scenario.workload.foresight = Foresight { slack: SECOND / 10, ..Foresight::USUAL };
-    Story::new(scenario)
+    scenario.workload.foresight = Foresight::USUAL;
+    scenario
 }
 
 fn withhold_acknowledgements(job: &mut Story) {
@@ -38,11 +42,14 @@ fn withhold_acknowledgements(job: &mut Story) {
 
 #[test]
 fn a_halo_runs_on_by_its_saved_forecasts_and_no_further() {
-    let mut job = halo(1000);
+    let mut scenario = halo_scenario(1000);
+    let ops_in_a_step = scenario.workload.ops[0].len() / 1000;
+    scenario.workload.insert(0, 500 * ops_in_a_step, Op::Clock { coarse: false });
+    let mut job = Story::new(scenario);
     job.run_steps(400);
     withhold_acknowledgements(&mut job);
     job.run_steps(10).run_for(SECOND);
-    assert!(job.steps_of(0) < 600, "the clock is forecast only a little way ahead");
+    assert!(job.steps_of(0) < 600, "nothing is forecast beyond the reading of a clock");
     job.heal().finish().assert_same_as_failure_free().assert_restarted_only(&[]);
 }
 

@@ -66,10 +66,8 @@ fn every_promise_holds_whatever_is_forecast() {
     for what in [
         "foreseen deliveries",
         "foreseen choices",
-        "foreseen readings",
         "corrected deliveries",
         "corrected choices",
-        "corrected readings",
         "choices that held out in vain",
         "captures while following forecasts",
         "crashes while retracing",

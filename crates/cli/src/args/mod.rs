@@ -7,7 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
 use std::path::PathBuf;
 use std::time::Duration;
-use values::{duration, size, slack, variable};
+use values::{duration, size, variable};
 
 /// Runs an MPI program so that it survives the loss of machines.
 #[derive(Debug, Parser)]
@@ -239,10 +239,9 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
-    /// How far MPI_Wtime may be from the true time in a fast loop. With 0 it is exact, and a send that
-    /// follows a reading waits for the loggers
-    #[arg(long, value_name = "TIME", default_value = "10ms", value_parser = slack)]
-    pub clock_slack: Duration,
+    /// Has no effect. Scripts that were written for an earlier release still give it
+    #[arg(long, value_name = "TIME", hide = true)]
+    pub clock_slack: Option<String>,
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,

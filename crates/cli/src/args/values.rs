@@ -2,11 +2,6 @@
 
 use std::time::Duration;
 
-pub fn slack(text: &str) -> Result<Duration, &'static str> {
-    let slack = humantime::parse_duration(text).ok().filter(|&slack| slack <= Duration::from_secs(1));
-    slack.ok_or("it must be 0, or a time such as 10ms, and at most 1s")
-}
-
 pub fn duration(text: &str) -> Result<Duration, &'static str> {
     const TEN_YEARS: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
     match humantime::parse_duration(text) {

@@ -43,6 +43,9 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         ));
     }
     check_log_memory(options.log_memory, ranks)?;
+    if options.clock_slack.is_some() {
+        say("--clock-slack has no effect: MPI_Wtime is always exact");
+    }
     Installation::find()?.check_library()?;
 
     let store = match &options.store {
@@ -69,7 +72,6 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         wait_for_machines: options.wait_for_machines,
         failure_timeout: options.failure_timeout,
         protection: options.protection,
-        clock_slack: options.clock_slack,
         encrypt: options.encrypt,
         resumed: None,
         metrics_port: options.metrics_port,

@@ -186,10 +186,8 @@ impl Courier {
 
     /// Writes the frames that have lingered long enough. Says how soon to ask again.
     fn flush_lingering(&mut self, now: Time, has_worked: bool) -> Duration {
-        // Forecasts of the clock are the most frequent, and are written a third of its slack before they are needed.
-        let linger = LINGER.max(self.site.job.description().clock_slack / 16);
         // A write of their own is best made when no payload is waiting behind it.
-        let due = self.last_cleared + if has_worked { 2 * linger } else { linger };
+        let due = self.last_cleared + if has_worked { 2 * LINGER } else { LINGER };
         if self.peers.has_lingering() && now < due {
             return due - now;
         }

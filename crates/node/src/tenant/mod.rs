@@ -108,7 +108,6 @@ impl Tenant {
             incarnation: life.incarnation,
             ranks: job.ranks,
             protected: job.protection,
-            clock_slack: job.clock_slack,
             machine: premises.machine.to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
             daemon: std::process::id(),

@@ -8,8 +8,8 @@ mod readings;
 mod timeline;
 
 pub use deadlines::wait;
-pub use readings::Clocks;
-pub use timeline::{freeze, now, now_for_any_thread, reach, thaw};
+pub use readings::{CLOCK_RESOLUTION, Clocks};
+pub use timeline::{freeze, now_for_any_thread, thaw};
 
 use crate::Session;
 use crate::session::Question;
@@ -27,6 +27,11 @@ static UPTIMES: OnceLock<[Duration; 3]> = OnceLock::new();
 const TICKS_PER_SECOND: u128 = 100;
 
 impl Session<'_> {
+    /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
+    pub fn job_time(&mut self) -> Duration {
+        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
+    }
+
     /// Until the rank first moves, its clocks show what its machine's do.
     pub(crate) fn set_clocks(&mut self) {
         let uptimes = self.remember(Question::about(libc::SYS_clock_gettime, 0), |_| {
@@ -119,7 +124,19 @@ pub unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_i
     0
 }
 
-// The loader binds the next two straight to the kernel's code, so the C library has nothing to patch.
+// The next three go straight to the kernel's code, so the C library has no system call to patch.
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_int {
+    // SAFETY: it is null, or has room for the answer, which the kernel has written if it returns zero.
+    unsafe {
+        let result = libc::syscall(libc::SYS_clock_getres, clock, resolution) as c_int;
+        if let Some(resolution) = resolution.as_mut().filter(|_| result == 0 && source_of(clock).is_some()) {
+            *resolution = timespec(CLOCK_RESOLUTION).max(*resolution);
+        }
+        result
+    }
+}
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -> c_int {

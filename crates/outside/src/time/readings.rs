@@ -4,7 +4,7 @@ use super::{deadlines, machine_clock, timeline, timeval};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::Syscall;
-use regrow_protocol::rank::{Recalled, Spinning};
+use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
 use rustix::time::ClockId;
 use std::time::Duration;
@@ -21,6 +21,15 @@ pub enum Source {
 
 const SOURCES: usize = 5;
 
+/// No reading is further than this behind the true time. It is what `MPI_Wtick` and `clock_getres` report.
+///
+/// Readings are exact until a program spins on a clock, which would make ten million receipts a second. Then its
+/// clocks move in steps of this length, since a reading that has not moved needs no receipt.
+pub const CLOCK_RESOLUTION: Duration = Duration::from_micros(1);
+
+/// A program is spinning after this many readings in a row, each within the resolution of the one before.
+const SPINNING_AFTER: u32 = 16;
+
 type Counters = [i64; 14];
 
 pub struct Clocks {
@@ -29,20 +38,30 @@ pub struct Clocks {
     /// The processor time that earlier incarnations used.
     carried: [Duration; SOURCES],
     counters: Counters,
-    spinning: Spinning,
+    /// The true time of the latest reading.
+    latest: Duration,
+    close_readings: u32,
 }
 
 impl Clocks {
     pub fn new(created: Option<Duration>) -> Clocks {
         timeline::start(created);
         let zeroes = [Duration::ZERO; SOURCES];
-        Clocks { shown: zeroes, carried: zeroes, counters: [0; 14], spinning: Spinning::default() }
+        Clocks {
+            shown: zeroes,
+            carried: zeroes,
+            counters: [0; 14],
+            latest: Duration::ZERO,
+            close_readings: 0,
+        }
     }
 
     /// The time to show next, or `None` if the last will do.
     fn read(&mut self, source: Source, zero: Duration, grain: Duration) -> Option<Duration> {
         let now = timeline::now();
-        self.spinning.note_reading(now.as_nanos() as u64);
+        let is_close = now.saturating_sub(std::mem::replace(&mut self.latest, now)) < CLOCK_RESOLUTION;
+        self.close_readings = if is_close { self.close_readings.saturating_add(1) } else { 0 };
+        let grain = if self.close_readings < SPINNING_AFTER { grain } else { grain.max(CLOCK_RESOLUTION) };
 
         let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
         let measured = match source {
@@ -57,8 +76,7 @@ impl Clocks {
         let time = measured + *carried;
 
         let grains = |time: Duration| (zero + time).as_nanos() as u64 / (grain.as_nanos() as u64).max(1);
-        (grains(time) > grains(shown) && !self.spinning.hides((time - shown).as_nanos() as u64))
-            .then_some(time)
+        (grains(time) > grains(shown)).then_some(time)
     }
 }
 

@@ -10,11 +10,9 @@ mod foresight;
 mod mailbox;
 mod requests;
 mod script;
-mod spinning;
 
 pub use engine::{Engine, Sending};
 pub use foresight::Timing;
-pub use spinning::Spinning;
 
 use crate::receipt::{Call, Outcome, Receipt};
 use crate::{Mark, Rank};

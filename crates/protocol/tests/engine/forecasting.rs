@@ -108,3 +108,20 @@ fn a_rank_that_has_no_use_for_forecasts_makes_none() {
     rank.receive(from(1));
     assert_eq!(rank.forecasts().count(), 0);
 }
+
+#[test]
+fn a_glance_beyond_the_receipts_does_not_end_the_following_of_forecasts() {
+    let mut first = Solo::plain();
+    first.foresee(1, ORIGIN);
+    first.hear_from([1, 2]);
+    assert_eq!(first.receive(ANY), 1);
+    first.send(3);
+
+    // It glances more often, as a thread may that waits for a lock.
+    let mut second = first.successor();
+    for now in 0..3 {
+        second.glance(now).unwrap();
+    }
+    second.hear_from([2, 1]);
+    assert_eq!(second.receive(ANY), 1, "rank 3 has been told so");
+}

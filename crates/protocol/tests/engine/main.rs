@@ -1,6 +1,5 @@
 //! Stories of one rank's engine, for what the simulator's programs never do or its checkers do not see.
 
-mod clock;
 mod divergence;
 mod forecasting;
 mod matching;

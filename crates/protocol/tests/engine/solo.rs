@@ -12,7 +12,6 @@ use std::rc::Rc;
 
 const RANKS: usize = 4;
 pub const UNMATCHED_LIMIT: usize = 100_000;
-pub const SLACK: u64 = 10_000_000;
 
 pub const ANY: Pattern = Pattern { source: None, context: 0, tag: None };
 
@@ -214,12 +213,6 @@ impl Solo {
         self.attempt(Engine::begin_glance, |engine, link| {
             engine.poll_read(link, || Some(Outcome::Number(number)))
         })
-    }
-
-    /// `MPI_Wtime`, at the true time `now`.
-    pub fn time(&mut self, now: u64) -> u64 {
-        self.attempt(Engine::begin_glance, |engine, link| engine.poll_time(link, now, SLACK))
-            .expect("it waits for no message")
     }
 
     fn call<T>(

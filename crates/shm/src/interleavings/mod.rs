@@ -19,7 +19,6 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             incarnation: 0,
             ranks: 1,
             protected: true,
-            clock_slack: Default::default(),
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

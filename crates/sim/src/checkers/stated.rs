@@ -14,8 +14,8 @@ pub struct Statements {
     decisions: BTreeMap<Call, (u64, Outcome)>,
     /// In order of both.
     misses: Vec<(u64, Call)>,
-    /// Of deliveries, choices and readings.
-    forecasts: [Vec<(u64, Forecast)>; 3],
+    /// Of deliveries, and of choices.
+    forecasts: [Vec<(u64, Forecast)>; 2],
 }
 
 impl Statements {
@@ -40,7 +40,6 @@ impl Statements {
                     let kind = match forecast.outcomes {
                         Outcomes::Deliveries { .. } => 0,
                         Outcomes::Choices { .. } => 1,
-                        Outcomes::Intervals(_) => 2,
                     };
                     self.forecasts[kind].push((end, forecast));
                 }
@@ -75,13 +74,6 @@ impl Statements {
                 (end, letters(source, sequence).iter().any(|sent| gist(sent) == gist(&letter)))
             }
             Sight::Miss(call) => (self.miss(call)?, !self.decisions.contains_key(&call)),
-            Sight::Time { call, reading, before, shown } => {
-                match (self.decisions.get(&call), self.in_force(2, reading)) {
-                    (Some((end, stated)), _) => (*end, *stated == Outcome::Time(shown)),
-                    (None, Some((end, it))) => (end, before + u64::from(it.interval_for(reading)?) == shown),
-                    (None, None) => (self.miss(call)?, before == shown),
-                }
-            }
         };
         is_true.then_some(end)
     }
@@ -91,11 +83,10 @@ impl Statements {
         let (kind, index, has_receipt) = match *sight {
             Sight::Delivery { receive, .. } => (0, receive, self.deliveries.contains_key(&receive)),
             Sight::Answer { call, choice, .. } => (1, choice?, self.decisions.contains_key(&call)),
-            Sight::Time { call, reading, .. } => (2, reading, self.decisions.contains_key(&call)),
             Sight::Probed { .. } | Sight::Miss(_) => return None,
         };
-        let foreseen = ["foreseen deliveries", "foreseen choices", "foreseen readings"];
-        let corrected = ["corrected deliveries", "corrected choices", "corrected readings"];
+        let foreseen = ["foreseen deliveries", "foreseen choices"];
+        let corrected = ["corrected deliveries", "corrected choices"];
         self.in_force(kind, index).map(|_| if has_receipt { corrected[kind] } else { foreseen[kind] })
     }
 

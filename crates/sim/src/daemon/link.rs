@@ -154,11 +154,6 @@ impl System for Link {
         self.clock
     }
 
-    fn time(&mut self) -> u64 {
-        self.time += 100;
-        self.time
-    }
-
     fn note(&mut self, entry: Entry) {
         self.diary.push(entry);
     }

@@ -32,11 +32,4 @@ pub enum Sight {
         letter: Letter,
     },
     Miss(Call),
-    /// What `MPI_Wtime` showed, and had shown the time before.
-    Time {
-        call: Call,
-        reading: u64,
-        before: u64,
-        shown: u64,
-    },
 }

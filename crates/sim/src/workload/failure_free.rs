@@ -64,9 +64,5 @@ impl System for Wires {
         0
     }
 
-    fn time(&mut self) -> u64 {
-        0
-    }
-
     fn note(&mut self, _: Entry) {}
 }

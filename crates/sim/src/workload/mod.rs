@@ -35,17 +35,13 @@ pub struct Workload {
 pub struct Foresight {
     pub timing: Timing,
     pub evidence: u32,
-    /// How far `MPI_Wtime` may be from the true time.
-    pub slack: Duration,
     /// The percentage of steps before which a wild forecast is written.
     pub wild: u64,
 }
 
 impl Foresight {
-    pub const NONE: Foresight =
-        Foresight { timing: Timing::After, evidence: 8, slack: Duration::ZERO, wild: 0 };
-    pub const USUAL: Foresight =
-        Foresight { timing: Timing::Ahead, slack: Duration::from_millis(10), ..Foresight::NONE };
+    pub const NONE: Foresight = Foresight { timing: Timing::After, evidence: 8, wild: 0 };
+    pub const USUAL: Foresight = Foresight { timing: Timing::Ahead, ..Foresight::NONE };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,8 +85,6 @@ pub enum Op {
     Peek {
         stray: bool,
     },
-    /// `MPI_Wtime`.
-    Time,
     /// Forecasts that the next receive matches this source's message of this number, counted from 0.
     Expect(Rank, u64),
     Print(Destination),

@@ -20,9 +20,6 @@ pub trait System: Port {
     /// Something that differs from one reading to the next, and between incarnations.
     fn clock(&mut self) -> u64;
 
-    /// The true time, in nanoseconds.
-    fn time(&mut self) -> u64;
-
     fn note(&mut self, entry: Entry);
 }
 
@@ -68,8 +65,6 @@ pub struct Program {
     call: Call,
     /// The number of the latest call, by the program's own count.
     number: receipt::Call,
-    /// What `MPI_Wtime` last showed.
-    shown: u64,
     /// Each with its place in the record, if it is a receive.
     open: Vec<(Request, Option<usize>)>,
     /// Requests to wait for before anything else.
@@ -93,7 +88,6 @@ impl Program {
             engine: engine.with_timing(foresight.timing).with_evidence(foresight.evidence),
             foresight,
             number: ORIGIN,
-            shown: 0,
             claimed: BTreeMap::new(),
             ranks: workload.ranks(),
             record: Record { state: rank.into(), ..Record::default() },
@@ -174,7 +168,6 @@ impl Program {
                 self.begin_glance();
                 self.call(|engine| engine.poll_read(system, || Some(Outcome::Number(0))))?;
             }
-            Op::Time => self.read_time(system)?,
             Op::Expect(source, number) => {
                 let [receive, ..] = self.engine.next_numbers();
                 self.engine.forecast(system, Forecast::delivery(receive, source, ORIGIN + number));
@@ -229,18 +222,6 @@ impl Program {
         let call = self.number;
         let answer = |outcome| Sight::Answer { call, choice: None, outcome, of: 0 };
         system.note(Entry::Saw(found.map_or(Sight::Miss(call), answer)));
-        Ok(())
-    }
-
-    fn read_time(&mut self, system: &mut impl System) -> Result<(), Stall> {
-        let ([.., reading], now) = (self.engine.next_numbers(), system.time());
-        let slack = self.foresight.slack.as_nanos() as u64;
-        self.begin_glance();
-        let shown = self.call(|engine| engine.poll_time(system, now, slack))?;
-        let before = std::mem::replace(&mut self.shown, shown);
-        assert!(before <= shown, "MPI_Wtime never goes back");
-        system.note(Entry::Saw(Sight::Time { call: self.number, reading, before, shown }));
-        self.notice(shown);
         Ok(())
     }
 
@@ -331,7 +312,7 @@ impl Program {
         }
         let requests: Vec<Request> = self.open.iter().map(|&(request, _)| request).collect();
         let query = Query { requests: &requests, how_many, probe: None, blocking };
-        let [_, choice, _] = self.engine.next_numbers();
+        let [_, choice] = self.engine.next_numbers();
         let (indices, outcome) = match self.call(|engine| engine.poll_query(system, query))? {
             Answer::One(index) => (vec![index], Outcome::One(index)),
             Answer::Several(indices) => (indices.clone(), Outcome::Several(indices)),

@@ -5,14 +5,13 @@ use crate::dice::Dice;
 use regrow_protocol::forecast::{Forecast, Outcomes, Turn};
 use regrow_protocol::{ORIGIN, Rank};
 
-/// `next` numbers the next receive, choice and reading. `claimed` is how many messages of each source
+/// `next` numbers the next receive and choice. `claimed` is how many messages of each source
 /// have a receive, as far as the program knows, and `coming` are the ops that it has left.
-pub fn draw(dice: &mut Dice, next: [u64; 3], claimed: &[u64], coming: &[Op]) -> Forecast {
+pub fn draw(dice: &mut Dice, next: [u64; 2], claimed: &[u64], coming: &[Op]) -> Forecast {
     let count = if dice.one_in(4) { u32::MAX } else { dice.below(12) as u32 };
-    let (next, outcomes) = match dice.below(8) {
+    let (next, outcomes) = match dice.below(7) {
         0 | 1 => (next[1], Outcomes::Choices { count }),
-        2 => (next[2], Outcomes::Intervals((0..count.min(60)).map(|_| interval(dice)).collect())),
-        3 => {
+        2 => {
             let cycle = (0..dice.below(4)).map(|_| absurd(dice, claimed)).collect();
             (next[0], Outcomes::Deliveries { count, lead: dice.pick(&[0, 1, u32::MAX]), cycle })
         }
@@ -22,10 +21,6 @@ pub fn draw(dice: &mut Dice, next: [u64; 3], claimed: &[u64], coming: &[Op]) -> 
         }
     };
     Forecast { first: next + if dice.one_in(8) { dice.scale(1, 20) as u64 } else { 0 }, outcomes }
-}
-
-fn interval(dice: &mut Dice) -> u32 {
-    if dice.one_in(10) { dice.pick(&[0, u32::MAX]) } else { dice.scale(100, 10_000_000) as u32 }
 }
 
 fn absurd(dice: &mut Dice, claimed: &[u64]) -> Turn {

@@ -6,7 +6,7 @@ mod retracing;
 mod waits;
 
 use super::envelope::{self, Envelope, Header};
-use super::foresight::{Choices, Clock, Cycles, Timing};
+use super::foresight::{Choices, Cycles, Timing};
 use super::mailbox::Mailbox;
 use super::script::Script;
 use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
@@ -44,7 +44,6 @@ pub struct Engine<B> {
     evidence: u32,
     cycles: Cycles,
     choices: Choices,
-    clock: Clock,
     reliance: Reliance,
     call: Call,
     /// The latest missed poll that has no receipt yet.
@@ -75,7 +74,6 @@ impl<B: Buffer> Engine<B> {
             evidence: EVIDENCE,
             cycles: Cycles::new(),
             choices: Choices::new(),
-            clock: Clock::new(),
             reliance: Reliance::default(),
             call: ORIGIN,
             missed: None,
@@ -116,7 +114,7 @@ impl<B: Buffer> Engine<B> {
     pub fn start_send(&mut self, address: Address, len: usize, synchronous: bool) -> Sending {
         let Address { to, context, tag } = address;
         self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
-        (self.has_sent, self.clock.has_sent) = (true, true);
+        self.has_sent = true;
         self.choices.note_send();
         let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode();
         Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }

@@ -33,18 +33,17 @@ impl Reliance {
 }
 
 impl<B: Buffer> Engine<B> {
-    /// The numbers of the next receive, choice and reading of the clock.
-    pub fn next_numbers(&self) -> [u64; 3] {
-        [self.mailbox.next_receive, self.choices.next, self.clock.next]
+    /// The numbers of the next receive and choice.
+    pub fn next_numbers(&self) -> [u64; 2] {
+        [self.mailbox.next_receive, self.choices.next]
     }
 
     /// Writes a forecast, unless the rank is retracing. The engine makes its own; a test may add wild ones.
     pub fn forecast(&mut self, port: &mut impl Port, forecast: Forecast) {
-        let [receive, choice, reading] = self.next_numbers();
+        let [receive, choice] = self.next_numbers();
         let next = match forecast.outcomes {
             Outcomes::Deliveries { .. } => receive,
             Outcomes::Choices { .. } => choice,
-            Outcomes::Intervals(_) => reading,
         };
         assert!(forecast.first >= next, "a forecast is for what has not happened");
         if self.retracing.is_none() {
@@ -64,7 +63,6 @@ impl<B: Buffer> Engine<B> {
                 &mut self.cycles.plan
             }
             Outcomes::Choices { .. } => &mut self.choices.plan,
-            Outcomes::Intervals(_) => &mut self.clock.plan,
         };
         plan.insert(serial, forecast);
     }

@@ -54,7 +54,6 @@ impl<B: Buffer> Engine<B> {
         self.throttled.clear();
         self.needed = None;
         self.reliance.restart();
-        self.clock.restart();
         self.choices.is_holding_out = false;
         self.replay(port).map(drop)
     }

@@ -4,11 +4,9 @@
 //! repeatable, and can cost time but never a right answer.
 
 mod choices;
-mod clock;
 mod cycles;
 
 pub use choices::Choices;
-pub use clock::{Clock, Reading};
 pub use cycles::Cycles;
 
 use crate::forecast::Forecast;

@@ -21,12 +21,11 @@ impl Author<'_> {
             }
             self.ops.iter_mut().zip(starts).map(|(ops, start)| ops.split_off(start)).collect::<Vec<_>>()
         });
-        // The clock is not forecast until it has been read about a hundred times.
-        let count = if is_timed && self.dice.one_in(8) { 80 } else { self.dice.scale(4, 24) };
+        let count = self.dice.scale(4, 24);
         let time = self.dice.micros(20, 200 * self.pace);
         for step in steps.iter().cycle().take(count) {
             for rank in self.active.clone() {
-                let timer = is_timed.then_some(Op::Time);
+                let timer = is_timed.then_some(Op::Peek { stray: false });
                 let around = timer.into_iter().chain([Op::Compute(time)]).chain(timer);
                 self.ops[rank as usize].extend(around.chain(step[rank as usize].iter().copied()));
                 self.push(rank, Op::Fold);

@@ -9,7 +9,6 @@ use super::{Foresight, Op, Workload};
 use crate::dice::Dice;
 use regrow_protocol::rank::{Address, HowMany, Pattern, Timing};
 use regrow_protocol::{Destination, Rank};
-use std::time::Duration;
 
 #[derive(Clone, Copy)]
 struct Letter {
@@ -77,7 +76,6 @@ impl Author<'_> {
         let (workload, dice) = (Workload::of(self.ops), self.dice);
         let foresight = Foresight {
             evidence: dice.scale(1, 8) as u32,
-            slack: Duration::from_millis(dice.pick(&[0, 10, 200, 200, 5000, 5000])),
             wild: dice.pick(&[0, 0, 0, 2, 10, 30]),
             ..if dice.one_in(8) { Foresight::NONE } else { Foresight::USUAL }
         };
@@ -297,7 +295,7 @@ impl Author<'_> {
             8 => self.push(rank, Op::Peek { stray: false }),
             9 | 10 => {
                 let readings = if self.dice.one_in(16) { 24 } else { 1 };
-                (0..readings).for_each(|_| self.push(rank, Op::Time));
+                (0..readings).for_each(|_| self.push(rank, Op::Peek { stray: false }));
             }
             _ => {}
         }
