@@ -56,13 +56,13 @@ fn a_model_that_is_stopped_and_moved_again_and_again_prints_and_writes_the_same(
 
 #[test]
 fn the_yardstick_goes_on_after_a_signal_to_the_same_bits() {
-    let halo = Program::yardstick("-s 3000 -w 200000 -p 750 -a");
+    let halo = Program::repeated("bench/halo.c", "-s 3000 -w 200000 -p 750 -a");
     let mut job = Job::run("-n 32 --machines 8 --archive-every 300ms", &halo);
     job.wait_until("an archive", |status| status.archive.is_some());
     let [_, stderr] = job.terminate_launcher().end_leg(143);
     assert!(stderr.ends_with("with: regrow resume job\n"), "{stderr}");
     job.resume("--machines 5 --archive-every 1h");
-    job.finish().with_whole_output().assert_same_as(&halo.mpich_answer(32));
+    job.stop().with_whole_output().assert_repeats(&halo.mpich_answer(32));
 }
 
 #[test]

@@ -12,9 +12,12 @@ fn the_answer_does_not_depend_on_how_the_bay_is_cut() {
 
 #[test]
 fn with_openmp_threads_it_survives_losing_two_machines() {
-    let coast = Program::coast("--tides 2 --threads 2");
-    let mut job = Job::run("-n 12 --machines 6 --spares 1 --checkpoint-every 500ms", &coast);
+    let coast = |length: &str| Program::coast(&format!("{length} --threads 2"));
+    let mut job = Job::run("-n 12 --machines 6 --spares 1 --checkpoint-every 500ms", &coast("--until stop"));
     job.wait_for_line("hour").wait_for_checkpoints(1);
     job.kill_machines(&["m0", "m3"]).wipe_store("m0").wipe_store("m3");
-    job.finish().assert_same_as(&coast.mpich_answer(1));
+    let hours = |stdout: &str| stdout.lines().filter(|line| line.starts_with("hour")).count();
+    job.wait("the second tide", |job| (hours(&job.stdout()) > 12).then_some(()));
+    let outcome = job.stop();
+    outcome.assert_same_as(&coast(&format!("--tides {}", hours(&outcome.stdout) / 12)).answer(1));
 }

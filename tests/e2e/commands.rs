@@ -34,7 +34,7 @@ fn a_hosts_file_sets_slots_racks_and_spares() {
     std::fs::write(&file, lines.concat()).unwrap();
 
     let mut job =
-        Job::init(&format!("-n 10 --hosts {}", file.path().display()), &Program::new("orphans.c", "1000"));
+        Job::init(&format!("-n 10 --hosts {}", file.path().display()), &Program::new("orphans.c", "1000+"));
     for host in &hosts {
         job.start_node(host, "");
     }
@@ -43,12 +43,12 @@ fn a_hosts_file_sets_slots_racks_and_spares() {
     let placement: Vec<_> = hosts.iter().map(|host| status.ranks_on(host)).collect();
     assert_eq!(placement, [&[0, 1, 2, 3][..], &[4], &[5, 6], &[7, 8], &[9], &[]]);
     assert_eq!(status.machine(&hosts[2]).unwrap().rack.as_deref(), Some("b"));
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
 fn the_job_outlives_its_launcher_and_attach_picks_it_up() {
-    let program = Program::new("process_state.c", "3000");
+    let program = Program::new("process_state.c", "3000+");
     let mut job = Job::run("-n 6 --machines 6 --checkpoint-every 500ms", &program);
     let before = job.wait_for_line("done 10%").kill_launcher();
 
@@ -56,15 +56,18 @@ fn the_job_outlives_its_launcher_and_attach_picks_it_up() {
     job.wait_until("the job to go on unwatched", |status| status.ranks[0].deliveries > deliveries + 500);
     job.attach();
 
-    let answer = program.mpich_answer(6);
+    let outcome = job.stop();
+    let answer = Program::new("process_state.c", &outcome.held_for().to_string()).answer(6);
     assert!(answer.starts_with(&before), "the launcher printed:\n{before}");
-    job.finish().assert_same_as(&answer);
+    outcome.assert_same_as(&answer);
 }
 
 #[test]
 fn status_and_events_tell_the_story_during_the_job_and_after_it() {
-    let mut job =
-        Job::run("-n 12 --machines 6 --racks 3 --checkpoint-every 500ms", &Program::new("orphans.c", "2000"));
+    let mut job = Job::run(
+        "-n 12 --machines 6 --racks 3 --checkpoint-every 500ms",
+        &Program::new("orphans.c", "2000+"),
+    );
     job.wait_for_line("done 10%").wait_for_checkpoints(1);
     let during = job.wait_until("two machines to be expendable", |status| status.can_lose == 2);
     assert_eq!(during.ranks_on("m4"), [8, 9]);
@@ -78,7 +81,7 @@ fn status_and_events_tell_the_story_during_the_job_and_after_it() {
     );
     job.kill_machines(&["m4"]);
 
-    let outcome = job.finish();
+    let outcome = job.stop();
     let sent = &outcome.status.machine("m0").unwrap().sent;
     assert!(![sent.payloads, sent.receipts, sent.notices, sent.images].contains(&0), "{sent:?}");
     assert!(outcome.status.ranks[8].restored_deliveries > 0, "{:?}", outcome.status);
@@ -94,9 +97,9 @@ fn status_and_events_tell_the_story_during_the_job_and_after_it() {
 
 #[test]
 fn a_single_machine_needs_no_options_and_survives_a_crashed_rank() {
-    let mut job = Job::run("-n 4 --checkpoint-every 500ms", &Program::new("orphans.c", "1500"));
+    let mut job = Job::run("-n 4 --checkpoint-every 500ms", &Program::new("orphans.c", "1500+"));
     job.wait_for_checkpoints(1).kill_rank(1);
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]

@@ -45,8 +45,8 @@ fn reductions_keep_their_order_between_groups_of_different_sizes() {
 
 #[test]
 fn other_threads_may_call_wtime_while_a_rank_communicates_and_replays() {
-    let program = Program::new("timing_threads.c", "3000");
+    let program = Program::new("timing_threads.c", "3000+");
     let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1s", &program);
     job.wait_for_checkpoints(1).wait_for_line("done 40%").kill_machines(&["m1"]);
-    job.finish().assert_passed();
+    job.stop().assert_passed();
 }

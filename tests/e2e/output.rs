@@ -8,14 +8,16 @@ const LINES: usize = 3000;
 
 fn chatter() -> Job {
     let options = format!("-n {RANKS} --machines 6 --checkpoint-every 500ms");
-    Job::run(&options, &Program::new("chatter.c", &LINES.to_string()))
+    Job::run(&options, &Program::new("chatter.c", &format!("{LINES}+")))
 }
 
 fn assert_each_line_once(outcome: &Outcome) {
     assert_lines(outcome, RANKS, LINES);
 }
 
-fn assert_lines(outcome: &Outcome, ranks: usize, lines: usize) {
+fn assert_lines(outcome: &Outcome, ranks: usize, at_least: usize) {
+    let lines = outcome.held_for();
+    assert!(lines >= at_least);
     for rank in 0..ranks {
         for (number, line) in outcome.lines_of(rank).into_iter().enumerate() {
             assert_eq!(line, format!("line {number}"), "in the stdout of rank {rank}");
@@ -24,7 +26,7 @@ fn assert_lines(outcome: &Outcome, ranks: usize, lines: usize) {
         let remarks = outcome.stderr.lines().filter_map(|line| line.strip_prefix(&start)?.parse().ok());
         assert_eq!(
             remarks.collect::<Vec<usize>>(),
-            Vec::from_iter(0..lines / 100),
+            Vec::from_iter(0..lines.div_ceil(100)),
             "the stderr of rank {rank}"
         );
         // There is one more after `MPI_Finalize`.
@@ -35,7 +37,7 @@ fn assert_lines(outcome: &Outcome, ranks: usize, lines: usize) {
 
 #[test]
 fn with_no_failure() {
-    assert_each_line_once(&chatter().finish());
+    assert_each_line_once(&chatter().stop());
 }
 
 #[test]
@@ -43,7 +45,7 @@ fn when_a_rank_and_then_a_machine_are_killed() {
     let mut job = chatter();
     job.wait_for_checkpoints(1).kill_rank(7).wait_for_recovery();
     job.wait_for_line("rank 7 line 1000").kill_machines(&["m0"]).wipe_store("m0");
-    assert_each_line_once(&job.finish());
+    assert_each_line_once(&job.stop());
 }
 
 #[test]
@@ -51,15 +53,15 @@ fn when_a_silent_machine_wakes_after_being_replaced() {
     let mut job = chatter();
     job.wait_for_checkpoints(1).pause_machine("m3").wait_for_recovery();
     job.resume_machines();
-    assert_each_line_once(&job.finish());
+    assert_each_line_once(&job.stop());
 }
 
 /// More than 16 machines, so that the console and `status` reach some of them through others.
 #[test]
 fn through_relays_when_a_rack_is_killed() {
-    let mut job = Job::run("-n 24 --machines 24 --racks 4 --spares 4", &Program::new("chatter.c", "1000"));
+    let mut job = Job::run("-n 24 --machines 24 --racks 4 --spares 4", &Program::new("chatter.c", "1000+"));
     job.wait_for_line("rank 23 line 0").kill_machines(&["m6", "m7", "m8", "m9", "m10", "m11", "m25"]);
-    let outcome = job.finish();
+    let outcome = job.stop();
     assert_lines(&outcome, 24, 1000);
     let events = outcome.regrow("events job");
     assert!(events.lines().count() < 3 * 6, "fewer than three lines for each restarted rank:\n{events}");
@@ -68,8 +70,8 @@ fn through_relays_when_a_rack_is_killed() {
 /// What a daemon leaves in its own copy of the job directory, this console would never see.
 #[test]
 fn when_ranks_exit_while_a_console_with_its_own_directory_is_behind() {
-    let mut job = Job::init("-n 3 --machines 5", &Program::new("chatter.c", "200"));
+    let mut job = Job::init("-n 3 --machines 5", &Program::new("chatter.c", "200+"));
     job.attach_to_copy().start_nodes(5).wait_for_line("rank 0 line 0");
-    job.pause_console_for(Duration::from_secs(4));
+    job.stop_with_console_paused_for(Duration::from_secs(4));
     assert_lines(&job.finish(), 3, 200);
 }

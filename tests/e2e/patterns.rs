@@ -17,8 +17,8 @@ fn a_few_bytes_to_every_rank_take_a_page_or_two_of_the_sender_log() {
 /// The program checks every word itself.
 #[test]
 fn a_machine_can_die_amid_exchanges_of_all_with_all() {
-    let program = Program::patterns("-t 2 byhand:200 alltoallv:400 any:9000");
+    let program = Program::repeated("bench/programs/patterns.c", "-t 2 byhand:200 alltoallv:400 any:9000");
     let mut job = Job::run("-n 20 --machines 5 --checkpoint-every 300ms --log-memory 4MiB", &program);
     job.wait_for_checkpoints(1).kill_machines(&["m0"]).wipe_store("m0");
-    assert!(job.finish().stdout.contains("RESULT patterns"));
+    assert!(job.stop().stdout.contains("RESULT patterns"));
 }

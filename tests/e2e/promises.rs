@@ -1,7 +1,7 @@
 //! Up to k-1 machines fail, and neither the answer nor any survivor shows it. 32 ranks on 8 machines, k = 3.
 
 pub use regrow_tests::assert_no_orphans;
-use regrow_tests::{Job, Outcome, Program, cores};
+use regrow_tests::{Job, Outcome, Program};
 
 const RANKS: usize = 32;
 
@@ -9,7 +9,10 @@ fn run(program: &Program, fault: fn(&mut Job)) -> Outcome {
     let mut job = Job::run(&format!("-n {RANKS} --machines 8 --checkpoint-every 500ms"), program);
     job.wait_for_checkpoints(1);
     fault(&mut job);
-    job.finish()
+    // Restarted ranks must also get through whole rounds of checkpoints with the survivors.
+    let recovered = job.wait_for_recovery();
+    job.wait_for_checkpoints(recovered.ranks.iter().map(|rank| rank.checkpoints).max().unwrap() + 2);
+    job.stop()
 }
 
 fn no_failure(_: &mut Job) {}
@@ -26,15 +29,9 @@ fn two_neighbours_killed_together(job: &mut Job) {
     job.kill_machines(&["m3", "m4"]).wipe_store("m3").wipe_store("m4");
 }
 
-/// The arithmetic alone takes several seconds, however many cores share it and however fast Regrow is.
 fn yardstick(flags: &str, fault: fn(&mut Job)) {
-    let steps = match cores() {
-        ..=2 => 1000,
-        3..=8 => 3000,
-        _ => 10000,
-    };
-    let halo = Program::yardstick(&format!("-s {steps} -w 200000 -p {}{flags}", steps / 4));
-    run(&halo, fault).assert_same_as(&halo.mpich_answer(RANKS));
+    let halo = Program::repeated("bench/halo.c", &format!("-s 1000 -w 200000 -p 250{flags}"));
+    run(&halo, fault).assert_repeats(&halo.mpich_answer(RANKS));
 }
 
 fn named(fault: fn(&mut Job)) {
@@ -46,7 +43,7 @@ fn wildcard(fault: fn(&mut Job)) {
 }
 
 fn orphans(fault: fn(&mut Job)) {
-    assert_no_orphans(&run(&Program::new("orphans.c", "1500"), fault));
+    assert_no_orphans(&run(&Program::new("orphans.c", "1500+"), fault));
 }
 
 macro_rules! under_each_fault {

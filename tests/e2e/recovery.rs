@@ -5,9 +5,9 @@ use regrow_tests::{Job, Program};
 
 const TWELVE_ON_SIX: &str = "-n 12 --machines 6 --checkpoint-every 500ms";
 
-/// It pauses in every round, so it lasts at least 3 ms a round and leaves the cores to other tests.
+/// It pauses in every round, so it leaves the cores to other tests.
 fn orphans(rounds: u32) -> Program {
-    Program::new("orphans.c", &rounds.to_string())
+    Program::new("orphans.c", &format!("{rounds}+"))
 }
 
 #[test]
@@ -19,7 +19,7 @@ fn lost_ranks_come_back_on_a_spare() {
     let after = job.kill_machines(&["m2"]).wipe_store("m2").wait_for_recovery();
     assert_eq!(after.ranks_on(&spare.name), before.ranks_on("m2"));
     assert_eq!(after.machine("m2").unwrap().state, "lost");
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -29,7 +29,7 @@ fn with_no_spare_they_come_back_on_survivors() {
 
     let after = job.kill_machines(&["m2"]).wipe_store("m2").wait_for_recovery();
     assert!(after.ranks.iter().all(|rank| after.is_up(rank.machine.as_ref().unwrap())), "{after:?}");
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn a_machine_that_joins_later_serves_as_a_spare() {
 
     let after = job.kill_machines(&["m1"]).wipe_store("m1").wait_for_recovery();
     assert_eq!(after.ranks_on("late"), before.ranks_on("m1"));
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn a_machine_that_restarts_returns_as_a_spare() {
     job.start_node("m1", "");
     let returned = job.wait_until("m1 to return", |status| status.is_up("m1"));
     assert_eq!(returned.ranks_on("m1"), [0usize; 0]);
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn redundancy_is_restored_so_that_more_than_k_machines_can_fail_in_turn() {
         job.wait_until("two machines to be expendable", |status| status.can_lose == 2);
         job.kill_machines(&pair).wipe_store(pair[0]).wipe_store(pair[1]).wait_for_recovery();
     }
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_rank_that_was_restored_can_be_restored_again() {
     let mut job = Job::run(TWELVE_ON_SIX, &orphans(3000));
     let restored = job.wait_for_checkpoints(1).kill_rank(5).wait_for_recovery();
     job.wait_for_checkpoints(restored.ranks[5].checkpoints + 2).kill_rank(5);
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_silent_machine_is_replaced_and_does_no_harm_when_it_wakes() {
     let after = job.pause_machine("m0").wait_for_recovery();
     assert_eq!(after.machine("m0").unwrap().state, "lost");
     job.resume_machines();
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
@@ -92,30 +92,31 @@ fn a_crash_before_the_first_checkpoint_replays_from_the_start() {
     assert!(before.ranks.iter().all(|rank| rank.checkpoints == 0), "{before:?}");
 
     job.kill_machines(&["m0", "m1"]).wipe_store("m0").wipe_store("m1");
-    assert_no_orphans(&job.finish());
+    assert_no_orphans(&job.stop());
 }
 
 #[test]
 fn rounding_modes_threads_and_open_files_come_back_on_another_machine() {
-    let program = Program::new("process_state.c", "3000");
+    let program = Program::new("process_state.c", "3000+");
     let mut job = Job::run("-n 6 --machines 6 --checkpoint-every 500ms", &program);
     job.wait_for_line("done 10%");
     let so_far = job.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
 
     job.wait_for_checkpoints(so_far + 1).kill_machines(&["m0", "m4"]).wipe_store("m0").wipe_store("m4");
-    job.finish().assert_same_as(&program.mpich_answer(6));
+    let outcome = job.stop();
+    outcome.assert_same_as(&Program::new("process_state.c", &outcome.held_for().to_string()).answer(6));
 }
 
 #[test]
 fn uninitialised_memory_is_the_same_in_a_replay_from_the_start() {
-    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1h", &Program::new("leavings.c", "1000"));
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1h", &Program::new("leavings.c", "1000+"));
     job.wait_for_line("done 10%").kill_machines(&["m2"]);
-    job.finish().assert_passed();
+    job.stop().assert_passed();
 }
 
 #[test]
 fn uninitialised_memory_in_messages_is_the_same_on_replay() {
-    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 2s", &Program::new("leavings.c", "4000"));
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 2s", &Program::new("leavings.c", "4000+"));
     job.wait_for_checkpoints(1).wait_for_line("done 50%").kill_rank(2);
-    job.finish().assert_passed();
+    job.stop().assert_passed();
 }

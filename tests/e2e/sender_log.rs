@@ -16,9 +16,9 @@ fn have_the_disk() -> MutexGuard<'static, ()> {
 fn assert_usage_levels_off(shape: &str, budget_mib: u64, senders: u64) {
     const RANKS: u64 = 5;
     let options = format!("-n {RANKS} --machines {RANKS} --log-memory {budget_mib}MiB --checkpoint-every 1h");
-    let mut job = Job::run(&options, &Program::new("flood.c", &format!("{shape} {}", 50 * budget_mib)));
+    let mut job = Job::run(&options, &Program::new("flood.c", &format!("{shape} {}+", 50 * budget_mib)));
     let early = job.peak_usage_until("done 40%");
-    let late = job.peak_usage_until("PASS");
+    let late = job.tell("stop").peak_usage_until("PASS");
     job.finish().assert_passed();
 
     // What is never freed would be 2.5 times as large at the end as it was early on.
@@ -61,9 +61,9 @@ fn checkpoints_leave_out_what_their_receivers_have_captured() {
 
 #[test]
 fn a_sender_that_is_far_ahead_and_its_receiver_can_die_together() {
-    let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("flood.c", "slow 800"));
+    let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("flood.c", "slow 800+"));
     job.wait_for_line("done 30%").kill_machines(&["m0", "m5"]).wipe_store("m0").wipe_store("m5");
-    job.finish().assert_passed();
+    job.stop().assert_passed();
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn they_do_so_within_one_machine() {
 #[test]
 fn they_do_so_when_a_machine_dies_among_them() {
     let _disk = have_the_disk();
-    let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("sizes.c", "32 10"));
+    let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("sizes.c", "32 10+"));
     job.wait_for_line("done 10%").kill_machines(&["m1"]).wipe_store("m1");
-    job.finish().assert_passed();
+    job.stop().assert_passed();
 }

@@ -5,11 +5,11 @@
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "LINES");
-    long lines = atol(argv[1]);
+    Length length = length_of(argv[1], 1);
     static char buffer[1000];
     setvbuf(stdout, buffer, _IOFBF, sizeof buffer);
 
-    for (long line = 0; line < lines; line++) {
+    for (long line = 0; has_more(&length, line); line++) {
         printf("rank %d ", rank);
         if (line % 200 < 50) fflush(stdout);
         pass_round(line);
@@ -19,6 +19,6 @@ int main(int argc, char **argv) {
         if (line % 100 == 0) fprintf(stderr, "rank %d remark %ld\n", rank, line / 100);
     }
     MPI_Finalize();
-    printf("rank %d line %ld\n", rank, lines);
+    printf("rank %d line %ld\n", rank, length.last);
     return 0;
 }

@@ -22,9 +22,9 @@ static void check(int from, long number) {
 int main(int argc, char **argv) {
     start(&argc, &argv, 2, "ring|slow|computing MIB");
     const char *shape = argv[1];
-    long messages = atol(argv[2]) * MESSAGES_PER_MIB;
+    Length length = length_of(argv[2], MESSAGES_PER_MIB);
 
-    for (long number = 0; number < messages; number++) {
+    for (long number = 0; has_more(&length, number); number++) {
         if (!strcmp(shape, "ring")) {
             fill(outgoing, BYTES, mix(rank, number));
             MPI_Sendrecv(outgoing, BYTES, MPI_BYTE, along(1), 0, incoming, BYTES, MPI_BYTE, along(-1), 0,
@@ -35,11 +35,11 @@ int main(int argc, char **argv) {
             MPI_Send(outgoing, BYTES, MPI_BYTE, size - 1, 0, MPI_COMM_WORLD);
         } else if (rank == size - 1) {
             if (!strcmp(shape, "slow")) usleep(500);
-            else if (number == 0 || number == messages / 2) compute();
+            else if (number == 0 || number == length.least / 2) compute();
             MPI_Recv(incoming, BYTES, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
             check(0, number);
         }
-        report_progress(number + 1, messages);
+        report_progress(number + 1, length.least);
     }
     return pass("flood");
 }

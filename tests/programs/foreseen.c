@@ -45,13 +45,12 @@ static void step(long number) {
 /* Replay would find the file sooner, so it must not be made while rank 0 may still have to repeat this. */
 static int report(long number) {
     static uint64_t printed;
-    int is_told = rank == 0 && access("enough", F_OK) == 0;
-    MPI_Bcast(&is_told, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    int is_over = is_told("enough");
     if (rank == 0) printf("step %ld\n", number);
     printf("rank %d went from %" PRIx64 " to %" PRIx64 "\n", rank, printed, history);
     fflush(stdout);
     printed = history;
-    return is_told;
+    return is_over;
 }
 
 int main(int argc, char **argv) {

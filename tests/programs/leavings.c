@@ -15,8 +15,8 @@ __attribute__((noinline)) static void pass_on_leavings(char *heap) {
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "ROUNDS");
-    long rounds = atol(argv[1]);
-    for (long round = 1; round <= rounds; round++) {
+    Length length = length_of(argv[1], 1);
+    for (long round = 1; has_more(&length, round - 1); round++) {
         char *heap = malloc(BYTES);
         pass_on_leavings(heap);
         free(heap);
@@ -24,7 +24,7 @@ int main(int argc, char **argv) {
             MPI_Recv(incoming, BYTES, MPI_BYTE, MPI_ANY_SOURCE, tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         MPI_Wtime();
         usleep(2000);
-        report_progress(round, rounds);
+        report_progress(round, length.least);
     }
     return pass("leavings");
 }

@@ -4,7 +4,7 @@
  *   starting     no rank has called MPI_Init
  *   collective   all ranks but the last are inside a reduction
  *   transfer     rank 0 is partway through sending 48 MiB to the last rank
- *   capturing    rank 0 has 128 MiB of memory, and none of its checkpoints has held them yet
+ *   capturing    rank 0 has 128 MiB of memory, all of which it keeps changing, while messages go round
  *   finished     the lower half of the ranks have exited, and the others have yet to read their messages
  *   finalized    every rank has returned from MPI_Finalize
  *   diverging    the ranks have passed round readings of the CPU's counter, which no replay can repeat
@@ -54,11 +54,12 @@ static void transfer(void) {
 static void capturing(void) {
     size_t bytes = rank == 0 ? STATE : 0;
     unsigned char *state = malloc(bytes);
-    fill(state, bytes, 9);
     say("ready");
-    wait_to_go();
-    for (int step = 0; step < 1000; step++) pass_round(usleep(1000));
-    REQUIRE(is_filled(state, bytes, 9), "its memory was damaged");
+    for (int filling = 1, left = 5; left; filling++, left -= is_told("go")) {
+        fill(state, bytes, filling);
+        for (int step = 0; step < 200; step++) pass_round(usleep(1000));
+        REQUIRE(is_filled(state, bytes, filling), "its memory was damaged");
+    }
     free(state);
 }
 

@@ -172,23 +172,21 @@ static void compare_channels(void) {
         REQUIRE(claimed[from] == heard[from], "ORPHAN: rank %d does not recall sending what was received", from);
 }
 
-/* Replay would find the file sooner, so it must not be made while rank 0 may still have to repeat this. */
 static int is_told_to_end(long round) {
     if (round % 10) return 0;
-    int is_told = rank == 0 && access("enough", F_OK) == 0;
-    MPI_Bcast(&is_told, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    int is_over = is_told("enough");
     if (rank == 0) printf("round %ld\n", round), fflush(stdout);
-    return is_told;
+    return is_over;
 }
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "ROUNDS");
-    long rounds = atol(argv[1]);
+    Length length = length_of(argv[1], 1);
     told = calloc(size, sizeof *told);
     heard = calloc(size, sizeof *heard);
     remember(rank);
 
-    for (long round = 1; rounds ? round <= rounds : !is_told_to_end(round); round++) {
+    for (long round = 1; length.least ? has_more(&length, round - 1) : !is_told_to_end(round); round++) {
         remember(bits_of(MPI_Wtime()));
         swap_bursts(1 + round % ROUND_TAGS);
         usleep(PAUSE_US + choose(PAUSE_US));
@@ -199,7 +197,7 @@ int main(int argc, char **argv) {
             remember(all);
         }
         if (choose(20) == 0) print_history();
-        if (rounds) report_progress(round, rounds);
+        report_progress(round, length.least);
     }
     compare_channels();
     print_history();

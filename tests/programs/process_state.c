@@ -14,7 +14,8 @@ enum { WORKERS = 3, STACK_FRAMES = 200, MAPPED_WORDS = 1 << 17 };
 
 static const int ROUNDING[] = {FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO};
 
-static long steps;
+static Length length;
+static int is_over;
 static pthread_barrier_t meeting;
 static uint64_t worked[WORKERS];
 static volatile sig_atomic_t signals;
@@ -33,12 +34,12 @@ static uint64_t rounded(long step) {
 static void *work(void *argument) {
     intptr_t worker = (intptr_t)argument;
     fesetround(ROUNDING[worker]);
-    for (long step = 1; step <= steps; step++) {
+    for (long step = 1;; step++) {
         pthread_barrier_wait(&meeting);
+        if (is_over) return NULL;
         worked[worker] = thread_digest = mix(thread_digest, rounded(step));
         pthread_barrier_wait(&meeting);
     }
-    return NULL;
 }
 
 static void count_signal(int number) { signals += number == SIGUSR1; }
@@ -53,7 +54,7 @@ static const char *own_file(const char *name) {
 static int make_input(void) {
     int input = open(own_file("input"), O_RDWR | O_CREAT | O_EXCL, 0600);
     REQUIRE(input >= 0, "this rank has been started before, and was not restored from a checkpoint");
-    for (uint64_t step = 1; step <= (uint64_t)steps; step++)
+    for (uint64_t step = 1; step <= (uint64_t)length.least; step++)
         REQUIRE(write(input, &step, sizeof step) == sizeof step, "cannot write the input file");
     lseek(input, 0, SEEK_SET);
     return input;
@@ -64,7 +65,7 @@ static void check_written(const char *name) {
     long lines = 0;
     for (long step; fscanf(file, "step %ld\n", &step) == 1;)
         REQUIRE(step == ++lines, "line %ld of the %s file is for step %ld", lines, name, step);
-    REQUIRE(lines == steps && feof(file), "the %s file has %ld good lines of %ld", name, lines, steps);
+    REQUIRE(lines == length.last && feof(file), "the %s file has %ld good lines of %ld", name, lines, length.last);
     fclose(file);
 }
 
@@ -74,11 +75,13 @@ static uint64_t run_steps(void) {
     uint64_t *mapped = mmap(NULL, MAPPED_WORDS * 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     uint64_t *heap = NULL, digest = rank, read_back;
 
-    for (long step = 1; step <= steps; step++) {
+    for (long step = 1; has_more(&length, step - 1); step++) {
         pthread_barrier_wait(&meeting);
         pthread_barrier_wait(&meeting);
         for (int worker = 0; worker < WORKERS; worker++) digest = mix(digest, worked[worker]);
-        REQUIRE(read(input, &read_back, 8) == 8 && read_back == (uint64_t)step, "the input file lost its place");
+        uint64_t place = (step - 1) % length.least + 1;
+        REQUIRE(read(input, &read_back, 8) == 8 && read_back == place, "the input file lost its place");
+        if (place == (uint64_t)length.least) lseek(input, 0, SEEK_SET);
         raise(SIGUSR1);
         REQUIRE(signals == step, "a signal was not handled");
         digest = pass_round(mix(digest, rounded(step)));
@@ -88,14 +91,16 @@ static uint64_t run_steps(void) {
         fprintf(appended, "step %ld\n", step);
         if (step % 7 == 0) fflush(written), fflush(appended);
         usleep(2000);
-        report_progress(step, steps);
+        report_progress(step, length.least);
     }
+    is_over = 1;
+    pthread_barrier_wait(&meeting);
 
     fclose(written);
     fclose(appended);
     check_written("written");
     check_written("appended");
-    for (long i = 0; i < steps; i++) digest = mix(digest, heap[i]);
+    for (long i = 0; i < length.last; i++) digest = mix(digest, heap[i]);
     for (long i = 0; i < MAPPED_WORDS; i++) digest = mix(digest, mapped[i]);
     return digest;
 }
@@ -110,7 +115,7 @@ static uint64_t run_below(int frames) {
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "STEPS");
-    steps = atol(argv[1]);
+    length = length_of(argv[1], 1);
     fesetround(ROUNDING[rank % 3]);
     signal(SIGUSR1, count_signal);
     pthread_t workers[WORKERS];

@@ -36,19 +36,19 @@ int main(int argc, char **argv) {
     start(&argc, &argv, 2, "LARGEST_MIB ROUNDS");
     REQUIRE(size % 2 == 0, "the number of ranks must be even");
     size_t largest = (size_t)atol(argv[1]) << 20;
-    long rounds = atol(argv[2]);
+    Length length = length_of(argv[2], 1);
     outgoing = malloc(largest + 2);
     incoming = malloc(largest + 2);
     partner = along(size / 2);
 
-    for (long round = 1; round <= rounds; round++) {
+    for (long round = 1; has_more(&length, round - 1); round++) {
         /* Buffers and frames come in powers of two, so the edges lie there and one byte to each side. */
         for (size_t power = 1; power <= largest; power *= 2) {
             size_t bytes = power - 1 + (round - 1) % 3;
             there_and_back(bytes, mix(round, power));
             both_ways_at_once(bytes, mix(power, round + largest));
         }
-        report_progress(round, rounds);
+        report_progress(round, length.least);
     }
     return pass("sizes");
 }

@@ -68,9 +68,38 @@ static inline int is_filled(const unsigned char *payload, size_t bytes, uint64_t
     return 1;
 }
 
+/* Whether the test has made the file `word`. All ranks call this together, and get rank 0's answer. */
+static inline int is_told(const char *word) {
+    int is_there = rank == 0 && access(word, F_OK) == 0;
+    MPI_Bcast(&is_there, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    return is_there;
+}
+
+/* How many rounds a program does. `last` is 0 for as long as it is held. */
+typedef struct {
+    long least, last;
+} Length;
+
+/* `2000` is that many. `2000+` holds the program: it does at least that many, and goes on until there is a file `stop`. */
+static inline Length length_of(const char *argument, long rounds_per_unit) {
+    long least = atol(argument) * rounds_per_unit;
+    return (Length){.least = least, .last = strchr(argument, '+') ? 0 : least};
+}
+
+/* Whether another round follows the `done` so far. A held program asks only from its last tenth on, so until then it behaves
+ * like one that is not. Once it is told to stop it does one more tenth, so that work follows even the latest fault. */
+static inline int has_more(Length *length, long done) {
+    long tenth = length->least < 10 ? 1 : length->least / 10;
+    if (!length->last && done + tenth >= length->least && done % tenth == 0 && is_told("stop")) {
+        length->last = done + tenth;
+        if (rank == 0) fprintf(stderr, "held for %ld\n", length->last);
+    }
+    return !length->last || done < length->last;
+}
+
 /* Rank 0 reports each tenth of the run, which is what tests time their faults by. */
 static inline void report_progress(long done, long total) {
-    if (rank != 0 || done * 10 / total == (done - 1) * 10 / total) return;
+    if (rank != 0 || done > total || done * 10 / total == (done - 1) * 10 / total) return;
     printf("done %ld%%\n", done * 10 / total * 10);
     fflush(stdout);
 }

@@ -23,10 +23,11 @@ int main(int argc, char **argv) {
 
     /* The main thread's readings go into its messages, so replay must repeat them exactly. */
     uint64_t digest = rank;
-    for (long round = 1, rounds = atol(argv[1]); round <= rounds; round++) {
+    Length length = length_of(argv[1], 1);
+    for (long round = 1; has_more(&length, round - 1); round++) {
         digest = pass_round(mix(digest, bits_of(MPI_Wtime())));
         usleep(1000);
-        report_progress(round, rounds);
+        report_progress(round, length.least);
     }
     is_over = 1;
     for (int i = 0; i < THREADS; i++) pthread_join(threads[i], NULL);

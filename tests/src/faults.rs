@@ -60,7 +60,7 @@ impl Job {
     pub fn pause_rank(&mut self, rank: usize) -> &mut Job {
         let process = self.status().ranks[rank].pid.and_then(Process::find).expect("every rank runs");
         assert!(process.signal(Signal::STOP));
-        self.wait("the rank to stop", |_| process.read("status").contains("State:\tT").then_some(()));
+        self.wait("the rank to stop", |_| process.is_stopped().then_some(()));
         self
     }
 
@@ -84,10 +84,12 @@ impl Job {
         self
     }
 
-    pub fn pause_console_for(&mut self, pause: Duration) -> &mut Job {
+    /// Lets a held job end while its console is paused.
+    pub fn stop_with_console_paused_for(&mut self, pause: Duration) -> &mut Job {
         let pid = self.console.as_ref().expect("a console is attached").id();
         let console = Process::find(pid).expect("it has not been waited for");
         console.signal(Signal::STOP);
+        self.tell("stop");
         std::thread::sleep(pause);
         console.signal(Signal::CONT);
         self
@@ -154,8 +156,9 @@ impl Job {
     }
 
     fn assert_in_mid_run(&mut self) {
-        let answered =
-            self.stdout().lines().any(|line| line.starts_with("RESULT") || line.starts_with("PASS"));
+        // A repeated program prints an answer after each run.
+        let is_answer = |line: &str| line.starts_with("PASS") || line.starts_with("RESULT") && !self.repeats;
+        let answered = self.stdout().lines().any(is_answer);
         assert!(!answered && !self.has_ended(), "the job was over before the fault");
     }
 }

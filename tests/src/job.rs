@@ -27,6 +27,10 @@ pub struct Job {
     /// Each rank's first process, and whether the rank had begun to work when that was last seen.
     first_pids: BTreeMap<usize, (u32, bool)>,
     pub(crate) ranks: usize,
+    /// Whether its program is [`Program::repeated`].
+    pub(crate) repeats: bool,
+    /// How long the test still has to idle before it first waits for the job.
+    delay: Duration,
     _cores: Reservation,
 }
 
@@ -56,7 +60,7 @@ impl Job {
 
     /// `regrow init`. The test starts the nodes, and attaches.
     pub fn init(options: &str, program: &Program) -> Job {
-        let job = Job::new(&staged_build(), options);
+        let mut job = Job::new(&staged_build(), options);
         succeed(&mut job.describe("init job", options, program));
         job
     }
@@ -74,10 +78,13 @@ impl Job {
             nodes: Vec::new(),
             first_pids: BTreeMap::new(),
             ranks,
+            repeats: false,
+            delay: seconds_in("REGROW_TEST_DELAY", 0),
         }
     }
 
-    pub(crate) fn describe(&self, verb: &str, options: &str, program: &Program) -> Command {
+    pub(crate) fn describe(&mut self, verb: &str, options: &str, program: &Program) -> Command {
+        self.repeats = program.is_repeated();
         let mut command = self.workspace.regrow(&format!("{verb} --store store {options} --"));
         command.arg(&program.path).args(program.args.split_whitespace());
         eprintln!("{command:?}");
@@ -195,6 +202,7 @@ impl Job {
 
     /// Waits for the job to end with `code`, leaving nothing running.
     pub fn finish_with(mut self, code: i32) -> Outcome {
+        self.delay = Duration::ZERO;
         let exit = self.wait("the job to end", |job| {
             job.look();
             job.console.as_mut().expect("a console is attached").try_wait().unwrap()
@@ -228,6 +236,9 @@ impl Job {
     }
 
     pub fn wait<T>(&mut self, what: &str, mut attempt: impl FnMut(&mut Job) -> Option<T>) -> T {
+        if self.console.is_some() {
+            std::thread::sleep(std::mem::take(&mut self.delay));
+        }
         let deadline = Instant::now() + patience();
         loop {
             let ended = self.has_ended();
@@ -287,8 +298,11 @@ impl Job {
 }
 
 /// How long any one wait may take: ample for a busy two-core machine. Lower it when chasing a hang.
-fn patience() -> Duration {
-    let seconds =
-        std::env::var("REGROW_TEST_PATIENCE").map(|text| text.parse().expect("a number of seconds"));
-    Duration::from_secs(seconds.unwrap_or(600))
+pub(crate) fn patience() -> Duration {
+    seconds_in("REGROW_TEST_PATIENCE", 600)
+}
+
+fn seconds_in(variable: &str, default: u64) -> Duration {
+    let seconds = std::env::var(variable).map(|text| text.parse().expect("a number of seconds"));
+    Duration::from_secs(seconds.unwrap_or(default))
 }

@@ -44,6 +44,18 @@ impl Outcome {
         assert_eq!(lines, answer.lines().collect::<Vec<_>>());
     }
 
+    /// Each run of a [`repeated`](crate::Program::repeated) program printed `answer`.
+    #[track_caller]
+    pub fn assert_repeats(&self, answer: &str) {
+        self.assert_same_as(&vec![answer; self.held_for()].join("\n"));
+    }
+
+    /// How many rounds a program did that was given a length such as `2000+`, or how often a repeated one ran.
+    pub fn held_for(&self) -> usize {
+        let rounds = self.stderr.lines().find_map(|line| line.strip_prefix("held for ")?.parse().ok());
+        rounds.expect("the program says how far it got")
+    }
+
     /// A program that checks itself said so, once, and as one job: ranks that had found another MPI
     /// would each have run alone, and each said so.
     #[track_caller]

@@ -28,6 +28,10 @@ impl Process {
         Process::find(self.pid) == Some(self)
     }
 
+    pub fn is_stopped(self) -> bool {
+        stat(self.pid).is_some_and(|stat| stat[STATE] == "T")
+    }
+
     /// False if it was no longer there.
     pub fn signal(self, signal: Signal) -> bool {
         self.is_alive() && kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal).is_ok()
@@ -57,17 +61,16 @@ impl Process {
         fs::read_dir(format!("/proc/{}/{directory}", self.pid)).map_or(0, |entries| entries.count() as u64)
     }
 
-    /// How far its open memfds whose names contain `name` have been written, to the MiB. Their sizes
-    /// would not tell, since pages of zeros are put there ahead of their use.
-    pub fn memfd_bytes(self, name: &str) -> u64 {
-        let files = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
-        let bytes = |file: fs::DirEntry| {
+    /// The first word of each MiB of its open memfd whose name contains `name`.
+    pub fn sample_memfd(self, name: &str) -> Vec<[u8; 8]> {
+        let mut files = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
+        let sample = |file: fs::DirEntry| {
             fs::read_link(file.path()).ok()?.to_str()?.strip_prefix("/memfd:")?.find(name)?;
             let (file, mut word) = (fs::File::open(file.path()).ok()?, [0; 8]);
-            let mut samples = (0..file.metadata().ok()?.len() >> 20).map(|mebibyte| mebibyte << 20);
-            samples.rfind(|&at| file.read_exact_at(&mut word, at).is_ok() && word != [0; 8])
+            let mebibytes = 0..file.metadata().ok()?.len() >> 20;
+            mebibytes.map(|at| file.read_exact_at(&mut word, at << 20).ok().map(|()| word)).collect()
         };
-        files.filter_map(bytes).sum()
+        files.find_map(sample).unwrap_or_default()
     }
 
     /// Resident bytes that are in no file.

@@ -1,6 +1,6 @@
 //! The MPI programs that tests run. They are built against MPICH, and know nothing of Regrow.
 
-use crate::{repository, staged_build};
+use crate::{Job, repository, staged_build};
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -38,8 +38,21 @@ impl Program {
         Program::compiled("bench/programs/patterns.c", args)
     }
 
-    pub fn torrent(args: &str) -> Program {
-        Program::compiled("bench/programs/torrent.c", args)
+    /// The C program at `source`, unchanged, run again and again in one job until [`Job::stop`].
+    pub fn repeated(source: &str, args: &str) -> Program {
+        let path = built_once(&format!("repeated/{source}"), |scratch| {
+            let wrapped = ["main", "MPI_Init", "MPI_Finalize", "malloc", "calloc", "free"];
+            let mut mpicc = Command::new("mpicc.mpich");
+            mpicc.args([source, "tests/programs/repeat.c"].map(|file| repository().join(file)));
+            mpicc.args(wrapped.map(|function| format!("-Wl,--wrap={function}")));
+            succeed(mpicc.args(["-O2", "-lm", "-o", "program"]).current_dir(scratch));
+            scratch.join("program")
+        });
+        Program { path, args: args.into() }
+    }
+
+    pub(crate) fn is_repeated(&self) -> bool {
+        self.path.starts_with(staged_build().join("programs/repeated"))
     }
 
     pub fn coast(args: &str) -> Program {
@@ -69,11 +82,23 @@ impl Program {
 
     /// What this printed under MPICH. It is recorded, because MPICH crawls with more ranks than cores.
     pub fn mpich_answer(&self, ranks: usize) -> String {
+        self.recorded_answer(ranks).unwrap_or_else(|heading| {
+            panic!("Add `{heading}` to tests/answers.txt, and run scripts/record-answers.")
+        })
+    }
+
+    /// The same, or else what it prints without protection. A job that was held may have run to any length.
+    pub fn answer(&self, ranks: usize) -> String {
+        let unprotected = |_| Job::run(&format!("-n {ranks} --protection off"), self).finish().stdout;
+        self.recorded_answer(ranks).unwrap_or_else(unprotected)
+    }
+
+    /// The error is the heading that is missing.
+    fn recorded_answer(&self, ranks: usize) -> Result<String, String> {
         let heading = format!("$ -n {ranks} {} {}", self.path.file_prefix().unwrap().display(), self.args);
         let recorded = include_str!("../answers.txt").lines().skip_while(|line| *line != heading).skip(1);
         let answer: Vec<_> = recorded.take_while(|line| !line.starts_with("$ ")).collect();
-        assert!(!answer.is_empty(), "Add `{heading}` to tests/answers.txt, and run scripts/record-answers.");
-        answer.join("\n")
+        if answer.is_empty() { Err(heading) } else { Ok(answer.join("\n")) }
     }
 }
 

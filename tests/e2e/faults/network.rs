@@ -66,9 +66,9 @@ fn connections_may_be_reset_in_mid_frame() {
 
 #[test]
 fn large_messages_arrive_whole_through_resets() {
-    let mut cluster = Cluster::init("-n 6 --machines 6", &Program::new("sizes.c", "1 2"));
+    let mut cluster = Cluster::init("-n 6 --machines 6", &Program::new("sizes.c", "1 2+"));
     cluster.reset_connections(2000).boot_all().wait_for_resets(5);
-    cluster.finish().assert_passed();
+    cluster.stop().assert_passed();
 }
 
 #[test]
@@ -111,7 +111,8 @@ fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
 
 #[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
-    let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5", &Program::torrent("-r 200 -s 2 -m 1"));
+    let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");
+    let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5", &torrent);
     cluster.shell("tc qdisc add dev lo root tbf rate 200mbit burst 256k latency 20ms");
     cluster.boot_all().wait_to_see("some messages to cross", |status| {
         status.ranks.iter().map(|rank| rank.deliveries).sum::<u64>() > 30_000
@@ -120,5 +121,5 @@ fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() 
     let memory = cluster.daemon("m0").unwrap().private_memory();
     assert!(memory < 24 << 20, "the senders' daemon has {memory} bytes");
     cluster.shell("tc qdisc del dev lo root");
-    cluster.finish();
+    cluster.stop();
 }

@@ -6,12 +6,12 @@ use std::process::Command;
 
 const OPTIONS: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 500ms";
 
-fn series(user: &User, steps: u32) -> Program {
+fn series(user: &User, steps: &str) -> Program {
     let flags = succeed(Command::new("pkg-config").args(["--cflags", "--libs", "hdf5-mpich"]));
     let mut mpicc = Command::new("mpicc.mpich");
     mpicc.arg(source("parallel_hdf5.c")).args(flags.split_whitespace());
     succeed(mpicc.args(["-o", "series"]).current_dir(user.home()));
-    Program { path: user.home().join("series"), args: steps.to_string() }
+    Program { path: user.home().join("series"), args: steps.into() }
 }
 
 /// What a reader that knows nothing of MPI finds in the file.
@@ -28,7 +28,7 @@ fn checked_contents(outcome: Outcome) -> String {
 #[test]
 fn it_writes_what_it_writes_under_mpich() {
     let user = User::with_regrow();
-    let series = series(&user, 3);
+    let series = series(&user, "3");
     user.run_under_mpich(3, &series, user.home());
     let outcome = user.run("-n 3 --machines 5", &series, &[]).finish();
     assert!(checked_contents(outcome) == contents(user.home()), "the files differ");
@@ -37,11 +37,13 @@ fn it_writes_what_it_writes_under_mpich() {
 #[test]
 fn its_file_is_the_same_after_losing_two_machines() {
     let user = User::with_regrow();
-    let series = series(&user, 100);
-    let undisturbed = checked_contents(user.run(OPTIONS, &series, &[]).finish());
-
+    let series = series(&user, "100+");
     let mut job = user.run(OPTIONS, &series, &[]);
     job.wait_for_checkpoints(1).wait_for_line("done 20%");
     job.kill_machines(&["m0", "m3"]).wipe_store("m0").wipe_store("m3");
-    assert!(checked_contents(job.finish()) == undisturbed, "the files differ");
+    let outcome = job.stop();
+
+    let as_long = Program { args: outcome.held_for().to_string(), ..series };
+    let undisturbed = checked_contents(user.run(OPTIONS, &as_long, &[]).finish());
+    assert!(checked_contents(outcome) == undisturbed, "the files differ");
 }

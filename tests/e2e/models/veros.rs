@@ -60,17 +60,21 @@ fn assert_fields(found: &Fields, expected: &Fields, agree: fn(&str, &str) -> boo
 /// Returns the results, once they have been the same with failures and nearly the same under MPICH.
 fn run_three_ways(mode: &str) -> Fields {
     let user = User::with_regrow();
-    let args = format!("{} {DAYS} {mode}", user.copy(&source("channel.py")).display());
-    let channel = Program { path: user.install_python().join("bin/python"), args };
-    let undisturbed = results_under_regrow(user.run(OPTIONS, &channel, &[]).finish());
+    let (python, script) = (user.install_python().join("bin/python"), user.copy(&source("channel.py")));
+    let lasting =
+        |days| Program { path: python.clone(), args: format!("{} {days} {mode}", script.display()) };
 
-    let mut job = user.run(OPTIONS, &channel, &[]);
+    let mut job = user.run(OPTIONS, &lasting(format!("{DAYS}+")), &[]);
     job.wait_for_line("step 10.").wait_for_checkpoints(1);
     // Rank 0 solves for the stream function, and prints.
     job.kill_machines(&["m0", "m2"]).wipe_store("m0").wipe_store("m2");
     job.wait_for_progress().wait_until("the copies to be made again", |status| status.can_lose > 0);
     job.kill_machines(&["m1"]).wipe_store("m1");
-    assert_fields(&results_under_regrow(job.finish()), &undisturbed, |ours, theirs| ours == theirs);
+    let outcome = job.stop();
+
+    let channel = lasting(outcome.held_for().to_string());
+    let undisturbed = results_under_regrow(user.run(OPTIONS, &channel, &[]).finish());
+    assert_fields(&results_under_regrow(outcome), &undisturbed, |ours, theirs| ours == theirs);
 
     let stdout = user.run_under_mpich(4, &channel, user.home());
     assert!(stdout.contains("library MPICH"));

@@ -1,14 +1,17 @@
 """Runs Veros's own `acc_basic` setup, a circumpolar channel, on 2 by 2 ranks, and prints its final fields.
 
 usage: channel.py DAYS diskless|files
+
+With DAYS such as `40+` it is held, as `has_more` in ../testing.h describes.
 """
 
+import os
 import sys
 
 import mpi4py.MPI
 from veros import runtime_settings
 
-days, mode = int(sys.argv[1]), sys.argv[2]
+days, is_held, mode = int(sys.argv[1].rstrip("+")), sys.argv[1].endswith("+"), sys.argv[2]
 runtime_settings.update(num_proc=(2, 2), diskless_mode=mode == "diskless")
 
 # These fix the settings above, so they have to come second.
@@ -33,6 +36,19 @@ class Channel(ACCBasicSetup):
     def after_timestep(self, state):
         if is_first:
             print(f"step {state.variables.itt}.", flush=True)
+
+    def step(self, state):
+        global is_held
+        super().step(state)
+        tenth = days // 10 * DAY
+        if not is_held or state.variables.time < state.settings.runlen - tenth:
+            return
+        is_held = not mpi4py.MPI.COMM_WORLD.bcast(is_first and os.path.exists("stop"))
+        if is_held:
+            with state.settings.unlock():
+                state.settings.runlen += tenth
+        elif is_first:
+            print(f"held for {state.settings.runlen / DAY:.0f}", file=sys.stderr, flush=True)
 
 
 model = Channel(override={"runlen": days * DAY})

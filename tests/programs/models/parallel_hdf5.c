@@ -55,7 +55,7 @@ static void visit(hid_t file, int which, int step, int owner, int is_writing) {
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "STEPS");
-    int steps = atoi(argv[1]);
+    Length length = length_of(argv[1], 1);
     access_list = OK(H5Pcreate(H5P_FILE_ACCESS));
     OK(H5Pset_fapl_mpio(access_list, MPI_COMM_WORLD, MPI_INFO_NULL));
     transfer_lists[0] = transfer_lists[2] = OK(H5Pcreate(H5P_DATASET_XFER));
@@ -63,14 +63,14 @@ int main(int argc, char **argv) {
     OK(H5Pset_dxpl_mpio(transfer_lists[0], H5FD_MPIO_COLLECTIVE));
 
     create();
-    for (int step = 0; step < steps; step++) {
+    for (int step = 0; has_more(&length, step); step++) {
         hid_t file = OK(H5Fopen(NAME, H5F_ACC_RDWR, access_list));
         for (int which = 0; which < 3; which++) visit(file, which, step, rank, 1);
         OK(H5Fclose(file));
-        report_progress(step + 1, steps);
+        report_progress(step + 1, length.least);
     }
     hid_t file = OK(H5Fopen(NAME, H5F_ACC_RDONLY, access_list));
-    for (int step = 0; step < steps; step++)
+    for (int step = 0; step < length.last; step++)
         for (int which = 0; which < 3; which++) visit(file, which, step, along(1), 0);
     OK(H5Fclose(file));
     return pass("parallel HDF5");

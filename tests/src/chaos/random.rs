@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const RANKS: usize = 6;
+const STEPS: &str = "-s 20000 -p 100 -a";
 /// Each job also has a start and an end to get right, so a long run is made of many.
 const FAULTS_PER_JOB: usize = 60;
 
@@ -36,13 +37,14 @@ pub fn run(settings: Settings, tally: &mut Tally) -> usize {
         settings.failure_timeout.as_millis(),
     );
     let program =
-        if is_yardstick { Program::yardstick("-s 20000 -p 100 -a") } else { Program::new("orphans.c", "0") };
-    let answer = is_yardstick.then(|| Job::run(&format!("-n {RANKS}"), &program).finish().stdout);
+        if is_yardstick { Program::repeated("bench/halo.c", STEPS) } else { Program::new("orphans.c", "0") };
+    let answer =
+        is_yardstick.then(|| Job::run(&format!("-n {RANKS}"), &Program::yardstick(STEPS)).finish().stdout);
 
     let mut cluster = Cluster::run(&options, &program);
     let (mut struck, mut joined) = (0, 0);
-    let mut status = settle(&mut cluster, None);
-    while let Some(before) = status.filter(|_| struck < settings.faults.min(FAULTS_PER_JOB)) {
+    let mut before = settle(&mut cluster, None);
+    while struck < settings.faults.min(FAULTS_PER_JOB) {
         let blows = faults::draw(&mut rng, &before, &cluster.names(), settings.failure_timeout);
         eprintln!("seed {}: {blows:?}", settings.seed);
         cluster.may_restart(faults::endangered(&blows, &before));
@@ -52,19 +54,20 @@ pub fn run(settings: Settings, tally: &mut Tally) -> usize {
         });
         // The job cannot know of damage before it reads it, so `can_lose` is true only of later checkpoints.
         let is_damaged = blows.iter().any(|blow| blow.fault == Fault::DamagedCheckpoints);
-        status = settle(&mut cluster, None);
-        if is_damaged && let Some(settled) = &status {
-            status = settle(&mut cluster, Some(settled));
+        let mut after = settle(&mut cluster, None);
+        if is_damaged {
+            after = settle(&mut cluster, Some(&after));
         }
-        status.iter().for_each(|after| assert_survivors_untouched(&before, after, &blows));
+        assert_survivors_untouched(&before, &after, &blows);
+        before = after;
         struck += blows.len();
         blows.iter().for_each(|blow| *tally.entry(format!("{:?}", blow.fault)).or_default() += 1);
     }
 
-    let outcome = if is_yardstick { cluster.finish() } else { cluster.end_orphans() };
+    let outcome = if is_yardstick { cluster.stop() } else { cluster.end_orphans() };
     if let Some(answer) = answer {
         let lines: Vec<_> = answer.lines().filter(|line| !line.starts_with("TIMING ")).collect();
-        outcome.assert_same_as(&lines.join("\n"));
+        outcome.assert_repeats(&lines.join("\n"));
     }
     let restarts: u64 = outcome.status.ranks.iter().map(|rank| rank.incarnation).sum();
     *tally.entry("restarts of ranks".into()).or_default() += restarts as usize;
@@ -75,14 +78,10 @@ pub fn run(settings: Settings, tally: &mut Tally) -> usize {
 }
 
 /// Waits until the job is repaired and every rank is moving, with newer checkpoints than in `stale`.
-/// `None` if it ends first.
-fn settle(cluster: &mut Cluster, stale: Option<&Status>) -> Option<Status> {
+fn settle(cluster: &mut Cluster, stale: Option<&Status>) -> Status {
     let names = cluster.names();
     let mut first: Option<Status> = None;
     cluster.wait("the job to be repaired", |job| {
-        if job.has_ended() {
-            return Some(None);
-        }
         let Some(status) = job.look().filter(|status| status.is_repaired(&names)) else {
             first = None;
             return None;
@@ -92,7 +91,7 @@ fn settle(cluster: &mut Cluster, stale: Option<&Status>) -> Option<Status> {
             rank.deliveries > first.ranks[number].deliveries + 100
                 && stale.is_none_or(|stale| rank.checkpoints > stale.ranks[number].checkpoints)
         };
-        status.ranks.iter().enumerate().all(is_sound).then_some(Some(status))
+        status.ranks.iter().enumerate().all(is_sound).then_some(status)
     })
 }
 

@@ -160,6 +160,10 @@ impl Cluster {
         self.conclude(Job::finish)
     }
 
+    pub fn stop(self) -> Outcome {
+        self.conclude(Job::stop)
+    }
+
     pub fn finish_with(self, code: i32) -> Outcome {
         self.conclude(|job| job.finish_with(code))
     }

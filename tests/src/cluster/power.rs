@@ -1,10 +1,11 @@
 //! Machines that stop, for a while or for good.
 
 use super::{Cluster, Way};
+use crate::job::patience;
 use crate::process::Process;
 use rustix::process::Signal;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 impl Cluster {
     /// The machines vanish with their disks. No connection is closed, and their addresses answer nothing.
@@ -65,13 +66,23 @@ impl Cluster {
         self
     }
 
-    /// Tells the program to go, and stops the rank when it has copied so many `bytes` of itself.
+    /// Stops the rank when it has copied so many `bytes` of itself. If one capture slips by, it waits for the next.
+    ///
+    /// Every capture is copied over the last, so one shows only by what it changes. The program must keep changing its memory.
     pub fn stop_in_capture(&mut self, rank: usize, bytes: Range<u64>) -> &mut Cluster {
         let process = self.status().ranks[rank].pid.and_then(Process::find).expect("the rank runs");
-        self.tell("go");
+        let deadline = Instant::now() + patience();
+        let mut before = None;
         // The rank moves only between looks.
-        while process.signal(Signal::STOP) {
-            if bytes.contains(&process.memfd_bytes("regrow-staging")) {
+        while Instant::now() < deadline && process.signal(Signal::STOP) {
+            while process.is_alive() && !process.is_stopped() {
+                std::thread::yield_now();
+            }
+            let now = process.sample_memfd("regrow-staging");
+            let before = before.replace(now.clone()).unwrap_or_else(|| now.clone());
+            let last_changed =
+                (0..now.len()).rfind(|&at| now[at] != before.get(at).copied().unwrap_or_default());
+            if last_changed.is_some_and(|mebibyte| bytes.contains(&((mebibyte as u64) << 20))) {
                 return self;
             }
             process.signal(Signal::CONT);
