@@ -1,5 +1,6 @@
 //! Whole jobs, with real processes, sockets and files. They are one executable so that they can share out the cores.
 
+mod absent;
 mod archives;
 mod batch;
 mod children;

@@ -30,7 +30,7 @@ pub struct Sent {
     pub receipts: u64,
     /// Every other message of the protocol, flow control included.
     pub notices: u64,
-    /// The two parts of the checkpoints that it has begun to deposit.
+    /// The two parts of the checkpoints that it has begun to deposit. Tails that a vault had already are not sent.
     pub images: u64,
     pub tails: u64,
 }

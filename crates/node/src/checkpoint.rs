@@ -21,8 +21,11 @@ const MAX_MANIFEST: u64 = 64 << 20;
 /// A checkpoint that is being deposited.
 pub struct Pinned {
     bytes: Extents,
+    /// The bytes before the image.
+    pub head_len: u64,
     /// The file that most of them are in, and where it lies among them.
     bulk: (Arc<LargeFile>, Range<u64>),
+    tails: Vec<regrow_vault::Tail>,
     /// `None` for one that was fetched.
     capture: Option<Arc<Capture>>,
     revoked: AtomicBool,
@@ -74,7 +77,14 @@ impl Pinned {
             bytes.extend(whole, tail.base.position..tail.end);
         }
         let bulk = (staging.clone(), head_len..head_len + manifest.image_len);
-        Arc::new(Pinned { bytes, bulk, capture: Some(capture), revoked: AtomicBool::new(false) })
+        Arc::new(Pinned {
+            bytes,
+            head_len,
+            bulk,
+            tails: tails_of(manifest),
+            capture: Some(capture),
+            revoked: AtomicBool::new(false),
+        })
     }
 
     /// Call before the staging memory is used again. A deposit that is still reading it then fails.
@@ -101,6 +111,17 @@ impl Source for Pinned {
         let (file, range) = &self.bulk;
         Some(Stretch { range: range.clone(), file: file.file().try_clone().ok()? })
     }
+
+    fn tails(&self) -> &[regrow_vault::Tail] {
+        &self.tails
+    }
+}
+
+fn tails_of(manifest: &Manifest) -> Vec<regrow_vault::Tail> {
+    let tails = manifest.tails.iter().filter(|tail| tail.bytes() > 0);
+    tails
+        .map(|tail| regrow_vault::Tail { stream: tail.stream, range: tail.base.position..tail.end })
+        .collect()
 }
 
 impl Fetched {
@@ -140,6 +161,13 @@ impl Fetched {
         let mut bytes = Extents::starting_at(0);
         bytes.push(&Page::new(Place::File(self.file.clone())), 0, self.image_offset + self.manifest.bytes());
         let bulk = (self.file.clone(), 0..bytes.size());
-        Arc::new(Pinned { bytes, bulk, capture: None, revoked: AtomicBool::new(false) })
+        Arc::new(Pinned {
+            bytes,
+            head_len: self.image_offset,
+            bulk,
+            tails: tails_of(&self.manifest),
+            capture: None,
+            revoked: AtomicBool::new(false),
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! What this machine and its ranks have counted, as commands and metrics get it.
 
 use crate::site::Site;
-use regrow_job::{Costs, RankReport};
+use regrow_job::{Costs, RankReport, Sent};
 use regrow_protocol::machine::{Machine, RankStatus};
 
 pub fn costs(machine: &Machine, site: &Site) -> Costs {
@@ -10,7 +10,7 @@ pub fn costs(machine: &Machine, site: &Site) -> Costs {
         age_ms: site.clock.now().as_millis() as u64,
         deliveries: site.totals.deliveries,
         waits: site.totals.waits,
-        sent: site.sent,
+        sent: Sent { tails: site.sent.tails + site.vault.tails_sent(), ..site.sent },
         time_to_saved: site.time_to_saved.delays(),
         logger_bytes,
         most_logger_bytes: site.most_logger_bytes.max(logger_bytes),

@@ -18,7 +18,7 @@ use regrow_protocol::machine::{Manifest, Peer, Task, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
-use regrow_vault::{Place, Source, Vault};
+use regrow_vault::{Place, Vault};
 use regrow_wire::Mesh;
 use std::collections::BTreeMap;
 use std::io;
@@ -307,7 +307,8 @@ impl World for Surroundings<'_> {
         {
             if place != Place::Here {
                 site.sent.images += image_len;
-                site.sent.tails += pinned.len().saturating_sub(*image_len);
+                // The vault counts the rest, since it sends only what the other lacks.
+                site.sent.tails += pinned.head_len;
             }
             site.vault.deposit(id, pinned.clone(), place);
         }

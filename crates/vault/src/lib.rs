@@ -1,6 +1,6 @@
 //! A machine's store of checkpoint files, and their transfer between machines.
 //!
-//! A checkpoint is an opaque blob here. All work happens on the vault's own threads, and its outcome
+//! A checkpoint is a blob here, of which only the tails are told apart. All work happens on the vault's own threads, and its outcome
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 #![deny(unsafe_code)]
 
@@ -22,13 +22,15 @@ mod room;
 mod scratch;
 mod shelf;
 mod staging;
+mod tails;
 mod throttle;
 mod transfer;
 mod vault;
 
 pub use vault::Vault;
 
-use regrow_protocol::{CheckpointId, MachineId};
+use regrow_protocol::{CheckpointId, Destination, MachineId};
+use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
@@ -46,6 +48,18 @@ pub trait Source: Send + Sync {
     fn stretch(&self) -> Option<Stretch> {
         None
     }
+
+    /// What its last bytes are, in order. A vault is not sent those that it has from an earlier checkpoint.
+    fn tails(&self) -> &[Tail] {
+        &[]
+    }
+}
+
+/// Part of a stream. In all checkpoints of one incarnation, each position of a stream must have the same byte.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    pub stream: Destination,
+    pub range: Range<u64>,
 }
 
 /// A range of a [`Source`], which is also the start of a file.

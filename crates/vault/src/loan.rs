@@ -5,7 +5,8 @@
 
 use crate::block::{BLOCK, Block, Blocks};
 use crate::message::Channel;
-use crate::{Failure, Source, Stretch};
+use crate::tails::{self, LEAST_SHARED, MOST_LISTED};
+use crate::{Failure, Source, Stretch, Tail};
 use regrow_wire::Bare;
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -16,6 +17,12 @@ type Checksums = Arc<[OnceLock<u32>]>;
 pub struct Loan {
     source: Mutex<Option<Arc<dyn Source>>>,
     checksums: Checksums,
+    /// Empty if they are so short, or so many, that they are sent and stored with the rest.
+    pub tails: Vec<Tail>,
+    /// The bytes of the tails that are.
+    pub unshared: u64,
+    /// The bytes before `tails`.
+    length: u64,
 }
 
 impl Loan {
@@ -24,7 +31,15 @@ impl Loan {
             Some(other) => Arc::clone(&other.checksums),
             None => (0..source.len().div_ceil(BLOCK as u64)).map(|_| OnceLock::new()).collect(),
         };
-        Loan { source: Mutex::new(Some(source)), checksums }
+        let bytes =
+            tails::total(source.tails().iter().map(|tail| &tail.range)).expect("they are in the source");
+        let (tails, unshared) = if bytes < LEAST_SHARED || source.tails().len() > MOST_LISTED {
+            (Vec::new(), bytes)
+        } else {
+            (source.tails().to_vec(), 0)
+        };
+        let length = source.len() - (bytes - unshared);
+        Loan { source: Mutex::new(Some(source)), checksums, tails, unshared, length }
     }
 
     pub fn take_back(&self) -> Option<Arc<dyn Source>> {
@@ -35,9 +50,19 @@ impl Loan {
         self.source.lock().unwrap().is_none()
     }
 
+    /// All but the [`tails`](Self::tails).
     pub fn blocks(&self) -> Result<Borrowed<'_>, Failure> {
-        let source = self.source()?;
-        Ok(Borrowed { loan: self, length: source.len(), stretch: source.stretch(), buffer: Vec::new() })
+        Ok(Borrowed { loan: self, stretch: self.source()?.stretch(), buffer: Vec::new() })
+    }
+
+    pub fn read_tails(&self, buffer: &mut [u8], offset: u64) -> Result<(), Failure> {
+        self.read(buffer, self.length + offset)
+    }
+
+    fn read(&self, buffer: &mut [u8], offset: u64) -> Result<(), Failure> {
+        self.source()?.read_at(buffer, offset).map_err(Failure::Read)?;
+        // Its owner may have begun to reuse the bytes as soon as it cancelled.
+        self.source().map(drop)
     }
 
     fn source(&self) -> Result<Arc<dyn Source>, Failure> {
@@ -52,21 +77,18 @@ impl Loan {
 /// Holds its source only while reading a block, and ends the loan when dropped.
 pub struct Borrowed<'a> {
     loan: &'a Loan,
-    length: u64,
     stretch: Option<Stretch>,
     buffer: Vec<u8>,
 }
 
 impl Blocks for Borrowed<'_> {
     fn length(&self) -> u64 {
-        self.length
+        self.loan.length
     }
 
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
         self.buffer.resize(size, 0);
-        self.loan.source()?.read_at(&mut self.buffer, offset).map_err(Failure::Read)?;
-        // Its owner may have begun to reuse the bytes as soon as it cancelled.
-        self.loan.source()?;
+        self.loan.read(&mut self.buffer, offset)?;
         let known = self.loan.checksum(offset);
         let checksum = known.get().copied().unwrap_or_else(|| Block::new(offset, &self.buffer).checksum);
         let _ = known.set(checksum);

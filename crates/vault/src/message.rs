@@ -1,33 +1,50 @@
 //! What two vaults say to each other. Each transfer has a connection of its own.
 //!
 //! ```text
-//! Deposit ->  <- Ready    blocks ->    <- Stored
+//! Deposit ->  <- Ready    blocks of the missing tails ->  blocks of all before the tails ->  <- Stored
 //! Fetch ->    <- Sending  <- blocks
 //! ```
 //!
 //! A block is a `Block`, and then its bytes, bare. The called vault may say `Failed` in place of any message.
 
-use crate::Failure;
 use crate::block::{Block, Blocks};
 use crate::calls::Calls;
 use crate::throttle::Throttle;
+use crate::{Failure, Tail};
 use regrow_protocol::CheckpointId;
 use regrow_wire::{Bare, Connection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message<'a> {
-    Deposit { id: CheckpointId, length: u64 },
-    Ready,
+    /// The tails follow the first `length` bytes.
+    Deposit {
+        id: CheckpointId,
+        length: u64,
+        tails: Vec<Tail>,
+    },
+    /// These are offsets among the tails.
+    Ready {
+        missing: Vec<Range<u64>>,
+    },
     Stored,
-    Fetch { id: CheckpointId },
-    Sending { length: u64 },
-    Block { checksum: u32 },
-    Failed { reason: &'a str },
+    Fetch {
+        id: CheckpointId,
+    },
+    Sending {
+        length: u64,
+    },
+    Block {
+        checksum: u32,
+    },
+    Failed {
+        reason: &'a str,
+    },
 }
 
 /// A connection on which every step must finish within `patience`.

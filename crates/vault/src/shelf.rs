@@ -1,6 +1,7 @@
 //! The vault's directory, and the copies in it.
 //!
-//! A file is its checkpoint's bytes and nothing else. Lengths and checksums stay in memory, because
+//! A file is its checkpoint's bytes and nothing else, except that long tails are in files of their own.
+//! Lengths and checksums stay in memory, because
 //! no daemon ever trusts what an earlier one left: so nothing that is read from disk is parsed, and
 //! a file that was swapped for an old one fails like any other damage.
 
@@ -9,6 +10,7 @@ use crate::blanks::Blanks;
 use crate::block::{BLOCK, Block, Blocks};
 use crate::pen::Pen;
 use crate::room::reserve;
+use crate::tails::{Pieces, TailReader};
 use regrow_protocol::{Basis, CheckpointId};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, DirEntry, File, Permissions, TryLockError};
@@ -22,6 +24,7 @@ use std::thread;
 const PREFIX: &str = "rank-";
 const PARTIAL: &str = "partial";
 const COMPLETE: &str = "checkpoint";
+const SEGMENT: &str = "tails";
 const BLANK: &str = "blank";
 
 /// Freeing a file's pages takes a core 30 ms for 256 MiB, and the job's end waits for it.
@@ -101,11 +104,25 @@ impl Shelf {
     /// Makes room for a checkpoint, so that a full disk fails before anything is sent.
     pub fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
         let reused = self.blanks.take(id.rank).and_then(|blank| self.reuse(blank, id, length).ok());
-        let (file, name) = reused.map_or_else(|| self.create(id), Ok).map_err(Failure::Write)?;
+        self.make_room(reused.map_or_else(|| self.create(id), Ok), length, COMPLETE)
+    }
+
+    /// The same for a segment of its tails.
+    pub fn begin_segment(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
+        self.make_room(self.create(id), length, SEGMENT)
+    }
+
+    fn make_room(
+        &self,
+        created: io::Result<(File, Name)>,
+        length: u64,
+        extension: &'static str,
+    ) -> Result<Partial<'_>, Failure> {
+        let (file, name) = created.map_err(Failure::Write)?;
         reserve(&file, length)
             .or_else(|error| if self.blanks.delete(|_| true) { reserve(&file, length) } else { Err(error) })
             .map_err(Failure::Write)?;
-        Ok(Partial { shelf: self, file, name })
+        Ok(Partial { shelf: self, file, name, extension })
     }
 
     fn reuse(&self, mut name: Name, id: CheckpointId, length: u64) -> io::Result<(File, Name)> {
@@ -128,7 +145,7 @@ impl Shelf {
 fn is_ours(name: &str) -> bool {
     name.strip_prefix(PREFIX).and_then(|rest| rest.split_once('.')).is_some_and(|(numbers, extension)| {
         let numbers = numbers.split('-').map(|number| number.parse::<u64>().is_ok());
-        [PARTIAL, COMPLETE, BLANK].contains(&extension) && numbers.eq([true; 4])
+        [PARTIAL, COMPLETE, SEGMENT, BLANK].contains(&extension) && numbers.eq([true; 4])
     })
 }
 
@@ -152,6 +169,8 @@ pub struct Partial<'a> {
     shelf: &'a Shelf,
     file: File,
     name: Name,
+    /// What its name will end in.
+    extension: &'static str,
 }
 
 impl Partial<'_> {
@@ -169,12 +188,18 @@ impl Partial<'_> {
         // Its source need not wait for the disk.
         drop((blocks, pen));
         self.sync().map_err(Failure::Write)?;
-        Ok(Synced { name: self.name, length, checksums, is_handed_out: false.into() })
+        Ok(Synced {
+            name: self.name,
+            length,
+            checksums,
+            tails: Pieces::default(),
+            is_handed_out: false.into(),
+        })
     }
 
     fn sync(&mut self) -> io::Result<()> {
         self.file.sync_all()?;
-        self.name.change_to(self.name.0.with_extension(COMPLETE))?;
+        self.name.change_to(self.name.0.with_extension(self.extension))?;
         self.shelf.directory.sync_all()
     }
 }
@@ -184,11 +209,39 @@ pub struct Synced {
     name: Name,
     length: u64,
     checksums: Vec<u32>,
+    /// What follows the bytes of its own file.
+    pub tails: Pieces,
     /// Someone outside the vault may have the file open, so it must never be written again.
     is_handed_out: AtomicBool,
 }
 
 impl Synced {
+    pub fn with_tails(self, tails: Pieces) -> Synced {
+        Synced { tails, ..self }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length + self.tails.length()
+    }
+
+    pub fn open(&self) -> Result<File, Failure> {
+        let file = File::open(&self.name.0).map_err(blame)?;
+        if file.metadata().map_err(blame)?.len() != self.length {
+            return Err(Failure::Damaged(io::Error::other("its length is wrong")));
+        }
+        Ok(file)
+    }
+
+    /// Reads and checks one block of its own file, and gives the checksum.
+    pub fn read(&self, file: &File, offset: u64, buffer: &mut [u8]) -> Result<u32, Failure> {
+        file.read_exact_at(buffer, offset).map_err(blame)?;
+        let checksum = Block::new(offset, buffer).checksum;
+        if checksum != self.checksums[offset as usize / BLOCK] {
+            return Err(Failure::Damaged(io::Error::other(format!("the block at byte {offset} is wrong"))));
+        }
+        Ok(checksum)
+    }
+
     /// Every reader within the vault holds a reference, so whoever owns this knows that there is none.
     pub fn into_reusable(self) -> Option<Name> {
         let Synced { mut name, is_handed_out, .. } = self;
@@ -200,18 +253,20 @@ impl Synced {
 pub struct Reading {
     copy: Arc<Synced>,
     file: File,
+    tails: TailReader,
     buffer: Vec<u8>,
 }
 
 impl Reading {
     pub fn open(copy: Arc<Synced>) -> Result<Reading, Failure> {
-        let file = File::open(&copy.name.0).map_err(blame)?;
-        if file.metadata().map_err(blame)?.len() != copy.length {
-            return Err(Failure::Damaged(io::Error::other("its length is wrong")));
-        }
-        Ok(Reading { copy, file, buffer: Vec::new() })
+        Ok(Reading { file: copy.open()?, copy, tails: TailReader::default(), buffer: Vec::new() })
     }
 
+    pub fn is_one_file(&self) -> bool {
+        self.copy.tails.length() == 0
+    }
+
+    /// Only for a copy that is one file.
     pub fn into_verified_file(mut self) -> Result<File, Failure> {
         self.pour(|_| Ok(()))?;
         self.copy.is_handed_out.store(true, SeqCst);
@@ -221,17 +276,19 @@ impl Reading {
 
 impl Blocks for Reading {
     fn length(&self) -> u64 {
-        self.copy.length
+        self.copy.length()
     }
 
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
         self.buffer.resize(size, 0);
-        self.file.read_exact_at(&mut self.buffer, offset).map_err(blame)?;
-        let block = Block::new(offset, &self.buffer);
-        if block.checksum != self.copy.checksums[offset as usize / BLOCK] {
-            return Err(Failure::Damaged(io::Error::other(format!("the block at byte {offset} is wrong"))));
+        let in_own_file = self.copy.length.saturating_sub(offset).min(size as u64);
+        let (own, tails) = self.buffer.split_at_mut(in_own_file as usize);
+        let checksum = (!own.is_empty()).then(|| self.copy.read(&self.file, offset, own)).transpose()?;
+        if let Some(checksum) = checksum.filter(|_| tails.is_empty()) {
+            return Ok(Block { offset, bytes: &self.buffer, checksum });
         }
-        Ok(block)
+        self.tails.read(&self.copy.tails, offset.saturating_sub(self.copy.length), tails)?;
+        Ok(Block::new(offset, &self.buffer))
     }
 }
 

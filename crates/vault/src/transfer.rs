@@ -2,16 +2,19 @@
 
 use crate::block::{Blocks, each_block};
 use crate::calls::Calls;
+use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
 use crate::scratch::Scratch;
 use crate::shelf::{Partial, Reading, Shelf, Synced};
+use crate::tails::{self, Missing, Pieces, Plan};
 use crate::throttle::Throttles;
-use crate::{Event, Failure, Place};
+use crate::{Event, Failure, Place, Tail};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_wire::{Credentials, Lane, dial};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -25,10 +28,20 @@ pub struct Store {
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
     pub calls: Calls,
+    /// The bytes of tails that deposits have sent to other machines.
+    pub tails_sent: AtomicU64,
     pub throttles: Throttles,
     pub credentials: Credentials,
     pub patience: Duration,
     pub on_event: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+/// The files that a deposit goes into.
+struct Room<'a> {
+    plan: Plan,
+    /// For the tails that are missing, with their length.
+    segment: Option<(Partial<'a>, u64)>,
+    rest: Partial<'a>,
 }
 
 impl Store {
@@ -39,20 +52,28 @@ impl Store {
     }
 
     /// Gives the new copy if it is on this machine, for the caller to [`hold`](Self::hold).
+    /// The tails of `loan` follow `blocks`.
     pub fn deposit(
         &self,
         id: CheckpointId,
         mut blocks: impl Blocks,
+        loan: &Loan,
         to: Place,
     ) -> Result<Option<Synced>, Failure> {
         let length = blocks.length();
+        let gather = |missing| Missing::new(&loan.tails, missing, |buffer, at| loan.read_tails(buffer, at));
         let Place::There(machine, address) = to else {
-            return self.begin(id, length)?.fill(blocks).map(Some);
+            let Room { plan, segment, rest } = self.begin(id, length, &loan.tails)?;
+            let segment = segment.map(|(segment, _)| segment.fill(gather(plan.missing())?)).transpose()?;
+            return Ok(Some(rest.fill(blocks)?.with_tails(plan.complete(segment))));
         };
         let mut channel = self.call(machine, address, self.patience)?;
-        channel.send(&Message::Deposit { id, length })?;
-        channel.expect(&Message::Ready)?;
+        channel.send(&Message::Deposit { id, length, tails: loan.tails.clone() })?;
+        let Message::Ready { missing } = channel.receive()? else { return Err(Failure::Unexpected) };
+        let mut missing = gather(missing)?;
+        self.tails_sent.fetch_add(missing.length() + loan.unshared, Relaxed);
         channel.throttle = Some(self.throttles.join(machine));
+        self.send_blocks(&mut missing, &mut channel)?;
         self.send_blocks(&mut blocks, &mut channel)?;
         // Its source need not wait for the other machine's disk, which has many blocks to go.
         drop((blocks, channel.throttle.take()));
@@ -60,22 +81,37 @@ impl Store {
         channel.expect(&Message::Stored).map(|()| None)
     }
 
-    pub fn take_deposit(&self, id: CheckpointId, length: u64, channel: &mut Channel) -> Result<(), Failure> {
-        let partial = self.begin(id, length)?;
-        channel.send(&Message::Ready)?;
-        self.hold(id, partial.fill(Arriving::new(channel, length))?);
+    pub fn take_deposit(
+        &self,
+        id: CheckpointId,
+        length: u64,
+        tails: &[Tail],
+        channel: &mut Channel,
+    ) -> Result<(), Failure> {
+        let Room { plan, segment, rest } = self.begin(id, length, tails)?;
+        channel.send(&Message::Ready { missing: plan.missing() })?;
+        let segment =
+            segment.map(|(segment, length)| segment.fill(Arriving::new(channel, length))).transpose()?;
+        self.hold(id, rest.fill(Arriving::new(channel, length))?.with_tails(plan.complete(segment)));
         channel.send(&Message::Stored)
     }
 
     pub fn fetch(&self, id: CheckpointId, from: Place) -> Result<File, Failure> {
-        let Place::There(machine, address) = from else { return self.read(id, Reading::into_verified_file) };
+        let Place::There(machine, address) = from else {
+            return self.read(id, |copy| {
+                if copy.is_one_file() { copy.into_verified_file() } else { self.assemble(id, copy) }
+            });
+        };
         // The job is stalled meanwhile, and there are other copies to try.
         let mut channel = self.call(machine, address, self.patience / 4)?;
         channel.send(&Message::Fetch { id })?;
         let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
-        let mut scratch = Scratch::create(&self.shelf, id, length).map_err(Failure::Write)?;
-        Arriving::new(&mut channel, length)
-            .pour(|block| self.while_open().and_then(|()| scratch.write(block).map_err(Failure::Write)))?;
+        self.assemble(id, Arriving::new(&mut channel, length))
+    }
+
+    fn assemble(&self, id: CheckpointId, mut blocks: impl Blocks) -> Result<File, Failure> {
+        let mut scratch = Scratch::create(&self.shelf, id, blocks.length()).map_err(Failure::Write)?;
+        blocks.pour(|block| self.while_open().and_then(|()| scratch.write(block).map_err(Failure::Write)))?;
         Ok(scratch.into_file())
     }
 
@@ -128,9 +164,25 @@ impl Store {
     }
 
     /// Many threads write and only one deletes, so on a slow disk each writer clears up first.
-    fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
+    fn begin(&self, id: CheckpointId, length: u64, tails: &[Tail]) -> Result<Room<'_>, Failure> {
+        tails::total(tails.iter().map(|tail| &tail.range)).ok_or(Failure::Unexpected)?;
         self.retire(id.rank);
-        self.shelf.begin(id, length)
+        let earlier = self.latest_with_tails(id);
+        let plan = Plan::new(tails, earlier.as_ref().map_or(&Pieces::default(), |copy| &copy.tails));
+        let rest = self.shelf.begin(id, length)?;
+        let segment = match tails::total(&plan.missing()) {
+            Some(length @ 1..) => Some((self.shelf.begin_segment(id, length)?, length)),
+            _ => None,
+        };
+        Ok(Room { plan, segment, rest })
+    }
+
+    fn latest_with_tails(&self, like: CheckpointId) -> Option<Arc<Synced>> {
+        let held = self.held.lock().unwrap();
+        let related = held.iter().filter(|(id, copy)| {
+            (id.rank, id.incarnation) == (like.rank, like.incarnation) && copy.tails.length() > 0
+        });
+        related.max_by_key(|&(id, _)| id).map(|(_, copy)| Arc::clone(copy))
     }
 
     fn send_blocks(&self, blocks: &mut impl Blocks, channel: &mut Channel) -> Result<(), Failure> {

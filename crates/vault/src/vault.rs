@@ -16,6 +16,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -82,6 +83,7 @@ impl Vault {
                 held: Mutex::default(),
                 superseded: Mutex::default(),
                 calls: Calls::default(),
+                tails_sent: 0.into(),
                 throttles: Throttles::default(),
                 credentials,
                 patience,
@@ -110,10 +112,10 @@ impl Vault {
                     let outcome = inner.store.serve_fetch(id, &mut channel);
                     channel.conclude(outcome);
                 }
-                Ok(Ok(Message::Deposit { id, length })) => {
+                Ok(Ok(Message::Deposit { id, length, tails })) => {
                     Arc::clone(&inner.receivers).submit_while(peer, channel.is_open(), move |thread| {
-                        let outcome =
-                            started(thread).and_then(|()| inner.store.take_deposit(id, length, &mut channel));
+                        let outcome = started(thread)
+                            .and_then(|()| inner.store.take_deposit(id, length, &tails, &mut channel));
                         channel.conclude(outcome);
                     })
                 }
@@ -130,6 +132,11 @@ impl Vault {
         let loan = Arc::new(Loan::of(source, siblings));
         drop(outgoing);
         self.send(id, to, Outgoing { loan, is_forward: false });
+    }
+
+    /// The bytes of tails that deposits have sent to other machines.
+    pub fn tails_sent(&self) -> u64 {
+        self.0.store.tails_sent.load(Relaxed)
     }
 
     /// Stores this vault's copy at `to`, unless `id` is on its way there already.
@@ -214,8 +221,8 @@ impl Vault {
         self.0.depositors.submit_while(to.machine(), is_wanted, move |thread| {
             let store = &inner.store;
             let outcome = started(thread).and_then(|()| match is_forward {
-                true => store.read(id, |copy| store.deposit(id, copy, to)),
-                false => store.deposit(id, loan.blocks()?, to),
+                true => store.read(id, |copy| store.deposit(id, copy, &loan, to)),
+                false => store.deposit(id, loan.blocks()?, &loan, to),
             });
             // It is over before its event is out, so that whoever hears the event can try again.
             let mut outgoing = inner.outgoing.lock().unwrap();

@@ -6,6 +6,7 @@ mod keeping;
 mod peers;
 mod reuse;
 mod staging;
+mod tails;
 
 use regrow_protocol::{Basis, CheckpointId};
 use regrow_vault::{Event, Place, Source, Vault};
