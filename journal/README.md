@@ -47,6 +47,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Mutation testing](mutation-testing.md) | a quarter of the protocol's mutants passed every test; staged stories about one machine or one engine catch those that matter |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
+| [Random programs of file calls](random-file-programs.md) | a model keeps programs free of races, the kernel says what is right, and a tracer kills at any system call |
 | [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |

@@ -21,6 +21,7 @@ mod mpi;
 mod output;
 mod patterns;
 mod promises;
+mod random_files;
 mod recovery;
 mod scripts;
 mod sender_log;

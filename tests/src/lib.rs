@@ -25,6 +25,7 @@ mod orders;
 mod outcome;
 mod process;
 mod program;
+pub mod random_files;
 mod slurm;
 mod sshd;
 mod status;

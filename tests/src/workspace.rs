@@ -25,7 +25,11 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn new(build: &Path) -> Workspace {
-        let directory = tempfile::Builder::new().prefix("regrow-test-").tempdir().unwrap().keep();
+        Workspace::within(&std::env::temp_dir(), build)
+    }
+
+    pub fn within(parent: &Path, build: &Path) -> Workspace {
+        let directory = tempfile::Builder::new().prefix("regrow-test-").tempdir_in(parent).unwrap().keep();
         Workspace {
             directory,
             build: build.canonicalize().unwrap(),

@@ -1,0 +1,41 @@
+# Random programs of file calls
+
+## The problem
+
+An independent review got wrong files with exit code 0 from one killed rank. Our tests of files had passed, because each was
+written by somebody who had the mechanism in mind. We needed a test that knows only POSIX, and that is fast enough for 100,000
+programs. [tests/README.md](../tests/README.md#random-programs-of-file-calls) says how to run it.
+
+## Choices
+
+**Many programs in one job.** A restarted rank waits 2.5 s for its lease. With one kill for each of 100,000 programs that is 69 hours
+of waiting, so up to 200 programs share a job, each in its own directory, and every kill strikes them all at different points. The price
+is that only one of them is inside a call at each kill, and that the interpreter has to change directory between programs. So one
+job in eight of the `ordered` class has at most four programs. So has every job that may halt, since a halt hides all else.
+
+**The kernel says what is right, and a model says what may be asked.** A model of contents, errors and their order of precedence would
+be a second file system, with its own bugs. Ours knows only names, descriptors and locks. Each call reads or writes some aspects of
+some inodes, and each turn of a rank has a vector clock, so the model can turn down a call that races with another rank's. Then every
+order that the messages allow gives one result, and the reference can be the simplest: one process for each rank, one call at a time, and no MPI.
+The reference also checks the model, which foresees whether each call on a name or a descriptor succeeds.
+
+**Ranks wait for their faults.** Before each call the interpreter reads a symbolic link, by a system call that bypasses the C library.
+That is not recorded, so it holds a rank that is replaying as well as one that is live.
+
+**A tracer, and not hooks in Regrow.** Once a rank is at its line, `ptrace` lets it make a few more system calls, and kills it before or after
+one. That reaches every point between Regrow's own system calls without knowing what they are. `ambush.c` reaches only the moment after
+a change in one directory.
+
+**Each job leaves out a quarter of the kinds of call, and each program a quarter of the rest.** Otherwise the commonest defect is the only one seen.
+
+## Testing the tester
+
+`--unprotected` runs the job with protection off, and delays the ranks that would have been killed. Its first run, of 8,932 programs, had
+3 that differed. All were one race that the model had allowed: `linkat` through `/proc/self/fd` while another rank removes the file's only name.
+With that barred, 26,419 programs and 4.6 million calls agreed (`tests/random-files --batches 300 --unprotected`).
+
+## What it does not do
+
+- A killed machine shares the page cache of the survivors, so no write is lost with it. `tests/e2e/faults` has tests of that.
+- All ranks see one kernel's file system, so inode numbers and handles agree between machines, and nothing is cached as over NFS.
+- No program has threads, children or writable mappings, or opens another rank's descriptor under `/proc`. None is stopped and resumed.

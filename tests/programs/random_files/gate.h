@@ -1,0 +1,35 @@
+/* Holds a rank at a line of the test's choosing, until the test has struck.
+ *
+ * The symbolic link gates/RANK reads "SERIAL LINE PID". Any process but PID waits before its first line from LINE on,
+ * and says so by making gates/held/RANK.SERIAL.PID. None of this goes through the C library, so it is neither recorded
+ * nor replayed, and a gate holds a rank that is replaying too. */
+#include <signal.h>
+#include <sys/prctl.h>
+
+static char gates[PATH_MAX], gate[PATH_MAX + 16];
+
+static long unrecorded(long number, long first, long second, long third) {
+    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+    return number;
+}
+
+static void find_gate(void) {
+    REQUIRE(getcwd(gates, sizeof gates - sizeof "/gates"), "there is no working directory");
+    sprintf(gate, "%s/%d", strcat(gates, "/gates"), rank);
+}
+
+static void wait_at_gate(int line) {
+    for (;;) {
+        char text[64] = {0}, held[PATH_MAX + 64];
+        int serial, first, exempt;
+        unrecorded(SYS_readlink, (long)gate, (long)text, sizeof text - 1);
+        if (sscanf(text, "%d %d %d", &serial, &first, &exempt) != 3 || line < first) return;
+        int pid = unrecorded(SYS_getpid, 0, 0, 0);
+        if (pid == exempt) return;
+        unrecorded(SYS_prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY, 0);
+        sprintf(held, "%s/held/%d.%d.%d", gates, rank, serial, pid);
+        sprintf(text, "%d", line);
+        unrecorded(SYS_symlink, (long)text, (long)held, 0);
+        unrecorded(SYS_nanosleep, (long)&(struct timespec){.tv_nsec = 5000000}, 0, 0);
+    }
+}
