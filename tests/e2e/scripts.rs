@@ -72,3 +72,12 @@ fn tee_logs_each_line_once_in_a_replay_from_the_start() {
 fn tee_logs_each_line_once_after_a_restore() {
     assert_tee_logs_each_line_once("1s", 1);
 }
+
+/// `status` shows the script until `MPI_Init`, and here the test does not look again before the rank has gone.
+#[test]
+fn a_rank_that_a_script_starts_late_is_not_taken_for_a_restarted_one() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("limits.c", "hold").through("late.sh"));
+    let script = job.status().ranks[0].pid;
+    job.tell("stop").tell("go").wait("the job to end", |job| job.has_ended().then_some(()));
+    assert_ne!(job.finish().status.ranks[0].pid, script);
+}

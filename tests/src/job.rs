@@ -24,7 +24,7 @@ pub struct Job {
     pub(crate) endangered: BTreeSet<usize>,
     pub(crate) paused: Vec<Process>,
     pub(crate) nodes: Vec<Child>,
-    /// Each rank's first process, and whether the rank had begun to work when that was last seen.
+    /// Each rank's first process, and whether that is known to be the rank itself and not a script.
     first_pids: BTreeMap<usize, (u32, bool)>,
     pub(crate) ranks: usize,
     /// Whether its program is [`Program::repeated`].
@@ -231,7 +231,7 @@ impl Job {
         self._cores = Reservation::wait_for(0);
     }
 
-    pub(crate) fn has_ended(&mut self) -> bool {
+    pub fn has_ended(&mut self) -> bool {
         self.console.as_mut().is_some_and(|console| console.try_wait().unwrap().is_some())
     }
 
@@ -262,13 +262,12 @@ impl Job {
             output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())?;
         for rank in status.ranks.iter().filter(|rank| rank.incarnation == 0) {
             let Some(pid) = rank.pid else { continue };
-            let (first, has_begun) = self.first_pids.entry(rank.rank).or_insert((pid, false));
+            let (first, is_settled) = self.first_pids.entry(rank.rank).or_insert((pid, false));
             // Until `MPI_Init`, the process that is shown may be a script that is about to start the rank.
-            let parent = |&pid: &u32| Process::find(pid)?.parent();
-            if !*has_begun && std::iter::successors(Some(pid), parent).any(|ancestor| ancestor == *first) {
-                *first = pid;
+            if !*is_settled && pid != *first && may_descend_from(pid, *first) {
+                (*first, *is_settled) = (pid, true);
             }
-            *has_begun |= rank.deliveries + rank.payload_bytes + rank.checkpoints > 0;
+            *is_settled |= rank.deliveries + rank.payload_bytes + rank.checkpoints > 0;
             assert_eq!(pid, *first, "rank {} has a new process, but no new incarnation", rank.rank);
         }
         let daemons = status.machines.iter().filter_map(|machine| machine.pid).collect::<Vec<_>>();
@@ -295,6 +294,13 @@ impl Job {
         };
         status.state == "running" && status.ranks.len() == self.ranks && status.ranks.iter().all(runs)
     }
+}
+
+/// False only if its ancestry shows otherwise. That of a process which has exited can no longer be traced.
+fn may_descend_from(pid: u32, script: u32) -> bool {
+    let parent = |&pid: &u32| Process::find(pid)?.parent();
+    std::iter::successors(Some(pid), parent).any(|ancestor| ancestor == script)
+        || Process::find(pid).is_none()
 }
 
 /// How long any one wait may take: ample for a busy two-core machine. Lower it when chasing a hang.
