@@ -56,7 +56,15 @@ def restart(record, change=""):
     first, *rest = life.events[len(life.events) // 2:]
     events = [first._replace(after=first.after + change)]
     events += [event._replace(before=event.before + change, after=event.after + change) for event in rest]
-    record.incarnations[1].append(life._replace(pid="0", events=events))
+    record.incarnations[1].append(life._replace(process=life.process + "0", events=events))
+
+
+def restart_with_the_same_pid(record):
+    """The first process was failed on purpose, which does not excuse the end of a later one that has its pid."""
+    restart(record)
+    first, second = record.incarnations[1]
+    record.failed = f"{first.host}:{first.process}"
+    record.incarnations[1].append(second._replace(process=second.process + "0"))
 
 
 def choose_differently(record):
@@ -119,6 +127,7 @@ FORGERIES = [
     (choose_differently, 2, "did not repeat"),
     (change_result, 3, "other bits"),
     (restart, 4, "was restarted"),
+    (restart_with_the_same_pid, 4, "was restarted"),
     (roll_back, 4, "went from event"),
     (repeat_line, 5, "repeated"),
     (lose_line, 5, "missing"),

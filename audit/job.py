@@ -12,6 +12,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from record import pid_of, process_of
+
 # No wait is longer. It is far more than anything needs, so that a busy machine breaks no promise.
 PATIENCE = 90
 
@@ -42,6 +44,13 @@ def descendants(ancestor):
     for pid in found:
         found += children.get(pid, [])
     return [pid for pid in found if pid in alive]
+
+
+def process_name(pid):
+    """As programs/record.h makes it. None once the process has gone."""
+    with suppress(OSError):
+        started = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+        return f"{pid}-{started}-{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}"
 
 
 def send(pids, number):
@@ -178,13 +187,25 @@ class Job:
         self.until("every rank has a checkpoint", lambda: min(self.checkpoints()) > 0)
         self.advance(10)
 
+    def named(self, pids):
+        """The job's processes that have these pids now. For one that has gone, it is the last that recorded with that pid."""
+        mine = set(descendants(os.getpid()))
+        for pid in filter(None, pids):
+            if pid in mine and (name := process_name(pid)):
+                yield name
+            elif names := [name for name in map(process_of, self.folder.glob("*.record")) if pid_of(name) == pid]:
+                yield max(names, key=lambda name: int(name.split("-")[1]))
+
     def blame(self, pids):
+        self.blame_named(self.named(pids))
+
+    def blame_named(self, processes):
         with open(self.folder / "failed", "a") as failed:
-            failed.writelines(f"{os.uname().nodename}:{pid}\n" for pid in pids)
+            failed.writelines(f"{os.uname().nodename}:{process}\n" for process in processes)
 
     def blame_ranks(self, ranks):
         """Every process that they have had so far."""
-        self.blame(path.suffixes[-2][1:] for rank in ranks for path in self.folder.glob(f"{rank}.*.record"))
+        self.blame_named(process_of(path) for rank in ranks for path in self.folder.glob(f"{rank}.*.record"))
 
     def owns(self, pid):
         return pid in descendants(os.getpid())
@@ -219,10 +240,10 @@ class Job:
         names = self.pause(*names, status=status, unless_gone=unless_gone)
         # A rank that has already exited is no longer among the machine's processes, but goes with it.
         self.blame(rank["pid"] for rank in status["ranks"] if rank["machine"] in names)
-        for name in names:
-            self.blame(self.paused[name])
-            with open(self.folder / "frozen", "a") as frozen:
-                frozen.writelines(f"{pid} {time.time_ns()}\n" for pid in self.paused[name])
+        paused = list(self.named(pid for name in names for pid in self.paused[name]))
+        self.blame_named(paused)
+        with open(self.folder / "frozen", "a") as frozen:
+            frozen.writelines(f"{process} {time.time_ns()}\n" for process in paused)
         return names
 
     def destroy(self, *names, status=None, unless_gone=False):

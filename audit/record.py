@@ -4,10 +4,10 @@ The folder holds, at any depth, the `*.record` files of programs/record.h, and b
 
     stdout    the job's output
     exit      its exit code
-    failed    what was failed on purpose, one HOST or HOST:PID a line
-    frozen    `PID NANOSECONDS` of processes that were paused. One may record nothing until its successor has
+    failed    what was failed on purpose, one HOST or HOST:PROCESS a line. A bare pid stands for every process that had it
+    frozen    `PROCESS NANOSECONDS` of processes that were paused. One may record nothing until its successor has
     resumes   the time of each `regrow resume`, in nanoseconds, if there were any
-    late      `PID LEG NANOSECONDS` of processes that a leg's daemons were seen to have, even after the next had begun
+    late      `PROCESS LEG` of processes that a leg's daemons were seen to have, even after the next had begun
     stdout.N  what was shown before the Nth of those, from 0. `stdout` is then what `attach` gave in the end
     out/      the files of programs/scribe.c
     accepted  names among those that `--accept-wrong-files` warned of, and that are not checked
@@ -26,25 +26,31 @@ from pathlib import Path
 import files
 
 FILES, RESUMED = 36, 47
-# A pid does not come round again within this many nanoseconds.
-SAME_PROCESS = 5e9
 
 Event = namedtuple("Event", "number before after kind args")
-Incarnation = namedtuple("Incarnation", "rank host pid began events")
+Incarnation = namedtuple("Incarnation", "rank host process began events")
 
 
 class Unchecked(Exception):
     pass
 
 
+def process_of(path):
+    """The PID-START-BOOT in the name of a record."""
+    return path.stem.rpartition(".")[2]
+
+
+def pid_of(process):
+    return int(process.partition("-")[0])
+
+
 def read_incarnation(path):
-    rank, rest = path.stem.split(".", 1)
-    host, pid = rest.rsplit(".", 1)
+    rank, host = path.stem.rpartition(".")[0].split(".", 1)
     # A machine that loses power may leave half a line, or zeros.
     text = path.read_text(errors="replace").split("\0")[0]
     rows = [line.split(" ") for line in text.split("\n")[:-1]]
     events = [Event(int(row[1]), row[2], row[3], row[4], tuple(row[5:])) for row in rows]
-    return Incarnation(int(rank), host, pid, int(rows[0][0]) if rows else 0, events)
+    return Incarnation(int(rank), host, process_of(path), int(rows[0][0]) if rows else 0, events)
 
 
 def before_gap(incarnations, number):
@@ -91,12 +97,13 @@ class Record:
         self.accepted = set((optional("accepted") or "").split())
         self.incarnations = defaultdict(list)
         lives = [read_incarnation(path) for path in folder.rglob("*.record")]
-        for pid, time in map(str.split, (optional("frozen") or "").splitlines()):
+        for process, time in map(str.split, (optional("frozen") or "").splitlines()):
             lives = [life._replace(began=min(life.began, int(time)))
-                     if life.pid == pid and self.leg(life) == bisect(self.resumes, int(time)) else life for life in lives]
-        for pid, leg, time in map(str.split, (optional("late") or "").splitlines()):
+                     if life.process == process and self.leg(life) == bisect(self.resumes, int(time)) else life
+                     for life in lives]
+        for process, leg in map(str.split, (optional("late") or "").splitlines()):
             lives = [life._replace(began=min(life.began, self.resumes[int(leg)] - 1))
-                     if life.pid == pid and abs(life.began - int(time)) < SAME_PROCESS else life for life in lives]
+                     if life.process == process else life for life in lives]
         for life in sorted(lives, key=lambda life: life.began):
             if life.events:
                 self.incarnations[life.rank].append(life)
@@ -214,7 +221,7 @@ def choices(record):
     """Whatever anyone saw of a rank, even someone who died since, is part of the history that lasted."""
     seen = defaultdict(list)
     for life, event in record.every("recv", "saw"):
-        seen[record.leg(life)].append((f"rank {life.rank} (pid {life.pid})", event.args[0], *event.args[-2:]))
+        seen[record.leg(life)].append((f"rank {life.rank} (process {life.process})", event.args[0], *event.args[-2:]))
     for leg, shown in enumerate([*record.shown_earlier, record.stdout]):
         is_last, history = leg == len(record.resumes), record.history_after(leg)
         lines = [line.split(" ") for line in (shown or "").split("\n")[:-1]]
@@ -233,7 +240,7 @@ def result(record, reference):
         raise Unchecked("the failure-free run is shorter than this one")
     for life, event in record.every("step"):
         if right.get((life.rank, event.args[0])) != event.args[1]:
-            yield f"rank {life.rank} (pid {life.pid}) has other bits at step {event.args[0]}"
+            yield f"rank {life.rank} (process {life.process}) has other bits at step {event.args[0]}"
 
 
 def survivors(record):
@@ -241,14 +248,15 @@ def survivors(record):
         for life in lives:
             for earlier, later in zip(life.events, life.events[1:]):
                 if (later.number, later.before) != (earlier.number + 1, earlier.after):
-                    yield f"rank {rank} (pid {life.pid}) went from event {earlier.number} to {later.number}"
+                    yield f"rank {rank} (process {life.process}) went from event {earlier.number} to {later.number}"
     if record.failed is None:
         raise Unchecked("there is no file `failed` to say who should have survived")
     failed = set(record.failed.split())
     for rank, lives in record.incarnations.items():
         for life, successor in zip(lives, lives[1:]):
-            if record.leg(life) == record.leg(successor) and not {life.host, f"{life.host}:{life.pid}"} & failed:
-                yield f"rank {rank} (pid {life.pid} on {life.host}) was restarted, though nothing was done to it"
+            names = {life.host, f"{life.host}:{life.process}", f"{life.host}:{pid_of(life.process)}"}
+            if record.leg(life) == record.leg(successor) and not names & failed:
+                yield f"rank {rank} (process {life.process} on {life.host}) was restarted, though nothing was done to it"
 
 
 def is_printed(line):

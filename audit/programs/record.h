@@ -1,13 +1,13 @@
 /* The record: what one incarnation did, written by a route that replay can neither rewrite nor
  * suppress. Every call here is a bare system call, and no descriptor outlives it.
  *
- * Each process appends to FOLDER/RANK.HOST.PID.record, one event a line:
+ * Each process appends to FOLDER/RANK.HOST.PROCESS.record, one event a line:
  *
  *     NANOSECONDS NUMBER BEFORE AFTER KIND ARGUMENTS...
  *
  * NUMBER counts the rank's events. BEFORE and AFTER are a hash of all its events so far. Both live
  * in ordinary memory, so they go back with a checkpoint, and a replay that chooses differently
- * never arrives at the same hash again. The time, host and pid are real, and stay out of the hash. */
+ * never arrives at the same hash again. The time, host and process are real, and stay out of the hash. */
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdint.h>
@@ -44,6 +44,30 @@ static inline uint64_t mix(uint64_t hash, uint64_t word) {
 
 static inline long real_pid(void) { return raw(SYS_getpid, 0, 0, 0, 0); }
 
+static inline void read_or_exit(const char *path, char *text, size_t room) {
+    long file = raw(SYS_openat, AT_FDCWD, (long)path, O_RDONLY, 0);
+    long length = raw(SYS_read, file, (long)text, room - 1, 0);
+    if (length <= 0) {
+        fprintf(stderr, "audit: cannot read %s\n", path);
+        raw(SYS_exit_group, 99, 0, 0, 0);
+    }
+    raw(SYS_close, file, 0, 0, 0);
+    text[length] = 0;
+}
+
+/* PID-START-BOOT. Pids come round again, so the kernel's name for a process includes the tick at which it started, and the
+ * boot that ticks count from. It is read afresh each time, since whatever is kept in memory passes to the next incarnation. */
+static inline const char *process_name(void) {
+    static char name[96];
+    char stat[1024], boot[64];
+    read_or_exit("/proc/self/stat", stat, sizeof stat);
+    read_or_exit("/proc/sys/kernel/random/boot_id", boot, sizeof boot);
+    const char *field = strrchr(stat, ')');
+    for (int number = 2; number < 22; number++) field = strchr(field + 1, ' ');
+    snprintf(name, sizeof name, "%ld-%ld-%.36s", real_pid(), atol(field), boot);
+    return name;
+}
+
 static inline void nap(long microseconds) {
     struct timespec span = {microseconds / 1000000, microseconds % 1000000 * 1000};
     raw(SYS_nanosleep, (long)&span, 0, 0, 0);
@@ -71,7 +95,7 @@ __attribute__((format(printf, 1, 2))) static inline void record(const char *form
     raw(SYS_uname, (long)&machine, 0, 0, 0);
     int length = snprintf(line, sizeof line, "%ld%09ld %lu %lx %lx %s\n", now.tv_sec, now.tv_nsec, ++events,
                           before, history, text);
-    snprintf(path, sizeof path, "%s/%d.%s.%ld.record", folder, rank, machine.nodename, real_pid());
+    snprintf(path, sizeof path, "%s/%d.%s.%s.record", folder, rank, machine.nodename, process_name());
     long file = raw(SYS_openat, AT_FDCWD, (long)path, O_WRONLY | O_CREAT | O_APPEND, 0644);
     if (file < 0 || raw(SYS_write, file, (long)line, length, 0) != length) {
         fprintf(stderr, "audit: cannot write %s\n", path);

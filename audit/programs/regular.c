@@ -5,7 +5,7 @@
  * Each step drains two wildcard receives, for which tags usually leave one sender each. Some steps read MPI_Wtime
  * three times, and the others need no receipt but their forecasts.
  * All that goes into the history, and so into every message. Each reading is also appended to
- * FOLDER/RANK.PID.readings as four doubles: its number, the true time before it, its value, and the true time after. */
+ * FOLDER/RANK.PROCESS.readings as four doubles: its number, the true time before it, its value, and the true time after. */
 #include "load.h"
 
 enum { SPAN = 64, SEASON = 700, RACE_EVERY = 331, STUMBLE_EVERY = 509, MEET_EVERY = 50, TIME_EVERY = 37, RACE = PROMPT };
@@ -22,7 +22,7 @@ static double read_clock(void) {
     reading[2] = MPI_Wtime();
     reading[3] = true_time();
     char path[4096];
-    snprintf(path, sizeof path, "%s/%d.%ld.readings", folder, rank, real_pid());
+    snprintf(path, sizeof path, "%s/%d.%s.readings", folder, rank, process_name());
     long file = raw(SYS_openat, AT_FDCWD, (long)path, O_WRONLY | O_CREAT | O_APPEND, 0644);
     raw(SYS_write, file, (long)reading, sizeof reading, 0);
     raw(SYS_close, file, 0, 0, 0);

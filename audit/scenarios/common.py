@@ -47,8 +47,9 @@ def copies(job, rank):
 
 def failure_free(job, program, ranks, steps):
     load(job, "--machines 6", steps=steps, pause=0, timeout="60s", program=program, ranks=ranks)
-    while job.console.poll() is None and job.step() < steps - 20:
-        job.advance()
+    # Each wait is short, however long the run, and the job may end during any of them.
+    while job.console.poll() is None and (step := job.step()) < steps:
+        job.until(f"the job gets past step {step}", lambda: job.console.poll() is not None or job.step() > step)
     job.ended(0)
 
 

@@ -12,8 +12,8 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from job import PATIENCE, Broken
-from record import Unchecked
+from job import PATIENCE, Broken, process_name
+from record import Unchecked, process_of
 
 from .common import halted, load, require, scenario, up
 
@@ -80,7 +80,7 @@ def is_true(job, status):
     """`status` names the process that is really recording for each rank."""
     for rank in status["ranks"]:
         latest = max(job.folder.glob(f"{rank['rank']}.*.record"), key=lambda path: path.stat().st_mtime_ns)
-        require(latest.suffixes[-2] == f".{rank['pid']}", f"`status` says {rank}, but {latest.name} is at work", 38)
+        require(process_of(latest) == process_name(rank["pid"]), f"`status` says {rank}, but {latest.name} is at work", 38)
 
 
 def without_console(job, steps):

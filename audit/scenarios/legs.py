@@ -8,7 +8,7 @@ import subprocess
 import threading
 import time
 
-from job import descendants, end_descendants, send
+from job import descendants, end_descendants, process_name, send
 
 from .common import load, require
 
@@ -85,17 +85,17 @@ class Legs:
         """A leg that is about to be superseded may still restart ranks. Those are its own, and not the next leg's."""
         def watch(leg, seen):
             while living := [pid for pid in daemons if self.job.owns(pid)]:
-                new = {pid for daemon in living for pid in descendants(daemon)} - seen
-                self.job.blame(new)
+                new = {process_name(pid) for daemon in living for pid in descendants(daemon)} - {None} - seen
+                self.job.blame_named(new)
                 with open(self.job.folder / "late", "a") as late:
-                    late.writelines(f"{pid} {leg} {time.time_ns()}\n" for pid in new)
+                    late.writelines(f"{process} {leg}\n" for process in new)
                 seen |= new
                 time.sleep(0.02)
 
         threading.Thread(target=watch, args=(self.number, set()), daemon=True).start()
 
     def begin_resume(self, options=None, old_run_lives=False):
-        """Records are put aside, since pids come round again. Those of processes that live must stay."""
+        """Records are put aside, so that their steps are not taken for the new leg's. Those of processes that live must stay."""
         job, aside = self.job, self.job.folder / f"leg.{self.number}"
         aside.mkdir(exist_ok=True)
         job.past = set(job.folder.glob("*.record")) if job.paused or old_run_lives else set()

@@ -4,8 +4,9 @@ import random
 import shutil
 import time
 from collections import Counter
+from pathlib import Path
 
-from record import Record
+from record import Record, Unchecked
 
 from .common import MIB, RANKS, copies, load, redundant, require, scenario, up
 
@@ -35,6 +36,28 @@ def lose_rack(job, rack):
     job.checkpointed()
     job.destroy(*[machine["name"] for machine in job.status()["machines"] if machine["rack"] == rack])
     job.finish()
+
+
+@scenario("same-pid", [4], quick=True, needs="pids", collisions=3)
+def same_pid(job, collisions):
+    """A restarted rank draws the pid that it had before. The audit must tell its incarnations apart, and so must Regrow."""
+    def has_recovered():
+        Path("/proc/sys/kernel/ns_last_pid").write_text(str(pid - 1))
+        return job.step() >= goal
+
+    load(job, "--machines 6", program="regular", pause=600)
+    job.checkpointed()
+    # Any new thread may take the pid first.
+    for _ in range(10 * collisions):
+        pid = job.status()["ranks"][6]["pid"]
+        job.kill_rank(6)
+        goal = job.step() + 100
+        job.until("the job goes on", has_recovered, every=0.0002)
+        collisions -= job.status()["ranks"][6]["pid"] == pid
+        if not collisions:
+            return job.finish()
+    job.finish()
+    raise Unchecked("the rank did not draw its old pid often enough")
 
 
 @scenario("worldly", [67])

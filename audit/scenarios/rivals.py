@@ -4,7 +4,7 @@ import signal
 import time
 
 from job import send
-from record import Unchecked
+from record import Unchecked, process_of
 
 from .common import require, scenario, up
 from .legs import Legs
@@ -100,7 +100,7 @@ def old_run_wakes_in_resume(job, seed):
 def late_changes(job):
     """What the first leg's ranks did to files once the next leg ran. Replay and stdio's buffers touch no file."""
     old = {line.split()[0] for line in job.text("late").splitlines()}
-    lives = [(path.suffixes[-2][1:] in old, [line.split() for line in path.read_text().splitlines()])
+    lives = [(process_of(path) in old, [line.split() for line in path.read_text().splitlines()])
              for path in job.folder.glob("*.record")]
     lives = sorted((life for life in lives if life[1]), key=lambda life: life[1][0][0])
     asked = int(job.text("resumes"))
