@@ -53,3 +53,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
+| [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |

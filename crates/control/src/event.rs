@@ -59,6 +59,12 @@ pub enum What {
         rank: Rank,
         incarnation: Incarnation,
     },
+    /// It has died too often without getting any further, and the job ends for that.
+    RankGivenUp {
+        rank: Rank,
+        /// When it first died there, in milliseconds since the Unix epoch.
+        since_ms: u64,
+    },
     /// Said once, for the first rank that it is true of.
     Warning {
         rank: Rank,
@@ -127,6 +133,7 @@ impl fmt::Display for What {
                 write!(f, "rank {rank} replays from its checkpoint {checkpoint}")
             }
             What::RankCaughtUp { rank, .. } => write!(f, "rank {rank} has caught up"),
+            What::RankGivenUp { rank, .. } => write!(f, "rank {rank} has died again, and is not restarted"),
             What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
             What::RedundancyRestored { can_lose: 0 } => {
                 write!(f, "the repair is done, but too few machines are left to survive another loss")

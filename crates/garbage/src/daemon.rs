@@ -10,7 +10,7 @@ use regrow_protocol::machine::{
 use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::roster::{self, Proposal};
+use regrow_protocol::roster::{self, Circumstance, Proposal};
 use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -69,7 +69,12 @@ pub fn feed(bytes: &[u8]) {
             Step::NeighbourIsFull => tell(1, RankEvent::Pressure(Pressure::Full)),
             Step::Crash => {
                 let life = Life { rank: 0, incarnation: world.ledger.roster().ranks[0].incarnation };
-                world.propose(Proposal::Crashed { life, signal: 9, progress: 0 });
+                world.propose(Proposal::Crashed {
+                    life,
+                    signal: 9,
+                    progress: 0,
+                    circumstance: Circumstance::Running,
+                });
             }
             Step::Asked { first, last, hops } => {
                 world.send(Peer::Machine(ME), &Message::Awaited { first, last, of: 0, hops }, &[]);

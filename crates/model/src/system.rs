@@ -7,7 +7,7 @@ use crate::steps::{Flight, Steps, index_of, machine_id};
 use crate::table::Id;
 use crate::{Fault, Property, Victim};
 use regrow_control::{Command, Silence};
-use regrow_protocol::roster::{Proposal, Roster};
+use regrow_protocol::roster::{Circumstance, Proposal, Roster};
 use regrow_protocol::{Life, Rank};
 use std::collections::BTreeSet;
 
@@ -143,7 +143,12 @@ impl System {
         let life =
             |rank: Rank| Life { rank, incarnation: self.roster(steps).ranks[rank as usize].incarnation };
         let proposal = match fault {
-            Fault::Crash(rank) => Proposal::Crashed { life: life(rank), signal: 9, progress: 0 },
+            Fault::Crash(rank) => Proposal::Crashed {
+                life: life(rank),
+                signal: 9,
+                progress: 0,
+                circumstance: Circumstance::Running,
+            },
             Fault::Move(rank) => Proposal::Unfit { life: life(rank), reason: String::new() },
             Fault::Die(victim) => return self.add_losses(victim, true, actions, steps),
             Fault::Replace(victim) => return self.add_losses(victim, false, actions, steps),

@@ -31,6 +31,7 @@ mod lookout;
 mod loopback;
 mod member;
 mod metrics;
+mod oom;
 mod platform;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;

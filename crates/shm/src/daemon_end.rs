@@ -184,6 +184,11 @@ impl DaemonEnd {
         Awaited::ALL.map(|awaited| self.header().waits[awaited].read(crate::clock))
     }
 
+    /// Whether the rank is in one of those waits, or was when it died.
+    pub fn is_waiting(&self) -> bool {
+        Awaited::ALL.into_iter().any(|awaited| self.header().waits[awaited].is_running())
+    }
+
     /// Wakes the rank, if it sleeps and there is anything for it.
     pub fn wake_rank(&mut self) {
         if std::mem::take(&mut self.has_news) && self.header().rank_bell.ring() {

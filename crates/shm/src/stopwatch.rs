@@ -52,6 +52,10 @@ impl Stopwatch {
         self.0.store(stopped(self.0.load(Relaxed), now), Relaxed);
     }
 
+    pub fn is_running(&self) -> bool {
+        self.0.load(Relaxed) & RUNNING != 0
+    }
+
     /// The clock is read second, so that it is never behind the start.
     pub fn read(&self, clock: impl FnOnce() -> Duration) -> Duration {
         let word = self.0.load(Relaxed);

@@ -11,7 +11,7 @@ use crate::network::{Health, NODE_BITS, Node, Plane, node};
 use crate::workload::Op;
 use crate::{Bug, Scenario, consensus};
 use regrow_control::{Command, Ledger, STOPPED, Standing};
-use regrow_protocol::roster::{self, End, Proposal, Step};
+use regrow_protocol::roster::{self, Circumstance, End, Proposal, Step};
 use regrow_protocol::{Life, MachineId, Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -219,7 +219,15 @@ impl Sim {
                     (&proposal, self.env.has(Bug::RestartNeighbour))
                 {
                     let life = Life { rank: life.rank ^ 1, ..*life };
-                    self.propose(from, Proposal::Crashed { life, signal: 9, progress: 0 });
+                    self.propose(
+                        from,
+                        Proposal::Crashed {
+                            life,
+                            signal: 9,
+                            progress: 0,
+                            circumstance: Circumstance::Running,
+                        },
+                    );
                 }
                 self.propose(from, proposal);
             }

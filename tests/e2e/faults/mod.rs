@@ -8,6 +8,7 @@ mod machines;
 mod moments;
 mod network;
 mod random;
+mod ranks;
 mod strangers;
 
 use regrow_tests::{Cluster, Outcome, Program};

@@ -4,6 +4,7 @@
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
 mod archives;
+mod crashes;
 mod draining;
 mod links;
 mod machines;

@@ -1,6 +1,7 @@
 //! What daemons propose about their ranks.
 
 use super::Ledger;
+use super::crashes::{Crashes, signal_name};
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
@@ -10,21 +11,12 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Signals that a program brings on itself. Replay meets them again, so a few tries settle it.
-const FAULTS: [(i32, &str); 5] =
-    [(4, "SIGILL"), (6, "SIGABRT"), (7, "SIGBUS"), (8, "SIGFPE"), (11, "SIGSEGV")];
-const TRIES_AFTER_FAULT: u32 = 3;
-/// Other signals come from outside, and may well hit a waiting rank twice at the same point.
-const TRIES_AFTER_KILL: u32 = 8;
-const SIGKILL: i32 = 9;
 const MACHINES_TRIED: usize = 3;
 
 /// What the rules remember about a rank that has had trouble.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct RankNotes {
-    /// The signal and progress of the latest crash.
-    crash: (i32, u64),
-    crashes: u32,
+    pub crashes: Crashes,
     /// Where it could not start, since it last could.
     unfit: Vec<MachineId>,
     restored: Option<Incarnation>,
@@ -82,7 +74,9 @@ impl Ledger {
 
     pub(super) fn grant(&mut self, proposal: &Proposal) {
         match *proposal {
-            Proposal::Crashed { life, signal, progress } => self.crashed(life.rank, signal, progress),
+            Proposal::Crashed { life, signal, progress, circumstance } => {
+                self.crashed(life.rank, signal, progress, circumstance)
+            }
             Proposal::Unfit { life, ref reason } => self.unfit(life.rank, reason),
             Proposal::Restored { life: Life { rank, incarnation }, checkpoint } => {
                 self.notes.entry(rank).or_default().restored = Some(incarnation);
@@ -141,7 +135,7 @@ impl Ledger {
             Proposal::Immovable { life, ref reason, .. } => self.stay_for(life.rank, reason),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Interrupt { signal } => {
-                self.end(128 + signal, format!("interrupted by {}.", name(signal)))
+                self.end(128 + signal, format!("interrupted by {}.", signal_name(signal)))
             }
         }
     }
@@ -173,44 +167,13 @@ impl Ledger {
         });
     }
 
-    fn restart_alone(&mut self, rank: Rank, home: MachineId, reason: String) {
+    pub(super) fn restart_alone(&mut self, rank: Rank, home: MachineId, reason: String) {
         self.revise();
         self.restart(rank, home, reason);
         self.append_sets();
         if let Some(report) = self.obstacle(&BTreeSet::new()) {
             self.halt(report);
         }
-    }
-
-    fn crashed(&mut self, rank: Rank, signal: i32, progress: u64) {
-        let cause = name(signal);
-        if !self.protected {
-            return self.halt(format!(
-                "rank {rank} was killed by {cause}, and protection is off.\n\
-                 {NOTHING_WRONG} Run without --protection off to have it restarted."
-            ));
-        }
-        if signal == SIGKILL && self.is_doomed(rank) {
-            return self.restart_alone(rank, self.home(rank), "it was killed in a rehearsal".into());
-        }
-        let notes = self.notes.entry(rank).or_default();
-        notes.crashes = if notes.crash == (signal, progress) { notes.crashes + 1 } else { 1 };
-        notes.crash = (signal, progress);
-        let (tries, advice) = if FAULTS.iter().any(|&(fault, _)| fault == signal) {
-            (TRIES_AFTER_FAULT, "That is a fault in the program, which restarting cannot cure.")
-        } else {
-            (TRIES_AFTER_KILL, "Check whether it runs out of memory there.")
-        };
-        if notes.crashes < tries {
-            return self.restart_alone(rank, self.home(rank), format!("it was killed by {cause}"));
-        }
-        self.end(
-            128 + signal,
-            format!(
-                "rank {rank} was killed by {cause} {tries} times at the same point, \
-                 after {progress} sends and receives.\n{advice}"
-            ),
-        );
     }
 
     fn unfit(&mut self, rank: Rank, reason: &str) {
@@ -250,12 +213,12 @@ impl Ledger {
         }
     }
 
-    fn is_doomed(&self, rank: Rank) -> bool {
+    pub(super) fn is_doomed(&self, rank: Rank) -> bool {
         let incarnation = self.roster.ranks[rank as usize].incarnation;
         self.roster.orders.doomed_ranks.contains(&Life { rank, incarnation })
     }
 
-    fn home(&self, rank: Rank) -> MachineId {
+    pub(super) fn home(&self, rank: Rank) -> MachineId {
         self.roster.ranks[rank as usize].machine
     }
 
@@ -263,10 +226,4 @@ impl Ledger {
         let mut runs = self.roster.ranks.runs();
         runs.find_map(|(ranks, placement)| Some((ranks.start, placement.exit.filter(|&code| code != 0)?)))
     }
-}
-
-fn name(signal: i32) -> String {
-    let others = [(1, "SIGHUP"), (2, "SIGINT"), (9, "SIGKILL"), (13, "SIGPIPE"), (15, "SIGTERM")];
-    let known = FAULTS.iter().chain(&others).find(|&&(number, _)| number == signal);
-    known.map_or_else(|| format!("signal {signal}"), |&(_, name)| name.into())
 }

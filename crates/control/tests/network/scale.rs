@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, SECOND};
 use crate::large_cluster;
 use regrow_protocol::Life;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Circumstance, Proposal};
 
 #[test]
 fn a_large_job_costs_each_machine_little() {
@@ -33,7 +33,10 @@ fn a_large_job_costs_each_machine_little() {
     assert!(bytes < 10_000);
 
     let life = Life { rank: cluster.ranks - 1, incarnation: 0 };
-    cluster.propose(machines - 1, Proposal::Crashed { life, signal: 9, progress: 0 });
+    cluster.propose(
+        machines - 1,
+        Proposal::Crashed { life, signal: 9, progress: 0, circumstance: Circumstance::Running },
+    );
     let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.has_replaced(life)));
     println!("a proposal is known to all after {spread:?}");
     cluster.until_whole();

@@ -7,7 +7,7 @@ mod ranks;
 mod rounds;
 
 use regrow_control::{Berth, Command, Founder, JobState, Ledger, Silence, What, deal_ranks};
-use regrow_protocol::roster::{End, Machine, Placement, Proposal, Urgency};
+use regrow_protocol::roster::{Circumstance, End, Machine, Placement, Proposal, Urgency};
 use regrow_protocol::{Life, MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,7 +76,17 @@ impl Job {
     }
 
     fn crash(&mut self, rank: Rank, signal: i32, progress: u64) -> &mut Job {
-        self.propose(rank, |life| Proposal::Crashed { life, signal, progress })
+        self.crash_while(Circumstance::Running, rank, signal, progress)
+    }
+
+    fn crash_while(
+        &mut self,
+        circumstance: Circumstance,
+        rank: Rank,
+        signal: i32,
+        progress: u64,
+    ) -> &mut Job {
+        self.propose(rank, |life| Proposal::Crashed { life, signal, progress, circumstance })
     }
 
     fn repair(&mut self) -> &mut Job {

@@ -9,12 +9,39 @@ fn a_crash_that_repeats_at_one_point_ends_the_job() {
     assert_eq!((job.rank(3).machine.0, job.rank(3).incarnation, job.rank(3).sets.len()), (1, 4, 5));
     job.crash(3, 11, 60);
     assert_eq!((job.end().code, job.end().halted), (139, false));
+}
 
+/// After how many deaths the job ends, if the rank has been as far as 100 and dies at `points` in turn.
+fn deaths_until_the_end(circumstance: Circumstance, signal: i32, points: &[u64]) -> usize {
     let mut job = Job::on(5);
-    for _ in 0..7 {
-        assert!(job.crash(3, 9, 0).0.roster().end.is_none());
+    job.crash_while(Circumstance::Waiting, 3, 9, 100);
+    let is_fatal = |&point| job.repair().crash_while(circumstance, 3, signal, point).0.roster().end.is_some();
+    let deaths = 1 + points.iter().cycle().take(2000).position(is_fatal).expect("the job ends");
+    assert_eq!((job.end().code, job.end().halted), (128 + signal, false));
+    deaths
+}
+
+#[test]
+fn the_more_a_death_looks_like_the_ranks_own_doing_the_sooner_it_ends_the_job() {
+    use Circumstance::{OutOfMemory, Running, Waiting};
+    assert_eq!(deaths_until_the_end(Running, 11, &[100]), 3);
+    assert_eq!(deaths_until_the_end(OutOfMemory, 9, &[100]), 8);
+    assert_eq!(deaths_until_the_end(OutOfMemory, 9, &[99, 0, 100]), 8);
+    assert_eq!(deaths_until_the_end(Running, 9, &[100]), 50);
+    assert_eq!(deaths_until_the_end(Waiting, 11, &[100]), 50);
+    assert_eq!(deaths_until_the_end(Running, 11, &[40, 41]), 50);
+    // With the kill at 100, these are a thousand.
+    assert_eq!(deaths_until_the_end(Waiting, 9, &[100]), 999);
+    assert_eq!(deaths_until_the_end(Running, 15, &[99]), 999);
+}
+
+#[test]
+fn deaths_are_forgotten_when_the_rank_gets_further() {
+    let mut job = Job::on(5);
+    for death in 0..100 {
+        job.repair().crash_while(Circumstance::OutOfMemory, 3, 9, death / 7);
     }
-    assert_eq!(job.crash(3, 9, 0).end().code, 137);
+    assert_eq!(job.0.roster().end, None);
 }
 
 #[test]

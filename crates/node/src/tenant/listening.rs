@@ -7,7 +7,7 @@ use regrow_protocol::Destination;
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Deliveries;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Circumstance, Proposal};
 use regrow_shm::{Corrupt, Record, Turn};
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
@@ -191,13 +191,17 @@ impl Tenant {
                 return news.events.push(RankEvent::Halt(diverged(how)));
             }
             (Phase::Aborted(code), _) => Exit::Abort(code),
-            (_, Death::Killed(signal)) => {
-                tracing::warn!("rank {} was killed by signal {signal}", life.rank);
-                return news.proposals.push(Proposal::Crashed {
-                    life,
-                    signal,
-                    progress: self.link.progress(),
-                });
+            (phase, Death::Killed(signal)) => {
+                let circumstance = if signal == libc::SIGKILL && self.oom_kills.has_grown() {
+                    Circumstance::OutOfMemory
+                } else if phase == Phase::Restoring || self.link.is_waiting() {
+                    Circumstance::Waiting
+                } else {
+                    Circumstance::Running
+                };
+                tracing::warn!("rank {} was killed by signal {signal} ({circumstance:?})", life.rank);
+                let progress = self.link.progress();
+                return news.proposals.push(Proposal::Crashed { life, signal, progress, circumstance });
             }
             (Phase::Restoring, Death::Exited(code)) => {
                 let reason = format!("its checkpoint could not be restored (exit code {code})");

@@ -7,6 +7,7 @@ pub use listening::News;
 use crate::checkpoint::{Fetched, Pinned};
 use crate::gauges::Gauges;
 use crate::log::{LargeFile, Log, Spiller};
+use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
 use crate::time_to_saved::Unsaved;
 use crate::warming::Warming;
@@ -80,6 +81,8 @@ pub struct Tenant {
     /// How much they gave in this tick, and in the last.
     printed: [usize; 2],
     process: Option<Process>,
+    /// As they were before the process started.
+    oom_kills: OomKills,
     board: Board<File>,
     pid: u32,
     ranks: u32,
@@ -142,6 +145,7 @@ impl Tenant {
             input: input.as_ref(),
         };
         let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
+        let oom_kills = OomKills::now();
         let spawn = || premises.launcher.spawn(job, &inherited, outputs, premises.registry, token(life));
         let process = (!has_exited).then(spawn).transpose()?;
         let pid = process.as_ref().and_then(Process::pid).unwrap_or(0);
@@ -170,6 +174,7 @@ impl Tenant {
             inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
             process,
+            oom_kills,
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,

@@ -115,7 +115,7 @@ pub struct End {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proposal {
     /// A signal killed the rank after `progress` sends and receives. Restart it where it is.
-    Crashed { life: Life, signal: i32, progress: u64 },
+    Crashed { life: Life, signal: i32, progress: u64, circumstance: Circumstance },
     /// The rank cannot be started or restored on its machine. Try another, or halt.
     Unfit { life: Life, reason: String },
     /// The rank has been restored from this checkpoint (0 for the program's start), and is replaying.
@@ -149,6 +149,17 @@ pub enum Proposal {
     Movable { life: Life, order: u64, set: u64 },
     /// Call that drain off. `reason` completes a sentence that starts with the rank's name.
     Immovable { life: Life, order: u64, reason: String },
+}
+
+/// What a rank's daemon knows of the moment at which a signal killed the rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Circumstance {
+    /// The program had control.
+    Running,
+    /// The rank was being restored or captured, or was waiting for a message, a lease or room in its log.
+    Waiting,
+    /// The signal was `SIGKILL`, and the kernel has killed for lack of memory since the rank was started.
+    OutOfMemory,
 }
 
 /// How long a link has been bad.

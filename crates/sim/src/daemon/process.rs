@@ -14,7 +14,7 @@ use crate::workload::{Program, Step};
 use crate::{Moment, consensus};
 use regrow_protocol::machine::{RankEvent, diverged};
 use regrow_protocol::rank::Stall;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Circumstance, Proposal};
 use regrow_protocol::{Life, Time};
 use std::time::Duration;
 
@@ -111,8 +111,12 @@ impl Process {
         }
         self.link.events.retain(|event| !matches!(event, RankEvent::Captured { .. }));
         env.observe(Fact::Crashed(self.life));
-        let proposal =
-            Proposal::Crashed { life: self.life, signal, progress: self.program.progress() as u64 };
+        let proposal = Proposal::Crashed {
+            life: self.life,
+            signal,
+            progress: self.program.progress() as u64,
+            circumstance: Circumstance::Running,
+        };
         env.after(Duration::ZERO, env::Event::Consensus(consensus::Event::Propose(self.node, proposal)));
     }
 

@@ -3,7 +3,7 @@
 use super::{Held, Host};
 use crate::machine::sender_log::DivergedAt;
 use crate::machine::{Context, Exit, World, diverged};
-use crate::roster::Proposal;
+use crate::roster::{Circumstance, Proposal};
 use crate::{Destination, Time};
 use std::time::Duration;
 
@@ -110,6 +110,7 @@ impl Host {
                 life: self.life,
                 signal: SIGSEGV,
                 progress: self.deliveries,
+                circumstance: Circumstance::Running,
             });
         }
     }
