@@ -34,3 +34,30 @@ One rank of two wrote a byte in each of 300 steps, on five machines, and was kil
 | 20 by `SIGTERM`, 0.2 s apart, likewise | ended after 8 | right answer |
 
 `faults::ranks` mounts a file over `/proc/vmstat`, and the program counts its own kill there. The kernel's own killer has not been tried.
+
+## A rank that stands still
+
+The same review stopped one rank with `SIGSTOP`. The job stalled for ever, and said nothing: failure detection asks daemons, and this one was well.
+
+| Sign of a stopped rank | Verdict |
+|---|---|
+| no call to MPI for a while | no: a model may compute for an hour |
+| no CPU time for a while | no: a rank may sleep, or wait for a message |
+| a heartbeat from a thread in the rank | no: it beats on while the main thread hangs on a file server, and every checkpoint would have one more thread to park |
+| `waitid` with `WSTOPPED` | no: it sees only a signal, and only in the daemon's own child |
+| the state of each thread in `/proc`, once a second | taken |
+
+The state alone does not tell all. These are real ranks of one job, on Linux 7.3:
+
+| Held by | State | `wchan` | So Regrow reads |
+|---|---|---|---|
+| `SIGSTOP` | T | `do_signal_stop` | the state |
+| `ptrace` | t | `ptrace_stop` | the state |
+| the freezer of control groups, version 1 | D | `__futex_wait` | `freezer.state` |
+| that of version 2 | S | `do_freezer_trap` | `cgroup.events` |
+| a FUSE server that does not answer | S | `request_wait_answer` | `wchan` |
+
+All five were on stderr 17.4 s after they were stopped, and a sixth rank that slept was not. NFS and Lustre have not been tried.
+A thread counts only if it has used no CPU time in fifteen looks, so a rank that works through a slow disk does not.
+
+The rank is not restarted. A debugger or a frozen group is somebody's purpose, and a successor would hang on the same file server.

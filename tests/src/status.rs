@@ -56,7 +56,14 @@ pub struct Rank {
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    pub stopped: Option<Stop>,
     pub exit: Option<i32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Stop {
+    pub pid: u32,
+    pub by: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]

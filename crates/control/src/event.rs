@@ -2,7 +2,7 @@
 
 use crate::rules::{list, name_ranks};
 use bytesize::ByteSize;
-use regrow_protocol::roster::{Archived, End};
+use regrow_protocol::roster::{Archived, End, StoppedBy};
 use regrow_protocol::{Incarnation, Rank};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -59,6 +59,16 @@ pub enum What {
         rank: Rank,
         incarnation: Incarnation,
     },
+    /// Its machine lives, and has long kept it from running. Regrow leaves it so.
+    RankStopped {
+        rank: Rank,
+        machine: String,
+        pid: u32,
+        by: StoppedBy,
+    },
+    RankContinued {
+        rank: Rank,
+    },
     /// It has died too often without getting any further, and the job ends for that.
     RankGivenUp {
         rank: Rank,
@@ -113,6 +123,19 @@ pub enum What {
     },
 }
 
+/// What follows "is stopped", and what to do about it on the rank's machine.
+pub fn explain_stop(by: StoppedBy, pid: impl fmt::Display) -> (&'static str, String) {
+    match by {
+        StoppedBy::Signal => ("by a signal", format!("Run `kill -CONT {pid}`")),
+        StoppedBy::Debugger => ("by a debugger", format!("Continue or detach the debugger of process {pid}")),
+        StoppedBy::Freezer => ("in a frozen control group", format!("Thaw the group of process {pid}")),
+        StoppedBy::FileSystem => (
+            "in a system call that does not return",
+            format!("Check the disks and file servers that process {pid} uses"),
+        ),
+    }
+}
+
 impl fmt::Display for What {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -133,6 +156,15 @@ impl fmt::Display for What {
                 write!(f, "rank {rank} replays from its checkpoint {checkpoint}")
             }
             What::RankCaughtUp { rank, .. } => write!(f, "rank {rank} has caught up"),
+            What::RankStopped { rank, machine, pid, by } => {
+                let (cause, remedy) = explain_stop(*by, pid);
+                write!(
+                    f,
+                    "rank {rank} on {machine} is stopped {cause}, and the ranks that need it wait. \
+                     {remedy} on {machine}, or restart the rank with `regrow kill JOB --rank {rank}`"
+                )
+            }
+            What::RankContinued { rank } => write!(f, "rank {rank} runs again"),
             What::RankGivenUp { rank, .. } => write!(f, "rank {rank} has died again, and is not restarted"),
             What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
             What::RedundancyRestored { can_lose: 0 } => {

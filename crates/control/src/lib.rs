@@ -30,7 +30,7 @@ mod watch;
 
 pub use config::{Config, Founder, deal_ranks};
 pub use control::Control;
-pub use event::{Event, What};
+pub use event::{Event, What, explain_stop};
 pub use message::{MAX_DATAGRAM, Output};
 pub use rules::{Berth, Command, Ledger, Past, STOPPED, Silence};
 pub use view::{JobState, Standing, View};

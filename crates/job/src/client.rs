@@ -6,7 +6,7 @@
 use crate::{Costs, Headline, Pauses};
 use regrow_control::View;
 use regrow_protocol::message::Message;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Proposal, Stop};
 use regrow_protocol::{Incarnation, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,7 @@ pub struct RankReport {
     pub pauses: Pauses,
     /// How far it is through the receipts that it inherited. It means nothing once the rank has caught up.
     pub replayed_percent: u8,
+    pub stopped: Option<Stop>,
     /// Why its latest checkpoint could not be restored on another machine.
     pub rooted: Option<String>,
 }

@@ -36,6 +36,7 @@ pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
             payload_bytes: tenant.payload_bytes,
             pauses: tenant.pauses,
             replayed_percent: tenant.replayed_percent(),
+            stopped: site.stops.stop_of(status.life),
             rooted: tenant.rooted.clone(),
         })
     };

@@ -9,6 +9,7 @@
 //! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
+//! | stops | finds ranks that are stopped |
 //! | watchdog | ends the daemon if the courier is stuck |
 #![deny(unsafe_code)]
 
@@ -41,6 +42,7 @@ mod rehearsal;
 mod script;
 mod site;
 mod start;
+mod stops;
 mod tenant;
 mod time_to_saved;
 mod warming;

@@ -182,7 +182,12 @@ impl Launcher {
 
 impl Process {
     pub fn pid(&self) -> Option<u32> {
-        self.inner.as_ref().map(|&(pid, _)| pid).or(self.child.as_ref().map(Child::id))
+        self.pids().next()
+    }
+
+    /// The rank's comes before that of a script around it.
+    pub fn pids(&self) -> impl Iterator<Item = u32> {
+        self.inner.iter().map(|&(pid, _)| pid).chain(self.child.iter().map(Child::id))
     }
 
     /// Notes which process called `MPI_Init`.

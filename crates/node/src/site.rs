@@ -10,6 +10,7 @@ use crate::log::Part;
 use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
+use crate::stops::StopDetector;
 use crate::tenant::{Premises, Tenant};
 use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
@@ -41,6 +42,7 @@ pub struct Site {
     pub clock: Clock,
     pub launcher: Launcher,
     pub registry: Registry,
+    pub stops: StopDetector,
     pub member: Member,
     pub vault: Vault,
     pub archivist: Archivist,

@@ -11,6 +11,7 @@ use crate::member::Member;
 use crate::metrics::Metrics;
 use crate::process::Launcher;
 use crate::site::Site;
+use crate::stops::StopDetector;
 use mio::{Events, Poll, Waker};
 use regrow_job::JobDir;
 use regrow_protocol::machine::{Config, Limits, Machine};
@@ -129,6 +130,7 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
             clock,
             launcher,
             registry: poll.registry().try_clone()?,
+            stops: StopDetector::spawn(member.clone())?,
             member,
             vault,
             archivist,

@@ -2,11 +2,11 @@
 
 use crate::args::Question;
 use crate::contact::survey::Survey;
-use crate::words::{Result, answer, count, say, spans, way_on};
+use crate::words::{Result, answer, count, say, spans, story, way_on};
 use bytesize::ByteSize;
-use regrow_control::JobState;
+use regrow_control::{JobState, What};
 use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
-use regrow_protocol::roster::{Archived, End};
+use regrow_protocol::roster::{Archived, End, Stop};
 use regrow_protocol::{Incarnation, Life, Rank};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -68,6 +68,7 @@ pub struct RankStatus<'a> {
     pub pauses: Pauses,
     pub recovering: bool,
     pub replayed_percent: u8,
+    pub stopped: Option<Stop>,
     pub exit: Option<i32>,
 }
 
@@ -170,10 +171,19 @@ pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             pauses: report.pauses,
             recovering: placement.recovering,
             replayed_percent: if placement.recovering { report.replayed_percent } else { 100 },
+            stopped: report.stopped.filter(|_| survey.end.is_none()),
             exit: placement.exit,
         }
     });
     statuses.collect()
+}
+
+/// Which of `ranks` are stopped, and what to do.
+pub fn stops(ranks: &[RankStatus]) -> Vec<String> {
+    story::stops(ranks.iter().filter_map(|rank| {
+        let Stop { pid, by } = rank.stopped?;
+        Some(What::RankStopped { rank: rank.rank, machine: rank.machine.into(), pid, by })
+    }))
 }
 
 impl Status<'_> {
@@ -196,7 +206,8 @@ impl Status<'_> {
         let archiving = self.archiving.map(|number| {
             format!("\nwriting archive {number}{}", if self.stopping { ", and then stopping" } else { "" })
         });
-        let headline = String::from_iter([headline].into_iter().chain(archive).chain(archiving));
+        let stops = stops(&self.ranks).into_iter().map(|line| format!("\n{line}"));
+        let headline = String::from_iter([headline].into_iter().chain(archive).chain(archiving).chain(stops));
         let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
         let mut ranks_on = BTreeMap::<_, Vec<_>>::new();
         self.ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank.rank));
@@ -207,6 +218,7 @@ impl Status<'_> {
         });
         let ranks = self.ranks.iter().map(|rank| {
             let state = match rank.exit {
+                _ if rank.stopped.is_some() => "stopped".to_owned(),
                 Some(code) => format!("exited {code}"),
                 None if self.end.is_some() => "ended".to_owned(),
                 None if rank.recovering => "replaying".to_owned(),

@@ -39,9 +39,13 @@ impl Narrator {
     }
 
     /// Like [`tell`](Self::tell), but a rack is lost in several decisions, so it waits a little for the rest.
+    /// The same goes for the many ranks that one file server stops.
     pub fn follow(&mut self, view: &View, now: Time) -> Vec<String> {
         let new = self.untold(&view.events);
-        let may_grow = !view.suspects.is_empty() && !new.is_empty() && new.iter().all(is_part_of_loss);
+        let is_stop =
+            |event: &Event| matches!(event.what, What::RankStopped { .. } | What::RankContinued { .. });
+        let is_spreading = !view.suspects.is_empty() || new.iter().all(is_stop);
+        let may_grow = is_spreading && !new.is_empty() && new.iter().all(is_part_of_loss);
         if may_grow && now < *self.held_since.get_or_insert(now) + LONGEST_HOLD {
             return Vec::new();
         }
@@ -69,9 +73,9 @@ impl Narrator {
             new.chunk_by(|a, b| is_part_of_loss(a) && is_part_of_loss(b) && story::is_same_episode(a, b))
         {
             let of_kind = |is_kind: fn(&What) -> bool| run.iter().filter(move |event| is_kind(&event.what));
-            let machines = of_kind(is_change_of_machines);
+            let together = of_kind(is_told_together);
             lines.extend(
-                story::condense(&Vec::from_iter(machines.cloned()))
+                story::condense(&Vec::from_iter(together.cloned()))
                     .iter()
                     .map(|(event, line)| dated(event, line)),
             );
@@ -86,7 +90,7 @@ impl Narrator {
         &events[events.partition_point(|event| event.number <= self.told)..]
     }
 
-    /// Machines that come and go, moves and restarts are only noted. `tell` gives them a line together.
+    /// Machines that come and go, moves, stops and restarts are only noted. `tell` gives them a line together.
     fn line(&mut self, event: &Event) -> Option<String> {
         match event.what {
             What::RankRestarted { rank, .. } => {
@@ -116,7 +120,7 @@ impl Narrator {
             What::RedundancyRestored { .. } => {
                 std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
             }
-            _ if is_change_of_machines(&event.what) => None,
+            _ if is_told_together(&event.what) => None,
             What::Waiting { .. } if self.waiting_ms.is_some_and(|told| event.unix_ms < told + RETELL_MS) => {
                 None
             }
@@ -135,13 +139,15 @@ fn dated(event: &Event, line: &str) -> String {
     format!("{} {line}", date_and_time(event.unix_ms))
 }
 
-fn is_change_of_machines(what: &What) -> bool {
+fn is_told_together(what: &What) -> bool {
     matches!(
         what,
         What::MachineLost { .. }
             | What::MachineJoined { .. }
             | What::MachineDrained { .. }
             | What::RankMoved { .. }
+            | What::RankStopped { .. }
+            | What::RankContinued { .. }
     )
 }
 
@@ -153,6 +159,7 @@ fn is_part_of_loss(event: &Event) -> bool {
 mod tests {
     use super::*;
     use regrow_protocol::MachineId;
+    use regrow_protocol::roster::StoppedBy;
 
     #[test]
     fn a_quorum_that_goes_and_comes_back_is_told_once_each_way() {
@@ -172,6 +179,22 @@ mod tests {
         };
         let lines = [follow(1, &[]), follow(181, &[MachineId(1)]), follow(events.len(), &[])].concat();
         assert_eq!(lines.len(), 4, "{lines:?}");
+    }
+
+    #[test]
+    fn the_ranks_that_one_file_server_stops_are_told_in_one_line() {
+        let (by, mut narrator) = (StoppedBy::FileSystem, Narrator::default());
+        let stopped = |rank| What::RankStopped { rank, machine: format!("m{}", rank / 8), pid: 7, by };
+        let events =
+            (1..).zip(0..512).map(|(number, rank)| Event { number, unix_ms: number, what: stopped(rank) });
+        let mut follow = |told, now| {
+            narrator.follow(
+                &View { events: Vec::from_iter(events.clone().take(told)).into(), ..View::default() },
+                now,
+            )
+        };
+        let lines = [follow(100, Time::ZERO), follow(512, LONGEST_HOLD)].concat();
+        assert!(lines.len() == 1 && lines[0].contains("ranks 0-511 on m0 to m63 are stopped"), "{lines:?}");
     }
 
     #[test]

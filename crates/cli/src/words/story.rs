@@ -1,7 +1,7 @@
 //! Tells many events of one kind in one line. A rack's loss is an event for each machine, and three for each rank.
 
 use crate::words::{count, spans};
-use regrow_control::{Event, What};
+use regrow_control::{Event, What, explain_stop};
 use regrow_protocol::Rank;
 use std::collections::BTreeSet;
 use std::mem::discriminant;
@@ -33,6 +33,12 @@ pub fn condense(events: &[Event]) -> Vec<(&Event, String)> {
     lines
 }
 
+/// The lines for the ranks that are stopped at present.
+pub fn stops(stopped: impl Iterator<Item = What>) -> Vec<String> {
+    let events = Vec::from_iter(stopped.map(|what| Event { number: 0, unix_ms: 0, what }));
+    condense(&events).into_iter().map(|(_, line)| line).collect()
+}
+
 pub fn line(what: &What) -> String {
     let mut what = what.clone();
     if let What::Waiting { machines, .. }
@@ -58,6 +64,7 @@ pub fn is_common(what: &What) -> bool {
 fn are_alike(a: &What, b: &What) -> bool {
     match (a, b) {
         (What::MachineLost { reason: a, .. }, What::MachineLost { reason: b, .. }) => a == b,
+        (What::RankStopped { by: a, .. }, What::RankStopped { by: b, .. }) => a == b,
         _ => discriminant(a) == discriminant(b),
     }
 }
@@ -81,6 +88,15 @@ fn summary(alike: &[&Event]) -> String {
         }
         What::RankRestored { .. } => format!("{ranks} are restored, and replay"),
         What::RankCaughtUp { .. } => format!("{ranks} have caught up"),
+        What::RankStopped { by, .. } => {
+            let (cause, remedy) = explain_stop(*by, "PID");
+            format!(
+                "{ranks} on {} are stopped {cause}, and the ranks that need them wait. \
+                 {remedy}, for each that `regrow status` shows as stopped",
+                names(machines)
+            )
+        }
+        What::RankContinued { .. } => format!("{ranks} run again"),
         _ => line(&alike[alike.len() - 1].what),
     }
 }
@@ -163,6 +179,8 @@ fn rank_of(what: &What) -> Option<Rank> {
         What::RankRestarted { rank, .. }
         | What::RankMoved { rank, .. }
         | What::RankRestored { rank, .. }
+        | What::RankStopped { rank, .. }
+        | What::RankContinued { rank }
         | What::RankCaughtUp { rank, .. } => Some(rank),
         _ => None,
     }
@@ -172,6 +190,7 @@ fn machine_of(what: &What) -> Option<&str> {
     match what {
         What::MachineLost { machine, .. }
         | What::MachineJoined { machine, .. }
+        | What::RankStopped { machine, .. }
         | What::MachineDrained { machine } => Some(machine),
         _ => None,
     }

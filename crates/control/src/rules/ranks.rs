@@ -5,7 +5,7 @@ use super::crashes::{Crashes, signal_name};
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
-use regrow_protocol::roster::{Placement, Proposal};
+use regrow_protocol::roster::{Placement, Proposal, Stop};
 use regrow_protocol::{Incarnation, Life, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -20,6 +20,8 @@ pub(super) struct RankNotes {
     /// Where it could not start, since it last could.
     unfit: Vec<MachineId>,
     restored: Option<Incarnation>,
+    /// The incarnation and number of the latest [`Proposal::Stopped`].
+    last_stop: (Incarnation, u64),
     /// It had exited, has been restarted, and has not exited again.
     is_encore: bool,
     /// The drain for which it was last held at a checkpoint, and the set that has that.
@@ -62,6 +64,9 @@ impl Ledger {
             Proposal::Restored { life, .. } => holds(life, &|_| {
                 self.notes.get(&life.rank).is_none_or(|notes| notes.restored != Some(life.incarnation))
             }),
+            Proposal::Stopped { life, number, .. } => holds(life, &|_| {
+                self.notes.get(&life.rank).is_none_or(|notes| notes.last_stop < (life.incarnation, *number))
+            }),
             Proposal::CaughtUp { life } => holds(life, &|rank| rank.recovering),
             Proposal::Exited { life, .. } => holds(life, &|rank| {
                 rank.exit.is_none() || self.notes.get(&life.rank).is_some_and(|notes| notes.is_encore)
@@ -86,6 +91,14 @@ impl Ledger {
                 // Only now is the restore known to have worked.
                 self.notes.entry(life.rank).or_default().unfit.clear();
                 self.caught_up(life);
+            }
+            Proposal::Stopped { life: Life { rank, incarnation }, number, stop } => {
+                self.notes.entry(rank).or_default().last_stop = (incarnation, number);
+                let machine = self.roster.name(self.home(rank)).into();
+                self.record(match stop {
+                    Some(Stop { pid, by }) => What::RankStopped { rank, machine, pid, by },
+                    None => What::RankContinued { rank },
+                });
             }
             Proposal::Warn { life, ref text } => {
                 self.record(What::Warning { rank: life.rank, text: text.clone() })

@@ -1,6 +1,8 @@
 //! Ranks that crash, cannot start, or exit.
 
 use super::*;
+use regrow_control::What;
+use regrow_protocol::roster::{Stop, StoppedBy};
 
 #[test]
 fn a_crash_that_repeats_at_one_point_ends_the_job() {
@@ -87,4 +89,14 @@ fn a_job_does_not_end_while_an_exited_rank_is_running_again() {
     }
     assert_eq!(job.0.roster().end, None);
     assert_eq!(job.propose(2, |life| Proposal::Exited { life, code: 0 }).end().code, 0);
+}
+
+#[test]
+fn news_of_a_stop_is_void_once_later_news_has_overtaken_it() {
+    let (mut job, stop) = (Job::on(5), Some(Stop { pid: 7, by: StoppedBy::Signal }));
+    for (number, stop) in [(2, None), (1, stop), (3, stop), (3, stop), (2, None)] {
+        job.propose(3, |life| Proposal::Stopped { life, number, stop });
+    }
+    let told = Vec::from_iter(job.0.events().iter().skip(1).map(|event| &event.what));
+    assert!(matches!(told[..], [What::RankContinued { .. }, What::RankStopped { .. }]), "{told:?}");
 }

@@ -84,6 +84,7 @@ impl Courier {
             tenant.warm_staging(&self.site.vault, now, interval);
         }
         self.read_gauges(now);
+        self.site.stops.tick(now, self.site.tenants.values().map(|tenant| (tenant.life, tenant.processes())));
         if let Some(metrics) = &mut self.metrics {
             metrics.tick(&self.machine, &self.site, &self.view, now);
         }

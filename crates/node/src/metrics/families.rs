@@ -54,6 +54,11 @@ fn of_machine(Reading { me, name, view, costs, ranks }: &Reading, job: &Descript
             "Those that have been restarted, and have not caught up.",
             placed().filter(|rank| rank.recovering).count() as f64,
         ),
+        gauge(
+            "ranks_stopped",
+            "Those that a signal, a debugger, a frozen control group or a file system keeps from running.",
+            sum(|rank| rank.stopped.is_some().into()),
+        ),
         counter("deliveries_total", "Messages delivered to ranks on this machine.", costs.deliveries as f64),
         counters(
             "sent_bytes_total",

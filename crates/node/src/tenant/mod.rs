@@ -189,6 +189,11 @@ impl Tenant {
         self.pid
     }
 
+    /// Its own process, and that of the script around it.
+    pub fn processes(&self) -> Vec<u32> {
+        self.process.iter().flat_map(Process::pids).collect()
+    }
+
     pub fn replayed_percent(&self) -> u8 {
         let replayed = self.link.left_to_replay().map_or(0, |left| self.inherited_len.saturating_sub(left));
         (100 * replayed / self.inherited_len.max(1)) as u8

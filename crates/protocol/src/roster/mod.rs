@@ -137,6 +137,8 @@ pub enum Proposal {
     Halt { life: Life, reason: String },
     /// The user should know this about the rank. `text` completes a sentence that starts with its name.
     Warn { life: Life, text: String },
+    /// The rank is kept from running, or runs again. Void if one with a greater `number` has overtaken it.
+    Stopped { life: Life, number: u64, stop: Option<Stop> },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
     Interrupt { signal: i32 },
     /// Both machines are alive, and no data connection between them works. `ends` is in order.
@@ -160,6 +162,24 @@ pub enum Circumstance {
     Waiting,
     /// The signal was `SIGKILL`, and the kernel has killed for lack of memory since the rank was started.
     OutOfMemory,
+}
+
+/// Which process of a rank the kernel has long kept from running, and for what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stop {
+    pub pid: u32,
+    pub by: StoppedBy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoppedBy {
+    Signal,
+    Debugger,
+    /// Its control group is frozen.
+    Freezer,
+    /// It is in a system call that does not return, which nearly always means a dead disk or file server.
+    FileSystem,
 }
 
 /// How long a link has been bad.

@@ -82,7 +82,10 @@ fn notice(picture: &Picture) -> String {
         None if !picture.has_quorum => {
             "The machines that answer have no quorum, so they can decide nothing.".into()
         }
-        None => String::new(),
+        None => match &picture.stops[..] {
+            [first, _, ..] => format!("{first}. `regrow status` shows the others that are stopped."),
+            few => few.concat(),
+        },
     }
 }
 

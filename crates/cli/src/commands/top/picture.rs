@@ -33,6 +33,8 @@ pub struct Picture {
     /// Rack by rack.
     pub machines: Vec<Machine>,
     pub recovery: Recovery,
+    /// What to say of ranks that are stopped.
+    pub stops: Vec<String>,
     pub chronicle: Chronicle,
     /// With their times, oldest first.
     pub events: Vec<(u64, String)>,
@@ -151,6 +153,7 @@ impl Picture {
             archives: view.roster.archives.clone(),
             machines,
             recovery: Recovery::of(survey, &ranks, &chronicle),
+            stops: status::stops(&ranks),
             chronicle,
             events: story::condense(latest).into_iter().map(|(event, line)| (event.unix_ms, line)).collect(),
         }

@@ -1,0 +1,153 @@
+//! Finds ranks that the kernel keeps from running: for a signal, a debugger, a frozen control group or a file system.
+//!
+//! Such a rank stalls every rank that needs it, and its machine goes on answering. It is reported and never restarted,
+//! since somebody may have stopped it on purpose. The evidence is the state of its threads and not its silence, so a
+//! rank that computes or sleeps, for however long, is never taken for one.
+
+use crate::member::Member;
+use regrow_protocol::roster::{Proposal, Stop, StoppedBy};
+use regrow_protocol::{Life, Time};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+use std::{fs, io};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Looks are counted and not timed, so a pause of the whole machine is one look.
+const LOOKS_UNTIL_STOPPED: u32 = 15;
+
+/// A rank's process, and that of the script around it.
+type Processes = Vec<(Life, Vec<u32>)>;
+
+/// Has a thread of its own, since reading about a process can wait for that process.
+pub struct StopDetector {
+    looks: SyncSender<Processes>,
+    next_look: Time,
+    stopped: Arc<Mutex<BTreeMap<Life, Stop>>>,
+}
+
+impl StopDetector {
+    pub fn spawn(member: Member) -> io::Result<StopDetector> {
+        let (looks, requests) = mpsc::sync_channel::<Processes>(1);
+        let detector = StopDetector { looks, next_look: Time::ZERO, stopped: Arc::default() };
+        let stopped = detector.stopped.clone();
+        std::thread::Builder::new().name("stops".into()).spawn(move || {
+            let mut watches = BTreeMap::<Life, Watch>::new();
+            for (number, processes) in (1..).zip(requests) {
+                let mut earlier = std::mem::take(&mut watches);
+                for (life, pids) in processes {
+                    let mut watch = earlier.remove(&life).unwrap_or_default();
+                    if watch.look(pids.into_iter().flat_map(held_threads)) {
+                        member.propose(Proposal::Stopped { life, number, stop: watch.stop });
+                    }
+                    watches.insert(life, watch);
+                }
+                let found = watches.iter().filter_map(|(&life, watch)| Some((life, watch.stop?))).collect();
+                *stopped.lock().unwrap_or_else(PoisonError::into_inner) = found;
+            }
+        })?;
+        Ok(detector)
+    }
+
+    pub fn tick(&mut self, now: Time, processes: impl Iterator<Item = (Life, Vec<u32>)>) {
+        if now >= self.next_look {
+            self.next_look = now + LOOK_EVERY;
+            // If the last look is not over, this one is left out.
+            let _ = self.looks.try_send(processes.collect());
+        }
+    }
+
+    pub fn stop_of(&self, life: Life) -> Option<Stop> {
+        self.stopped.lock().unwrap_or_else(PoisonError::into_inner).get(&life).copied()
+    }
+}
+
+/// A thread that cannot run at this moment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct HeldThread {
+    tid: u32,
+    /// One that works its way through a large file is held at most looks, but its CPU time grows.
+    cpu_ticks: u64,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// At how many looks in a row each has been found so.
+    held: BTreeMap<HeldThread, u32>,
+    stop: Option<Stop>,
+}
+
+impl Watch {
+    /// Says whether `stop` has changed.
+    fn look(&mut self, held: impl IntoIterator<Item = (HeldThread, Stop)>) -> bool {
+        let (earlier, mut found) = (std::mem::take(&mut self.held), None);
+        for (thread, stop) in held {
+            let looks = earlier.get(&thread).map_or(0, |looks| looks + 1);
+            self.held.insert(thread, looks);
+            found = found.or((looks >= LOOKS_UNTIL_STOPPED).then_some(stop));
+        }
+        std::mem::replace(&mut self.stop, found) != found
+    }
+}
+
+fn held_threads(pid: u32) -> impl Iterator<Item = (HeldThread, Stop)> {
+    let is_frozen = is_frozen(pid);
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(move |thread| {
+        let (tid, path) = (thread.file_name().to_str()?.parse().ok()?, thread.path());
+        let stat = read(path.join("stat"));
+        let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
+        let by = match fields[0] {
+            "Z" | "X" => return None,
+            _ if is_frozen => StoppedBy::Freezer,
+            "T" => StoppedBy::Signal,
+            "t" => StoppedBy::Debugger,
+            "D" | "I" => StoppedBy::FileSystem,
+            // A call to a FUSE server can be interrupted, so its state is that of any sleep.
+            "S" if read(path.join("wchan")).starts_with("request_wait_answer") => StoppedBy::FileSystem,
+            _ => return None,
+        };
+        // User time and system time.
+        let cpu_ticks = fields.get(11..13)?.iter().filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
+        Some((HeldThread { tid, cpu_ticks }, Stop { pid, by }))
+    })
+}
+
+/// A frozen thread seems to sleep, so its control group has to be asked, in either version's way.
+fn is_frozen(pid: u32) -> bool {
+    read(format!("/proc/{pid}/cgroup")).lines().any(|line| match Vec::from_iter(line.splitn(3, ':'))[..] {
+        [_, "freezer", group] => {
+            read(format!("/sys/fs/cgroup/freezer{group}/freezer.state")).starts_with('F')
+        }
+        [_, "", group] => ["", "/unified"]
+            .iter()
+            .any(|mount| read(format!("/sys/fs/cgroup{mount}{group}/cgroup.events")).contains("frozen 1")),
+        _ => false,
+    })
+}
+
+/// Empty if the process has gone. A thread's name may be any bytes.
+fn read(path: impl AsRef<Path>) -> String {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a rank is ever found stopped, if its thread is held with this CPU time at each look, or not held.
+    fn is_reported(cpu_ticks: fn(u64) -> Option<u64>) -> bool {
+        let (mut watch, stop) = (Watch::default(), Stop { pid: 7, by: StoppedBy::FileSystem });
+        (0..100)
+            .any(|look| watch.look(cpu_ticks(look).map(|cpu_ticks| (HeldThread { tid: 7, cpu_ticks }, stop))))
+    }
+
+    #[test]
+    fn a_rank_that_only_uses_a_slow_disk_is_not_stopped() {
+        assert!(is_reported(|_| Some(5)));
+        assert!(!is_reported(|look| Some(look / 10)));
+        assert!(!is_reported(|look| (look % 10 != 0).then_some(5)));
+    }
+}
