@@ -1,6 +1,6 @@
 //! `top`, `report`, metrics, and what a batch log says of a failure.
 
-use regrow_tests::{Job, Program, assert_no_orphans};
+use regrow_tests::{Job, Program, Status, assert_no_orphans};
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -112,4 +112,32 @@ fn the_summary_and_the_report_span_a_stop_and_a_resume() {
     );
     let report = outcome.regrow("report job --output -");
     assert!(["rank 2 crashed", ">stopped<", ">finished<"].iter().all(|part| report.contains(part)));
+}
+
+/// Each daemon has a random identity, so only several lives show whether `status` goes by the latest.
+#[test]
+fn status_shows_how_the_latest_life_of_a_machine_ended() {
+    let mut job = Job::run("-n 5 --machines 5 --spares 1", &Program::new("idler.c", ""));
+    let is_back = |status: &Status| status.is_up("m5") && status.can_lose == 2;
+    for _ in 0..3 {
+        job.wait_until("the spare", is_back);
+        job.kill_machines(&["m5"]);
+        job.wait("its loss", |job| {
+            job.event_kinds()
+                .iter()
+                .rfind(|kind| kind.starts_with("machine_"))
+                .filter(|&it| it == "machine_lost")
+                .map(drop)
+        });
+        assert_eq!(job.status().machine("m5").unwrap().state, "lost");
+
+        let spare = job.start_node("m5", "").wait_until("the spare", is_back);
+        job.order("drain job m5").ends_with(0);
+        job.wait_for_exit_of(spare.machine("m5").unwrap());
+        assert_eq!(job.status().machine("m5").unwrap().state, "drained");
+        job.start_node("m5", "");
+    }
+    job.wait_until("the spare", is_back);
+    job.tell("enough");
+    job.finish();
 }

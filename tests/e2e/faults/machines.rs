@@ -119,3 +119,12 @@ fn a_machine_can_join_after_every_founder_has_gone() {
     cluster.wait_until("the last machine to join", |status| status.is_up("last"));
     cluster.end_orphans();
 }
+
+#[test]
+fn can_lose_allows_for_machines_that_the_job_does_not_suspect_yet() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --failure-timeout 10m");
+    let status = cluster.pause(&["m3", "m4"]).wait_to_see("a status", |_| true);
+    assert_eq!((status.can_lose, &*status.machine("m4").unwrap().state), (0, "suspect"));
+    cluster.resume("m3").resume("m4").wait_for_repair();
+    cluster.end_orphans();
+}

@@ -105,8 +105,15 @@ pub fn status(question: &Question) -> Result<i32> {
 pub fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<MachineStatus<'a>> {
     let Survey { view, .. } = survey;
     let mut by_name = BTreeMap::new();
+    // The roster forgets all but the latest machines that have gone.
+    let was_drained = BTreeMap::from_iter(view.events.iter().filter_map(|event| match &event.what {
+        What::MachineDrained { machine } => Some((machine, true)),
+        What::MachineLost { machine, .. } => Some((machine, false)),
+        _ => None,
+    }));
     for host in &description.hosts {
         let state = match survey.failed.contains_key(&host.address) || survey.answered.is_empty() {
+            _ if was_drained.get(&host.name) == Some(&true) => "drained",
             _ if !view.roster.machines.is_empty() || view.state == JobState::Halted => "lost",
             true => "suspect",
             false => "up",
@@ -117,10 +124,9 @@ pub fn machines<'a>(description: &'a Description, survey: &'a Survey) -> Vec<Mac
             MachineStatus { name, rack, pid: None, state, address: host.address, costs: Costs::default() },
         );
     }
-    let (lost, live): (Vec<_>, Vec<_>) = view.roster.machines.iter().partition(|(_, machine)| machine.lost);
-    for (id, machine) in lost.into_iter().chain(live) {
-        let is_silent = survey.end.is_none() && !survey.answered.contains_key(id);
-        let state = match is_silent || view.suspects.contains(id) {
+    let departed = view.roster.departed.iter().filter_map(|id| view.roster.machines.get_key_value(id));
+    for (id, machine) in departed.chain(view.roster.machines.iter().filter(|(_, machine)| !machine.lost)) {
+        let state = match survey.has_missed(*id) || view.suspects.contains(id) {
             _ if view.roster.is_drained(*id) => "drained",
             _ if machine.lost => "lost",
             true => "suspect",

@@ -25,7 +25,7 @@ const PATIENCE_AFTER_END: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Survey {
-    /// The newest view, with a `state` that also allows for farewells and silence.
+    /// The newest view, with a `state` and a `can_lose` that also allow for farewells and silence.
     pub view: View,
     pub end: Option<End>,
     pub reports: HashMap<Life, RankReport>,
@@ -90,7 +90,17 @@ impl Survey {
             None if all_refuse => JobState::Halted,
             None => JobState::Recovering,
         };
+        // The job takes a few seconds to doubt a machine that is silent. At worst, each is one of those that it can lose.
+        let View { roster, suspects, .. } = &survey.view;
+        let unsuspected = roster.machines.iter().filter(|(id, it)| !it.lost && !suspects.contains(id));
+        let missed = unsuspected.filter(|&(&id, _)| survey.has_missed(id)).count();
+        survey.view.can_lose = survey.view.can_lose.saturating_sub(missed as u32);
         Ok(survey)
+    }
+
+    /// Whether the machine did not answer, though the job has not ended.
+    pub fn has_missed(&self, machine: MachineId) -> bool {
+        self.end.is_none() && !self.answered.contains_key(&machine)
     }
 
     pub fn require_unended(&self, job: &JobDir) -> Result<()> {

@@ -159,7 +159,7 @@ impl Ledger {
         self.births.remove(&id);
         self.links.forget(id);
         self.voters.strike(id);
-        self.departed.push_back(id);
+        Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).push_back(id);
         if self.roster.orders.doomed_machines.contains_key(&id) {
             self.orders_mut().doomed_machines.remove(&id);
         }
@@ -219,13 +219,13 @@ impl Ledger {
     }
 
     pub(super) fn forget_departed(&mut self) {
-        while self.departed.len() > LOST_KEPT {
-            let oldest = self.departed[0];
+        while self.roster.departed.len() > LOST_KEPT {
+            let oldest = self.roster.departed[0];
             let names_it = |set: &ReplicaSet| set.members.contains(&oldest);
             if self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(names_it) {
                 return;
             }
-            self.departed.pop_front();
+            Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).pop_front();
             self.machines_mut().remove(&oldest);
             if self.roster.orders.drains.contains_key(&oldest) {
                 self.orders_mut().drains.remove(&oldest);

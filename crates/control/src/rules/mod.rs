@@ -22,7 +22,7 @@ use ranks::RankNotes;
 use regrow_protocol::roster::{End, Machine, Proposal, Roster};
 use regrow_protocol::{MachineId, Rank};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -104,8 +104,6 @@ pub struct Ledger {
     waiting: bool,
     /// A machine has been lost, and the repair has not finished.
     degraded: bool,
-    /// Lost machines that the roster still lists, oldest first.
-    departed: VecDeque<MachineId>,
     /// When each live machine was born. For a founder, the job's start stands in.
     births: BTreeMap<MachineId, u64>,
     links: Links,
@@ -131,7 +129,6 @@ impl Ledger {
             suspects: Arc::default(),
             waiting: false,
             degraded: false,
-            departed: VecDeque::new(),
             births: BTreeMap::new(),
             links: Links::default(),
             notes: BTreeMap::new(),
@@ -162,7 +159,8 @@ impl Ledger {
             }
         }
         self.advance_drains();
-        if self.degraded && self.roster.end.is_none() && self.is_repaired() {
+        // While more machines are being lost, what the job can lose is about to change, and is no news.
+        if self.degraded && self.roster.end.is_none() && self.suspects.is_empty() && self.is_repaired() {
             self.degraded = false;
             self.record(What::RedundancyRestored { can_lose: self.can_lose(&self.suspects) });
         }

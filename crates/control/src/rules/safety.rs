@@ -16,7 +16,7 @@ impl Ledger {
             return 0;
         }
         // Every machine asks this after each decision, and few machines are ever gone.
-        let gone: BTreeSet<MachineId> = suspects.iter().chain(&self.departed).copied().collect();
+        let gone: BTreeSet<MachineId> = suspects.iter().chain(&*self.roster.departed).copied().collect();
         let is_gone = |id: MachineId| gone.contains(&id);
         let platforms = self.platforms(suspects);
         let mut margin = (self.k - 1).min(platforms.values().sum::<usize>().saturating_sub(self.k));

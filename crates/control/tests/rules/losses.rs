@@ -100,3 +100,18 @@ fn a_link_that_expires_just_after_another_is_cured_in_its_turn_unless_it_has_fol
     assert_ne!(job.0.state(), JobState::Halted);
     job.bad_link([1, 8], Urgency::Expired).assert_halted(&["m1 and m8", "TCP"]);
 }
+
+#[test]
+fn nothing_is_said_of_redundancy_while_more_machines_are_being_lost() {
+    let mut job = Job::on(12);
+    let restored = |job: &Job| {
+        let said =
+            job.0.events().iter().filter(|event| matches!(event.what, What::RedundancyRestored { .. }));
+        Vec::from_iter(said.map(|event| event.what.clone()))
+    };
+    job.silence([1])
+        .decide(Command::Silence(Silence { suspects: ids([2, 3]), ..Silence::default() }))
+        .repair();
+    assert_eq!(restored(&job), []);
+    assert_eq!(restored(job.silence([2, 3]).repair()), [What::RedundancyRestored { can_lose: 2 }]);
+}

@@ -13,7 +13,7 @@ pub use placements::Placements;
 
 use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ pub struct Roster {
     /// Grows with every change.
     pub version: u64,
     pub machines: Arc<BTreeMap<MachineId, Machine>>,
+    /// Those of them that are lost, in the order in which they went. Several may have had one name.
+    pub departed: Arc<VecDeque<MachineId>>,
     /// Empty until the job has started.
     pub ranks: Placements,
     /// The machines that host ranks, by their places in the tree of rounds. It changes only with `round`.
