@@ -39,3 +39,30 @@ With that barred, 26,419 programs and 4.6 million calls agreed (`tests/random-fi
 - A killed machine shares the page cache of the survivors, so no write is lost with it. `tests/e2e/faults` has tests of that.
 - All ranks see one kernel's file system, so inode numbers and handles agree between machines, and nothing is cached as over NFS.
 - No program has threads, children or writable mappings, or opens another rank's descriptor under `/proc`. None is stopped and resumed.
+
+## What it found in 7d0a127
+
+That is the commit that the review had looked at. Its commonest defects hid the others, so each row comes from a run that left some calls out.
+
+| Finding | Needs a kill | Known from the review |
+|---|---|---|
+| `sendfile`, `copy_file_range`, `splice`, flags of `pwritev2` and `RENAME_EXCHANGE` fail | no | yes |
+| With archives, `stat` shows a link too many | no | yes |
+| Calls through `/dev/fd`, `/proc/self/fd`, `/proc/self/cwd`, `__pycache__` or `x.py` are made again in replay: wrong files, or "replay diverged" | yes | in part |
+| An unlinked file that two ranks share becomes private | yes | yes |
+| Ranks that wait for each other through files get wrong files, or hang | yes | yes |
+| A file or a working directory that another rank has moved halts the job | yes | as a wrong answer |
+| After a restart, a directory that had been listed to its end and is rewound lists nothing | yes | no |
+| `O_TMPFILE` without `O_EXCL` fails, and `openat2` is refused with no warning | no | no |
+| `lseek` on an `O_PATH` descriptor succeeds | no | no |
+| A restored scratch file has mode 0600, whatever it had | yes | no |
+| `F_GETFL` gains or loses `O_NONBLOCK` | yes | no |
+| `setxattr` with `XATTR_CREATE` fails with `EEXIST`, if the rank is killed just after it | yes | no |
+| A read-only `MAP_SHARED` mapping halts the job as if it had been written to | yes | no |
+
+The review's wrong answer from a directory that is moved and made again did not come up in these runs. It needs a new file of the old one's
+size, and the halt in the table came first.
+
+Two mistakes of our own showed there. A rank that was waiting to be killed at its fourth change could finish the job first, so it now
+waits at its last line. And a program whose `chdir` had wrongly failed went on to climb out of its directory by `..`, and made files
+beside it. A rank now gives a program up when a call fails that it relies on, and the trees lie eight directories deep.

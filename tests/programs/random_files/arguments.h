@@ -28,7 +28,7 @@ struct slot {
 
 static struct program {
     char *root;
-    int directory, has_moved, umask;
+    int directory, has_moved, is_lost, umask;
     struct slot slots[SLOTS];
 } *current;
 

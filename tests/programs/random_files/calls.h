@@ -109,6 +109,7 @@ static long release(void) {
     struct slot held = *slot(0);
     *slot(0) = (struct slot){.fd = -1};
     if (held.mapping) return munmap(held.mapping, held.mapped);
+    if (!held.fd) return errno = EBADF, -1;
     return held.stream ? fclose(held.stream) : held.listing ? closedir(held.listing) : close(held.fd);
 }
 

@@ -13,23 +13,27 @@ static long unrecorded(long number, long first, long second, long third) {
     return number;
 }
 
+static void nap(void) { unrecorded(SYS_nanosleep, (long)&(struct timespec){.tv_nsec = 5000000}, 0, 0); }
+
 static void find_gate(void) {
     REQUIRE(getcwd(gates, sizeof gates - sizeof "/gates"), "there is no working directory");
     sprintf(gate, "%s/%d", strcat(gates, "/gates"), rank);
 }
 
-static void wait_at_gate(int line) {
+static void wait_at_gate(int line, int is_last) {
     for (;;) {
         char text[64] = {0}, held[PATH_MAX + 64];
         int serial, first, exempt;
         unrecorded(SYS_readlink, (long)gate, (long)text, sizeof text - 1);
-        if (sscanf(text, "%d %d %d", &serial, &first, &exempt) != 3 || line < first) return;
+        if (sscanf(text, "%d %d %d", &serial, &first, &exempt) != 3) return;
         int pid = unrecorded(SYS_getpid, 0, 0, 0);
-        if (pid == exempt) return;
+        /* PID is about to be killed, and must not finish first. */
+        while (pid == exempt && is_last) nap();
+        if (pid == exempt || line < first) return;
         unrecorded(SYS_prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY, 0);
         sprintf(held, "%s/held/%d.%d.%d", gates, rank, serial, pid);
         sprintf(text, "%d", line);
         unrecorded(SYS_symlink, (long)text, (long)held, 0);
-        unrecorded(SYS_nanosleep, (long)&(struct timespec){.tv_nsec = 5000000}, 0, 0);
+        nap();
     }
 }

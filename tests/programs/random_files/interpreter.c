@@ -3,8 +3,8 @@
  * usage: interpreter SCRIPT DIRECTORY          as a rank of an MPI job
  *        interpreter SCRIPT DIRECTORY RANKS    without MPI: one process for each rank, and one line at a time
  *
- * A line is NUMBER RANK PROGRAM CALL ARGUMENTS..., divided by tabs. Each program has a directory, descriptors, a working
- * directory and a umask of its own, so that many can be under way in one job. Program -1 is what orders the ranks. */
+ * A line is NUMBER RANK PROGRAM MUST_SUCCEED CALL ARGUMENTS..., divided by tabs. Each program has a directory, descriptors,
+ * a working directory and a umask of its own, so that many can be under way in one job. Program -1 orders the ranks. */
 #define _GNU_SOURCE
 #include "../testing.h"
 
@@ -45,7 +45,18 @@ static void enter(int number) {
     }
     current = programs[number];
     umask(current->umask);
-    if (current->directory ? fchdir(current->directory) : chdir(current->root)) note(" cannot enter: %m;");
+    if (current->directory ? fchdir(current->directory) : chdir(current->root)) {
+        note(" cannot enter its directory: %m;");
+        current->is_lost = 1;
+    }
+}
+
+/* A program that is not where its script thinks could climb out of its directory by "..", and change what it finds. */
+static long make_call_unless_lost(int line, int must_succeed) {
+    if (current->is_lost && !is("close")) return errno = ECANCELED, -1;
+    long result = make_call(line);
+    current->is_lost |= result < 0 && must_succeed;
+    return result;
 }
 
 /* Returns in each child, as one rank. */
@@ -77,13 +88,13 @@ int main(int argc, char **argv) {
 
     for (char *line; (line = strsep(&script, "\n")) && *line;) {
         int number = atoi(strsep(&line, "\t")), owner = atoi(strsep(&line, "\t"));
-        int program = atoi(strsep(&line, "\t"));
+        int program = atoi(strsep(&line, "\t")), must_succeed = atoi(strsep(&line, "\t"));
         if (!is_job) pass_baton(previous, owner);
         previous = owner;
         if (owner != rank) continue;
         call = strsep(&line, "\t");
         for (int i = 0; i < MOST_ARGUMENTS; i++) words[i] = strsep(&line, "\t");
-        if (is_job) wait_at_gate(number);
+        if (is_job) wait_at_gate(number, is("report"));
 
         if (is("report")) {
             fclose(notes);
@@ -94,7 +105,7 @@ int main(int argc, char **argv) {
         } else {
             note("%d", number);
             enter(program);
-            long result = make_call(number);
+            long result = make_call_unless_lost(number, must_succeed);
             if (result < 0) note(" = -1 %s\n", strerrorname_np(errno));
             else note(" = %ld\n", result);
         }

@@ -27,7 +27,7 @@ const ATTEMPTS: usize = 30;
 type Proposal = fn(&mut Proposer) -> Option<Call>;
 
 /// Each with its usual weight, and the feature that it needs.
-const PROPOSALS: [(usize, Option<Feature>, Proposal); 25] = [
+const PROPOSALS: [(usize, Option<Feature>, Proposal); 27] = [
     (16, None, |it| it.open()),
     (6, None, |it| it.close()),
     (16, None, |it| it.write()),
@@ -37,6 +37,8 @@ const PROPOSALS: [(usize, Option<Feature>, Proposal); 25] = [
     (4, None, |it| it.make_directory()),
     (1, None, |it| it.sync()),
     (6, None, |it| it.make_again()),
+    (4, None, |it| it.open_shared()),
+    (4, Some(Feature::Remove), |it| it.remove_shared()),
     (7, Some(Feature::Rename), |it| it.rename()),
     (5, Some(Feature::Remove), |it| it.remove()),
     (3, Some(Feature::Link), |it| it.link()),
@@ -302,6 +304,25 @@ impl Proposer<'_> {
             return self.open_with(path, vec!["O_RDWR", "O_CREAT"]);
         }
         Some(Call { text: format!("mkdir\t{path}\t0777"), effect: Effect::MakeDirectory(path) })
+    }
+
+    /// A name of a file that another rank has open.
+    fn shared_path(&mut self) -> Option<Path> {
+        let mut paths = self.tree.paths();
+        paths.retain(|&(_, inode)| {
+            self.tree.nodes[inode].is_file() && self.tree.holders(inode).any(|holder| holder.0 != self.rank)
+        });
+        Some(Path { base: Base::Root, names: self.rng.choice(paths)?.0 })
+    }
+
+    fn open_shared(&mut self) -> Option<Call> {
+        let path = self.shared_path()?;
+        self.open_with(path, vec!["O_RDWR"])
+    }
+
+    fn remove_shared(&mut self) -> Option<Call> {
+        let path = self.shared_path()?;
+        Some(Call { text: format!("unlink\t{path}"), effect: Effect::Remove { path, is_directory: false } })
     }
 
     fn close(&mut self) -> Option<Call> {

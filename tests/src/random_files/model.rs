@@ -33,6 +33,9 @@ impl Model {
         let mut step =
             Step { tree: self.tree.clone(), class: self.class, rank: turn.rank, accesses: Vec::new() };
         let expected = match step.make(effect) {
+            Ok(()) if matches!(effect, Effect::Use(uses) if matches!(uses[..], [(_, Use::Enter)])) => {
+                Expected::Success
+            }
             Ok(()) if matches!(effect, Effect::Use(_) | Effect::Lock { .. }) => Expected::Either,
             Ok(()) => Expected::Success,
             Err(Stop::Fails) if may_fail => Expected::Failure,

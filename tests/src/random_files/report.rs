@@ -1,7 +1,7 @@
 //! Tells of a failure, and makes it smaller.
 
 use super::batch::Batch;
-use super::trial::{self, Failure, Verdict};
+use super::trial::{self, Failure, REFUSED, Verdict};
 use super::{Settings, Tally};
 use std::fmt::Write;
 
@@ -43,7 +43,10 @@ pub fn describe(batch: &Batch, failure: &Failure, settings: &Settings) -> String
         let call = line.text.replace('\t', "  ");
         let listed = format!("  | {:6} {who} {call:60}{}", line.number, expected.map_or("", String::as_str));
         writeln!(text, "{}", listed.trim_end()).unwrap();
-        if let Some(actual) = actual.filter(|&actual| Some(actual) != expected) {
+        // A rank gives a program up once a call that it relies on has failed.
+        if let Some(actual) = actual.filter(|&actual| {
+            Some(&actual.replace(REFUSED, "")) != expected && !actual.ends_with("ECANCELED")
+        }) {
             writeln!(text, "  | {:>74}{actual}", "!!! under Regrow:").unwrap();
         }
     }

@@ -15,9 +15,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// The interpreter marks a call that was refused, and that it made in another way.
-const REFUSED: &str = " (refused)";
+pub const REFUSED: &str = " (refused)";
 /// Times before this were set by a program.
 const LATEST_STAMP: i64 = 1_000_000;
+
+/// The two trees lie deep, so that one path that has gone astray does not lead out of the workspace.
+const OURS: &str = "_/_/_/_/_/_/_/_/out";
+const REFERENCE: &str = "_/_/_/_/_/_/_/_/ref";
 
 /// What each line returned.
 pub type Results = BTreeMap<usize, String>;
@@ -62,9 +66,11 @@ pub fn run(batch: &Batch, keeps_evidence: bool, tally: &mut Tally) -> Verdict {
     let mut verdict = trial.judge(tally);
     if let (Verdict::Failed(failure), true) = (&mut verdict, keeps_evidence) {
         let kept = tempfile::Builder::new().prefix("regrow-files-").tempdir_in(parent).unwrap().keep();
-        for name in ["script", "ref", "out", "reference.out", "console.out", "console.err", "job/logs"] {
-            let _ =
-                fs::rename(trial.workspace.directory.join(name), kept.join(name.trim_start_matches("job/")));
+        for name in ["script", REFERENCE, OURS, "reference.out", "console.out", "console.err", "job/logs"] {
+            let _ = fs::rename(
+                trial.workspace.directory.join(name),
+                kept.join(Path::new(name).file_name().unwrap()),
+            );
         }
         failure.kept = Some(kept);
     }
@@ -119,7 +125,7 @@ impl Trial<'_> {
         if actual.values().any(|result| result.contains(REFUSED)) && !stderr.contains("openat2") {
             summary += ", and refused openat2 without a warning";
         }
-        let [ours, theirs] = ["out", "ref"].map(|top| describe_tree(&self.workspace.directory.join(top)));
+        let [ours, theirs] = [OURS, REFERENCE].map(|top| describe_tree(&self.workspace.directory.join(top)));
         for path in ours.keys().chain(theirs.keys().filter(|path| !ours.contains_key(*path))) {
             let [ours, theirs] =
                 [&ours, &theirs].map(|tree| tree.get(path).map_or("missing", String::as_str));
@@ -176,20 +182,22 @@ impl Trial<'_> {
     fn prepare(&self) {
         let (mut text, mut directories) =
             (String::new(), std::collections::BTreeSet::from(["order".to_owned()]));
-        for (line, _) in &self.script {
+        for (line, expected) in &self.script {
+            let must_succeed = u8::from(*expected == Expected::Success);
             let program = line.program().map_or(-1, |program| program as i64);
-            writeln!(text, "{}\t{}\t{program}\t{}", line.number, line.rank, line.text).unwrap();
+            writeln!(text, "{}\t{}\t{program}\t{must_succeed}\t{}", line.number, line.rank, line.text)
+                .unwrap();
             directories.extend(line.program().map(|program| format!("p{program}")));
         }
         fs::write(self.workspace.directory.join("script"), text).unwrap();
-        for (top, name) in directories.iter().flat_map(|name| [("ref", name), ("out", name)]) {
+        for (top, name) in directories.iter().flat_map(|name| [(REFERENCE, name), (OURS, name)]) {
             fs::create_dir_all(self.workspace.directory.join(top).join(name)).unwrap();
         }
     }
 
     fn run_reference(&self) -> Result<(), String> {
         let mut command = self.workspace.command(interpreter());
-        command.args(["script", "ref", &self.batch.ranks.to_string()]);
+        command.args(["script", REFERENCE, &self.batch.ranks.to_string()]);
         let exit = self.workspace.spawn("reference", &mut command).wait().unwrap();
         let complaint =
             || format!("the reference ended with {exit}: {}", self.workspace.read("reference.err"));
@@ -200,7 +208,7 @@ impl Trial<'_> {
         let mut striker = Striker::new(&self.workspace, self.batch);
         let mut command =
             self.workspace.regrow(&format!("run --job job --store store {} --", self.batch.options()));
-        let mut console = self.workspace.spawn("console", command.arg(interpreter()).args(["script", "out"]));
+        let mut console = self.workspace.spawn("console", command.arg(interpreter()).args(["script", OURS]));
         let mut latest = Instant::now();
         let end = loop {
             if let Some(exit) = console.try_wait().unwrap() {
