@@ -121,6 +121,13 @@ pub enum What {
         machines: u32,
         from: Archived,
     },
+    /// The stores of these machines no longer deliver the rank's checkpoint. `RedundancyRestored` follows the repair.
+    CopiesLost {
+        rank: Rank,
+        machines: Vec<String>,
+        /// How many copies it lacks in all.
+        lacking: u32,
+    },
 }
 
 /// What follows "is stopped", and what to do about it on the rank's machine.
@@ -167,6 +174,11 @@ impl fmt::Display for What {
             What::RankContinued { rank } => write!(f, "rank {rank} runs again"),
             What::RankGivenUp { rank, .. } => write!(f, "rank {rank} has died again, and is not restarted"),
             What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
+            What::CopiesLost { rank, machines, .. } => write!(
+                f,
+                "the checkpoint of rank {rank} is missing, damaged or unreadable in the store of {}, and is being copied again",
+                list(machines.iter())
+            ),
             What::RedundancyRestored { can_lose: 0 } => {
                 write!(f, "the repair is done, but too few machines are left to survive another loss")
             }

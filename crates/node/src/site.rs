@@ -328,6 +328,10 @@ impl World for Surroundings<'_> {
         }
     }
 
+    fn is_in_doubt(&mut self, id: CheckpointId) -> bool {
+        self.site.vault.is_in_doubt(id)
+    }
+
     fn remove(&mut self, id: CheckpointId) {
         self.site.vault.remove(id);
     }

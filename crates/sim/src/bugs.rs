@@ -50,6 +50,8 @@ pub enum Bug {
     LongLease,
     /// Old replica sets are never retired.
     NeverSettle,
+    /// Nobody looks at a stored copy until it is needed.
+    NeverScrub,
     /// A send does not wait for the forecasts that have stood in for receipts.
     IgnoreForeseen,
     /// A restarted rank is told that it waits in vain, without its source being asked.
@@ -84,7 +86,7 @@ impl Bug {
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
             Bug::CutEarly => Promise::OneCut,
-            Bug::NeverSettle => Promise::RedundancyReturns,
+            Bug::NeverSettle | Bug::NeverScrub => Promise::RedundancyReturns,
         }
     }
 

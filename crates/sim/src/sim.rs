@@ -324,7 +324,7 @@ impl Sim {
                 .iter()
                 .map(|daemon| {
                     let memory = weigh(&daemon.machine) - weigh(daemon.machine.roster());
-                    (daemon.here.id, memory, daemon.here.vault.copies.keys().copied().collect())
+                    (daemon.here.id, memory, daemon.here.vault.intact().collect())
                 })
                 .collect(),
         };

@@ -173,7 +173,7 @@ impl Story {
     }
 
     pub fn damage_copies_on(&mut self, machine: MachineId) -> &mut Story {
-        assert!(self.0.daemons[node(machine)].here.vault.damage(|_| true), "it has no copy");
+        assert!(self.0.daemons[node(machine)].here.damage(|_| true, &mut self.0.env), "it has no copy");
         self
     }
 

@@ -54,6 +54,7 @@ caught! {
     hoarding_checkpoints_is_caught: HoardCheckpoints,
     overlapping_leases_are_caught: LongLease,
     redundancy_that_never_returns_is_caught: NeverSettle,
+    a_lost_copy_that_is_never_noticed_is_caught: NeverScrub,
     sending_before_a_forecast_is_saved_is_caught: IgnoreForeseen,
     a_verdict_without_asking_is_caught: VerdictUnasked,
     a_cycle_that_is_never_found_is_caught: NeverPassOn,

@@ -41,6 +41,8 @@ fn every_promise_holds_under_every_fault() {
         "committed checkpoints fetched",
         "congested ranks",
         "damaged copies read",
+        "damaged copies scrubbed",
+        "shortages of copies reported",
         "forwarded copies",
         "full inboxes",
         "full logs",

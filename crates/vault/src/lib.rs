@@ -20,6 +20,7 @@ mod message;
 mod pen;
 mod room;
 mod scratch;
+mod scrub;
 mod shelf;
 mod staging;
 mod tails;
@@ -97,8 +98,11 @@ pub enum Event {
         to: Option<MachineId>,
         reason: String,
     },
-    /// This machine's copy was missing or wrong when read, and it no longer holds one.
-    Damaged(CheckpointId),
+    /// This machine's copy was missing or wrong when it was read or scrubbed, and it no longer holds one.
+    Damaged {
+        id: CheckpointId,
+        reason: String,
+    },
     /// `file` holds exactly the checkpoint, verified. Nothing that the vault does later affects it.
     /// It is only for reading.
     Fetched {
@@ -124,6 +128,8 @@ enum Failure {
     NotHeld,
     #[error("the vault's copy was damaged ({0}), and has been deleted")]
     Damaged(io::Error),
+    #[error("the vault's copy cannot be read: {0}")]
+    Unreadable(io::Error),
     #[error("the checkpoint was damaged on its way")]
     Garbled,
     #[error("the other vault sent something unexpected")]

@@ -12,13 +12,15 @@ use crate::pen::Pen;
 use crate::room::reserve;
 use crate::tails::{Pieces, TailReader};
 use regrow_protocol::{Basis, CheckpointId};
+use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, DirEntry, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 const PREFIX: &str = "rank-";
@@ -30,10 +32,13 @@ const BLANK: &str = "blank";
 /// Freeing a file's pages takes a core 30 ms for 256 MiB, and the job's end waits for it.
 const SWEEPERS: usize = 8;
 
+/// What a read that passes by the page cache must be aligned to, in memory and in the file.
+const SECTOR: usize = 4096;
+
 pub struct Shelf {
     path: PathBuf,
-    /// Locked for as long as the vault is open.
-    directory: File,
+    /// Locked for as long as the vault is open. It is replaced if somebody deletes it.
+    directory: Mutex<Arc<File>>,
     /// Makes every file's name new, so that no copy is ever overwritten under a reader.
     serial: AtomicU64,
     closed: AtomicBool,
@@ -42,22 +47,16 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn open(path: &Path) -> io::Result<Shelf> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        let directory = File::open(path)?;
-        // Some network file systems cannot lock at all, which is no reason to refuse them.
-        if let Err(TryLockError::WouldBlock) = directory.try_lock() {
-            return Err(io::Error::new(ErrorKind::ResourceBusy, "another daemon is using it"));
-        }
         let shelf = Shelf {
             path: path.into(),
-            directory,
+            directory: Mutex::new(claim(path)?),
             serial: 0.into(),
             closed: false.into(),
             blanks: Blanks::default(),
         };
         // A directory with other things in it is not ours to change. Our files are private anyway.
         if shelf.sweep()? == 0 {
-            shelf.directory.set_permissions(Permissions::from_mode(0o700))?;
+            shelf.directory().set_permissions(Permissions::from_mode(0o700))?;
         }
         shelf.create(CheckpointId { rank: 0, incarnation: 0, number: 0, basis: Basis::SelfContained })?;
         Ok(shelf)
@@ -68,12 +67,25 @@ impl Shelf {
             // What cannot be deleted now, the next vault will.
             let _ = self.sweep();
             let _ = fs::remove_dir(&self.path);
-            let _ = self.directory.unlock();
+            let _ = self.directory().unlock();
         }
     }
 
     pub fn is_closed(&self) -> bool {
         self.closed.load(SeqCst)
+    }
+
+    fn directory(&self) -> Arc<File> {
+        Arc::clone(&self.directory.lock().unwrap())
+    }
+
+    /// Makes the directory again if it has been deleted, as by a cleaner of temporary files.
+    fn restore_directory(&self) -> io::Result<()> {
+        let mut directory = self.directory.lock().unwrap();
+        if directory.metadata().map_or(true, |found| found.nlink() == 0) && !self.is_closed() {
+            *directory = claim(&self.path)?;
+        }
+        Ok(())
     }
 
     /// Deletes every vault's files, and counts the others.
@@ -97,6 +109,7 @@ impl Shelf {
 
     pub fn create(&self, id: CheckpointId) -> io::Result<(File, Name)> {
         let path = self.new_path(id)?;
+        self.restore_directory()?;
         let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
         Ok((file, Name(path)))
     }
@@ -140,6 +153,17 @@ impl Shelf {
         let serial = self.serial.fetch_add(1, SeqCst);
         Ok(self.path.join(format!("{PREFIX}{rank}-{incarnation}-{number}-{serial}.{PARTIAL}")))
     }
+}
+
+/// Creates the directory if need be, and locks it.
+fn claim(path: &Path) -> io::Result<Arc<File>> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let directory = File::open(path)?;
+    // Some network file systems cannot lock at all, which is no reason to refuse them.
+    if let Err(TryLockError::WouldBlock) = directory.try_lock() {
+        return Err(io::Error::new(ErrorKind::ResourceBusy, "another daemon is using it"));
+    }
+    Ok(Arc::new(directory))
 }
 
 fn is_ours(name: &str) -> bool {
@@ -194,13 +218,14 @@ impl Partial<'_> {
             checksums,
             tails: Pieces::default(),
             is_handed_out: false.into(),
+            is_in_doubt: false.into(),
         })
     }
 
     fn sync(&mut self) -> io::Result<()> {
         self.file.sync_all()?;
         self.name.change_to(self.name.0.with_extension(self.extension))?;
-        self.shelf.directory.sync_all()
+        self.shelf.directory().sync_all()
     }
 }
 
@@ -213,6 +238,8 @@ pub struct Synced {
     pub tails: Pieces,
     /// Someone outside the vault may have the file open, so it must never be written again.
     is_handed_out: AtomicBool,
+    /// A read has failed, and no scrub has come to its end since.
+    is_in_doubt: AtomicBool,
 }
 
 impl Synced {
@@ -235,11 +262,61 @@ impl Synced {
     /// Reads and checks one block of its own file, and gives the checksum.
     pub fn read(&self, file: &File, offset: u64, buffer: &mut [u8]) -> Result<u32, Failure> {
         file.read_exact_at(buffer, offset).map_err(blame)?;
-        let checksum = Block::new(offset, buffer).checksum;
+        self.check(offset, buffer)
+    }
+
+    fn check(&self, offset: u64, bytes: &[u8]) -> Result<u32, Failure> {
+        let checksum = Block::new(offset, bytes).checksum;
         if checksum != self.checksums[offset as usize / BLOCK] {
             return Err(Failure::Damaged(io::Error::other(format!("the block at byte {offset} is wrong"))));
         }
         Ok(checksum)
+    }
+
+    /// Checks the blocks in a `range` of its own file as the disk has them, and says how many bytes they have.
+    /// The page cache is neither trusted nor disturbed, where the file system allows that.
+    pub fn check_on_disk(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> Result<u64, Failure> {
+        let len = range.end.min(self.length).saturating_sub(range.start) as usize;
+        if len == 0 {
+            return Ok(0);
+        }
+        let file = self.open()?;
+        buffer.resize(len.next_multiple_of(SECTOR) + SECTOR, 0);
+        let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR;
+        let aligned = &mut buffer[start..][..len.next_multiple_of(SECTOR)];
+        let _ = fcntl_setfl(&file, OFlags::DIRECT);
+        let is_read = match file.read_at(aligned, range.start) {
+            Ok(read) => read == len,
+            Err(error) if error.kind() == ErrorKind::InvalidInput => false,
+            Err(error) => return Err(blame(error)),
+        };
+        if !is_read {
+            let _ = fcntl_setfl(&file, OFlags::empty());
+            file.read_exact_at(&mut aligned[..len], range.start).map_err(blame)?;
+        }
+        let mut blocks = (range.start..).step_by(BLOCK).zip(aligned[..len].chunks(BLOCK));
+        blocks.try_for_each(|(offset, bytes)| self.check(offset, bytes).map(drop))?;
+        Ok(len as u64)
+    }
+
+    /// Lends the files of the copy by their numbers: its own, and then its segments. Gives `None` after the last.
+    pub fn with_file<T>(
+        &self,
+        number: usize,
+        read: impl FnOnce(&Synced) -> Result<T, Failure>,
+    ) -> Option<Result<T, Failure>> {
+        match number.checked_sub(1) {
+            None => Some(read(self)),
+            Some(segment) => Some(self.tails.segments().nth(segment)?.lend(read)),
+        }
+    }
+
+    pub fn set_in_doubt(&self, is_in_doubt: bool) {
+        self.is_in_doubt.store(is_in_doubt, SeqCst);
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(SeqCst)
     }
 
     /// Every reader within the vault holds a reference, so whoever owns this knows that there is none.
@@ -272,6 +349,10 @@ impl Reading {
         self.copy.is_handed_out.store(true, SeqCst);
         Ok(self.file)
     }
+
+    pub fn into_copy(self) -> Arc<Synced> {
+        self.copy
+    }
 }
 
 impl Blocks for Reading {
@@ -292,10 +373,13 @@ impl Blocks for Reading {
     }
 }
 
-/// A good copy must not be deleted because the daemon is short of descriptors or memory.
+/// A good copy must not be deleted because the disk fails for a while, nor doubted because the daemon is short of
+/// descriptors or memory.
 fn blame(error: io::Error) -> Failure {
     match Errno::from_io_error(&error) {
-        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN) => Failure::Read(error),
-        _ => Failure::Damaged(error),
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN | Errno::INTR) => Failure::Read(error),
+        // An error with no number is the end of a file that has been cut short.
+        Some(Errno::NOENT) | None => Failure::Damaged(error),
+        Some(_) => Failure::Unreadable(error),
     }
 }

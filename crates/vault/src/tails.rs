@@ -13,7 +13,7 @@ use crate::shelf::Synced;
 use crate::{Failure, Tail};
 use regrow_protocol::Destination;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -128,6 +128,15 @@ impl Pieces {
         self.0.last().map_or(0, |(at, piece)| at + piece.tail.len())
     }
 
+    /// Each once, and always in the same order.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        let mut seen = HashSet::new();
+        self.0
+            .iter()
+            .map(|(_, piece)| &*piece.segment)
+            .filter(move |&segment| seen.insert(std::ptr::from_ref(segment)))
+    }
+
     /// A segment is kept only while half of it is needed. That bounds the room that segments take
     /// at twice the tails, and what is sent again by what has been freed.
     fn reusable_in(&self, tails: &[Tail]) -> BTreeMap<Destination, Vec<Piece>> {
@@ -187,9 +196,14 @@ impl TailReader {
 impl Segment {
     fn block(&self, offset: u64) -> Result<Vec<u8>, Failure> {
         let mut bytes = vec![0; (self.file.length() - offset).min(BLOCK as u64) as usize];
-        let read = self.file.open().and_then(|file| self.file.read(&file, offset, &mut bytes));
-        self.is_damaged.fetch_or(matches!(read, Err(Failure::Damaged(_))), Relaxed);
-        read.map(|_| bytes)
+        self.lend(|segment| segment.read(&segment.open()?, offset, &mut bytes)).map(|_| bytes)
+    }
+
+    pub fn lend<T>(&self, read: impl FnOnce(&Synced) -> Result<T, Failure>) -> Result<T, Failure> {
+        let outcome = read(&self.file);
+        self.is_damaged
+            .fetch_or(matches!(outcome, Err(Failure::Damaged(_) | Failure::Unreadable(_))), Relaxed);
+        outcome
     }
 }
 

@@ -5,6 +5,7 @@ use crate::calls::Calls;
 use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
 use crate::scratch::Scratch;
+use crate::scrub::Waiting;
 use crate::shelf::{Partial, Reading, Shelf, Synced};
 use crate::tails::{self, Missing, Pieces, Plan};
 use crate::throttle::Throttles;
@@ -27,6 +28,7 @@ pub struct Store {
     pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
+    pub scrubber: Waiting,
     pub calls: Calls,
     /// The bytes of tails that deposits have sent to other machines.
     pub tails_sent: AtomicU64,
@@ -103,7 +105,7 @@ impl Store {
             });
         };
         // The job is stalled meanwhile, and there are other copies to try.
-        let mut channel = self.call(machine, address, self.patience / 4)?;
+        let mut channel = self.call(machine, address, self.read_patience())?;
         channel.send(&Message::Fetch { id })?;
         let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
         self.assemble(id, Arriving::new(&mut channel, length))
@@ -113,6 +115,11 @@ impl Store {
         let mut scratch = Scratch::create(&self.shelf, id, blocks.length()).map_err(Failure::Write)?;
         blocks.pour(|block| self.while_open().and_then(|()| scratch.write(block).map_err(Failure::Write)))?;
         Ok(scratch.into_file())
+    }
+
+    /// How long a disk may take to deliver one block.
+    pub fn read_patience(&self) -> Duration {
+        self.patience / 4
     }
 
     pub fn serve_fetch(&self, id: CheckpointId, channel: &mut Channel) -> Result<(), Failure> {
@@ -128,7 +135,11 @@ impl Store {
         drop(replaced);
     }
 
-    /// Lends this vault's copy to `reader`, and gives it up if it proves damaged.
+    pub fn held_ids(&self) -> Vec<CheckpointId> {
+        self.held.lock().unwrap().keys().copied().collect()
+    }
+
+    /// Lends this vault's copy to `reader`. Gives it up if it proves damaged, and doubts it if it cannot be read.
     pub fn read<T>(
         &self,
         id: CheckpointId,
@@ -136,13 +147,15 @@ impl Store {
     ) -> Result<T, Failure> {
         let copy = self.held.lock().unwrap().get(&id).cloned().ok_or(Failure::NotHeld)?;
         let outcome = Reading::open(Arc::clone(&copy)).and_then(reader);
-        if let Err(Failure::Damaged(_)) = outcome {
+        if let Err(Failure::Unreadable(_)) = outcome {
+            copy.set_in_doubt(true);
+        } else if let Err(Failure::Damaged(reason)) = &outcome {
             let mut held = self.held.lock().unwrap();
             // A good copy may have replaced it meanwhile, or another reader may have been first.
             if held.get(&id).is_some_and(|current| Arc::ptr_eq(current, &copy)) {
                 held.remove(&id);
                 drop((held, copy));
-                self.emit(Event::Damaged(id));
+                self.emit(Event::Damaged { id, reason: reason.to_string() });
             }
         }
         outcome

@@ -5,6 +5,7 @@ use crate::courtesy::Share;
 use crate::crew::{Crew, Priority};
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
+use crate::scrub::{Waiting, scrub};
 use crate::shelf::Shelf;
 use crate::staging::warm;
 use crate::throttle::Throttles;
@@ -77,11 +78,12 @@ impl Vault {
         })?;
         let share = Share::new();
         let background = || Priority::Background(Arc::clone(&share));
-        Ok(Vault(Arc::new(Inner {
+        let inner = Arc::new(Inner {
             store: Store {
                 shelf,
                 held: Mutex::default(),
                 superseded: Mutex::default(),
+                scrubber: Waiting::default(),
                 calls: Calls::default(),
                 tails_sent: 0.into(),
                 throttles: Throttles::default(),
@@ -97,7 +99,13 @@ impl Vault {
             deleters: Crew::new("vault-delete", background(), 1),
             warmers: Crew::new("vault-warm", background(), 1),
             releasers: Crew::new("vault-release", Priority::Normal, 1),
-        })))
+        });
+        let scrubbed = Arc::clone(&inner);
+        std::thread::Builder::new().name("vault-scrub".into()).spawn(move || {
+            share.join();
+            scrub(&scrubbed.store);
+        })?;
+        Ok(Vault(inner))
     }
 
     /// Serves a connection that was accepted on [`Lane::Bulk`](regrow_wire::Lane::Bulk).
@@ -167,6 +175,13 @@ impl Vault {
         });
     }
 
+    /// Whether this vault's copy should not be counted on, because reading it has failed or the disk hangs.
+    pub fn is_in_doubt(&self, id: CheckpointId) -> bool {
+        let store = &self.0.store;
+        store.scrubber.has_lasted(store.read_patience())
+            || store.held.lock().unwrap().get(&id).is_some_and(|copy| copy.is_in_doubt())
+    }
+
     /// Gives up this vault's copy, if it has one. Those who are reading it finish first, and a
     /// deposit that is under way still arrives.
     pub fn remove(&self, id: CheckpointId) {
@@ -174,7 +189,8 @@ impl Vault {
         if let Some(copy) = copy {
             self.0.store.superseded.lock().unwrap().push((id.rank, copy));
             let inner = Arc::clone(&self.0);
-            self.0.deleters.submit(None, move |_| inner.store.retire(id.rank));
+            // With no thread, this would run on the caller's. The rank's next deposit does it instead.
+            self.0.deleters.submit(None, move |thread| thread.map_or((), |()| inner.store.retire(id.rank)));
         }
     }
 

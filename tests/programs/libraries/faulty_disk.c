@@ -11,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #define REAL(function) ((typeof(&function))dlsym(RTLD_NEXT, #function))
@@ -19,6 +20,13 @@ static int open_control(const char *name, const char *suffix, int flags) {
     char path[PATH_MAX];
     snprintf(path, sizeof path, "%s/%s%s", getenv("FAULTY_DISK"), name, suffix);
     return open(path, flags | O_CLOEXEC, 0600);
+}
+
+/* A test that waits for a call to hang means one that the job needs, and not one of the checks in the background. */
+static int is_scrubbing(void) {
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    return strstr(thread, "scrub") != NULL;
 }
 
 static void delay(const char *call, const char *path) {
@@ -30,7 +38,7 @@ static void delay(const char *call, const char *path) {
     }
     if (gate < 0) return;
     if (flock(gate, LOCK_SH | LOCK_NB)) {
-        close(open_control(call, ".reached", O_WRONLY | O_CREAT));
+        if (!is_scrubbing()) close(open_control(call, ".reached", O_WRONLY | O_CREAT));
         while (flock(gate, LOCK_SH)) continue;
     }
     flock(gate, LOCK_UN);

@@ -117,6 +117,10 @@ impl Narrator {
                 self.redundancy_lost = true;
                 None
             }
+            What::CopiesLost { .. } => {
+                self.redundancy_lost = true;
+                Some(story::line(&event.what))
+            }
             What::RedundancyRestored { .. } => {
                 std::mem::take(&mut self.redundancy_lost).then(|| event.what.to_string())
             }

@@ -4,6 +4,7 @@
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
 mod archives;
+mod copies;
 mod crashes;
 mod draining;
 mod links;
@@ -19,8 +20,8 @@ mod seats;
 use crate::{Event, JobState, What};
 use links::Links;
 use ranks::RankNotes;
-use regrow_protocol::roster::{End, Machine, Proposal, Roster};
-use regrow_protocol::{MachineId, Rank};
+use regrow_protocol::roster::{End, Machine, Proposal, Roster, Shortage};
+use regrow_protocol::{Life, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -102,12 +103,14 @@ pub struct Ledger {
     suspects: Arc<BTreeSet<MachineId>>,
     /// Some suspects are overdue, and the job cannot do without them.
     waiting: bool,
-    /// A machine has been lost, and the repair has not finished.
+    /// A machine or a copy has been lost, and the repair has not finished.
     degraded: bool,
     /// When each live machine was born. For a founder, the job's start stands in.
     births: BTreeMap<MachineId, u64>,
     links: Links,
     notes: BTreeMap<Rank, RankNotes>,
+    /// The latest report on copies from each incarnation that has made any, and its number.
+    shortages: BTreeMap<Life, (u64, Shortage)>,
     /// The machines that have still to do their part of an archive's phase.
     awaited: Arc<BTreeSet<MachineId>>,
     events: Arc<Vec<Event>>,
@@ -132,6 +135,7 @@ impl Ledger {
             births: BTreeMap::new(),
             links: Links::default(),
             notes: BTreeMap::new(),
+            shortages: BTreeMap::new(),
             awaited: Arc::default(),
             events: Arc::default(),
             unix_ms: 0,

@@ -71,6 +71,7 @@ impl Ledger {
             Proposal::Exited { life, .. } => holds(life, &|rank| {
                 rank.exit.is_none() || self.notes.get(&life.rank).is_some_and(|notes| notes.is_encore)
             }),
+            Proposal::Copies { life, report, .. } => holds(life, &|_| self.is_shortage_news(*life, *report)),
             Proposal::Settled { life, set } => holds(life, &|rank| {
                 rank.sets[1..].iter().any(|later| later.version == *set && later.writer == life.incarnation)
             }),
@@ -103,7 +104,9 @@ impl Ledger {
             Proposal::Warn { life, ref text } => {
                 self.record(What::Warning { rank: life.rank, text: text.clone() })
             }
+            Proposal::Copies { life, report, ref shortage } => self.note_shortage(life, report, shortage),
             Proposal::Settled { life, set } => {
+                self.forget_shortages_before(life);
                 self.revise().ranks.update(life.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
             }
             Proposal::Commit { round } => {

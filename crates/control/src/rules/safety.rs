@@ -21,6 +21,7 @@ impl Ledger {
         let platforms = self.platforms(suspects);
         let mut margin = (self.k - 1).min(platforms.values().sum::<usize>().saturating_sub(self.k));
         margin = margin.min(self.voters.margin(is_gone).unwrap_or(margin));
+        margin = margin.min(self.margin_of_copies(is_gone));
         // No rank's machine or latest set is lost while the job runs, so they seldom need a look.
         let is_sound = suspects.is_empty() && self.roster.end.is_none();
         for placement in self.roster.ranks.distinct() {
@@ -40,10 +41,11 @@ impl Ledger {
     /// until it has new replicas. They may come back, so that is worth waiting for, but not halting for.
     pub(super) fn would_expose(&self, silent: &BTreeSet<MachineId>) -> bool {
         let is_kept = |id| !self.roster.is_lost(id);
-        self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(|set| {
-            set.is_readable(self.k, is_kept)
-                && !set.is_readable(self.k, |id| is_kept(id) && !silent.contains(&id))
-        })
+        self.have_last_copies(silent)
+            || self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(|set| {
+                set.is_readable(self.k, is_kept)
+                    && !set.is_readable(self.k, |id| is_kept(id) && !silent.contains(&id))
+            })
     }
 
     /// The report to halt with, if the job cannot go on without the lost machines and the `silent`.
@@ -106,7 +108,9 @@ impl Ledger {
 
     pub(super) fn is_repaired(&self) -> bool {
         let is_whole = |rank: &Placement| !rank.recovering && rank.sets.len() == 1;
-        self.roster.ranks.distinct().all(is_whole) && self.voters.are_complete()
+        self.roster.ranks.distinct().all(is_whole)
+            && self.voters.are_complete()
+            && self.shortages().next().is_none()
     }
 
     /// How many machines of each platform are neither lost nor `silent`.

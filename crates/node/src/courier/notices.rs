@@ -77,7 +77,11 @@ impl Courier {
         };
         let event = match event {
             Event::Arrived(id) => VaultEvent::Arrived(id),
-            Event::Damaged(id) => VaultEvent::Damaged(id),
+            Event::Damaged { id, reason } => {
+                let (number, rank, store) = (id.number, id.rank, self.site.store.display());
+                tracing::warn!("the copy of checkpoint {number} of rank {rank} in {store} is lost: {reason}");
+                VaultEvent::Damaged(id)
+            }
             Event::DepositFailed { id, to, reason } => {
                 VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason }
             }

@@ -39,7 +39,7 @@ pub enum RankEvent {
 pub enum VaultEvent {
     /// A copy has been written and synced on this machine.
     Arrived(CheckpointId),
-    /// This machine's copy has turned out to be unreadable.
+    /// This machine's copy has turned out to be missing or wrong.
     Damaged(CheckpointId),
     DepositFailed {
         id: CheckpointId,

@@ -188,7 +188,8 @@ impl Replica {
         if let Some((writer, peer)) = self.writer
             && self.admits(writer.life, cx)
         {
-            let checkpoints = self.checkpoints.keys().copied().filter(|&id| self.has(id)).collect();
+            let counts = |&id: &CheckpointId| self.has(id) && !cx.world.is_in_doubt(id);
+            let checkpoints = self.checkpoints.keys().copied().filter(counts).collect();
             cx.world.send(peer, &Message::Holding { writer, checkpoints }, &[]);
         }
     }

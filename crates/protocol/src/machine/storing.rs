@@ -1,8 +1,11 @@
 //! Makes one rank's latest checkpoint durable, and keeps it on k vaults of the current replica set.
+//!
+//! A copy that a vault has lost is made again from another. The consensus group is told while any is lacking, so that
+//! the job never claims more redundancy than it has.
 
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, Writer};
-use crate::roster::ReplicaSet;
+use crate::roster::{Proposal, ReplicaSet, Shortage};
 use crate::{Basis, CheckpointId, Life, MachineId, Mark, Rank, Round, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +22,8 @@ const MODEST_RATE: u64 = 4 << 20;
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a vault that was slow or failed stays at the back of the queue.
 const DISGRACE: Duration = Duration::from_secs(60);
+/// The same for one that has lost a copy. It doubles with each that it loses.
+const DISGRACE_AFTER_LOSS: Duration = Duration::from_secs(600);
 
 /// Proof that a checkpoint is written and synced on k machines, and that its round is committed if it
 /// is provisional. Only [`Storing`] can make one.
@@ -55,7 +60,7 @@ struct Attempt {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Latest {
+struct Stored {
     id: CheckpointId,
     manifest: Arc<Manifest>,
     /// The same capture with its whole tails, while it is provisional.
@@ -68,13 +73,48 @@ struct Latest {
     /// The members of the current set that have said whether they have it.
     answered: BTreeSet<MachineId>,
     attempts: BTreeMap<MachineId, Attempt>,
+    /// The vaults of any set that had it when they last spoke, and those that have lost it, since it last had k holders.
+    kept_on: BTreeSet<MachineId>,
+    lost_on: BTreeSet<MachineId>,
+}
+
+impl Stored {
+    /// Notes what a vault has said, and says whether it is news of a loss.
+    fn note(&mut self, vault: MachineId, is_member: bool, checkpoints: &[CheckpointId], k: usize) -> bool {
+        self.answered.extend(is_member.then_some(vault));
+        if !checkpoints.contains(&self.id) {
+            self.holders.remove(&vault);
+            return self.kept_on.remove(&vault) && self.lost_on.insert(vault);
+        }
+        if is_member {
+            self.holders.insert(vault);
+            self.attempts.remove(&vault);
+            self.kept_on.insert(vault);
+            self.lost_on.remove(&vault);
+        }
+        if self.holders.len() >= k {
+            self.kept_on.clone_from(&self.holders);
+            self.lost_on.clear();
+        }
+        false
+    }
+
+    /// A lost copy counts even if the checkpoint is not durable yet. Its vault still owns up to it, so a recovery
+    /// that has to start from the one before cannot count that vault's answer.
+    fn lacking(&self, k: usize) -> usize {
+        self.lost_on.len().min(k.saturating_sub(self.kept_on.len()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Storing {
     writer: Writer,
     members: Arc<[MachineId]>,
-    latest: Option<Latest>,
+    latest: Option<Stored>,
+    /// The durable checkpoint, while the latest is not.
+    previous: Option<Stored>,
+    /// The latest report to the consensus group, and its number.
+    reported: (u64, Shortage),
     durable: Option<CheckpointId>,
     /// How many of its predecessors' checkpoints became durable.
     inherited: u64,
@@ -85,7 +125,10 @@ pub struct Storing {
     /// How long the deposit took that gave the last checkpoint its k-th copy. Time lost on silent vaults is
     /// left out, or each wait for one would lengthen the next.
     took: Option<Duration>,
+    /// Until when.
     disgraced: BTreeMap<MachineId, Time>,
+    /// How many copies each member has lost.
+    losses: BTreeMap<MachineId, u32>,
     /// When a deposit first failed, and why the last did, since a checkpoint last became durable.
     trouble: Option<(Time, String)>,
 }
@@ -96,6 +139,8 @@ impl Storing {
             writer: Writer { life, set: 0 },
             members: Arc::new([]),
             latest: None,
+            previous: None,
+            reported: Default::default(),
             durable: None,
             inherited,
             stored: 0,
@@ -103,6 +148,7 @@ impl Storing {
             turn: 0,
             took: None,
             disgraced: BTreeMap::new(),
+            losses: BTreeMap::new(),
             trouble: None,
         }
     }
@@ -178,7 +224,7 @@ impl Storing {
     /// Takes charge of a pinned checkpoint. It stays here until `release`.
     pub fn hold(&mut self, id: CheckpointId, manifest: Manifest) {
         assert!(!self.is_busy(), "two checkpoints at once");
-        self.latest = Some(Latest {
+        self.previous = self.latest.replace(Stored {
             id,
             manifest: Arc::new(manifest),
             whole: None,
@@ -187,6 +233,8 @@ impl Storing {
             holders: BTreeSet::new(),
             answered: self.members.iter().copied().collect(),
             attempts: BTreeMap::new(),
+            kept_on: BTreeSet::new(),
+            lost_on: BTreeSet::new(),
         });
     }
 
@@ -206,6 +254,7 @@ impl Storing {
         (latest.id.basis, latest.manifest, latest.has_fallen_back) = (Basis::SelfContained, whole, true);
         latest.holders.clear();
         latest.attempts.clear();
+        latest.kept_on.clear();
         cx.world.repin(latest.id, &latest.manifest);
         if latest.stage != Stage::Held {
             // The next tick deposits it, to the set that the rank has by then.
@@ -233,10 +282,11 @@ impl Storing {
         self.writer.set = set.version;
         self.members = set.members.clone();
         self.inquired = None;
-        if let Some(latest) = &mut self.latest {
-            latest.holders.clear();
-            latest.answered.clear();
-            latest.attempts.retain(|machine, _| set.members.contains(machine));
+        self.losses.retain(|machine, _| set.members.contains(machine));
+        for stored in self.latest.iter_mut().chain(&mut self.previous) {
+            stored.holders.clear();
+            stored.answered.clear();
+            stored.attempts.retain(|machine, _| set.members.contains(machine));
         }
     }
 
@@ -247,22 +297,26 @@ impl Storing {
         checkpoints: &[CheckpointId],
         cx: &mut Context<impl World>,
     ) -> Option<DurableCheckpoint> {
-        let latest =
-            self.latest.as_mut().filter(|_| writer == self.writer && self.members.contains(&from))?;
-        latest.answered.insert(from);
-        let attempt = if checkpoints.contains(&latest.id) {
-            latest.holders.insert(from);
-            latest.attempts.remove(&from)
-        } else {
-            latest.holders.remove(&from);
-            None
-        };
+        let latest = self.latest.as_mut().filter(|_| writer.life == self.writer.life)?;
+        let attempt = latest.attempts.get(&from).copied();
+        // A member of an earlier set gives no new copy, but may have lost one that is still counted on.
+        let is_member = writer == self.writer && self.members.contains(&from);
+        for stored in self.previous.iter_mut().chain([&mut *latest]) {
+            let is_heard = is_member || !stored.holders.contains(&from);
+            if is_heard && stored.note(from, is_member, checkpoints, cx.config.replicas) {
+                let losses = self.losses.entry(from).or_default();
+                self.disgraced.insert(from, cx.now + DISGRACE_AFTER_LOSS * (1 << (*losses).min(12)));
+                *losses += 1;
+            }
+        }
         let Stage::Depositing { since } = latest.stage else { return None };
         if latest.holders.len() < cx.config.replicas {
             return None;
         }
-        self.disgraced.extend(latest.attempts.keys().map(|&slow| (slow, cx.now)));
-        latest.attempts.clear();
+        for slow in std::mem::take(&mut latest.attempts).into_keys() {
+            let until = self.disgraced.entry(slow).or_default();
+            *until = (cx.now + DISGRACE).max(*until);
+        }
         latest.stage = Stage::Uncommitted { since: cx.now };
         let took = cx.now - attempt.map_or(since, |attempt| attempt.at);
         (self.stored, self.took, self.trouble) = (latest.id.number, Some(took), None);
@@ -287,14 +341,41 @@ impl Storing {
     }
 
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
-        let Some(latest) = self.latest.as_ref().filter(|latest| latest.stage != Stage::Held) else { return };
-        let missing = cx.config.replicas.saturating_sub(latest.holders.len());
-        let interval = if missing > 0 { URGENTLY } else { ROUTINELY };
-        if self.inquired.is_none_or(|inquired| cx.now >= inquired + interval) {
+        self.report_shortage(cx);
+        let k = cx.config.replicas;
+        let latest = self.latest.take_if(|latest| latest.stage != Stage::Held && latest.holders.len() < k);
+        // That a new set lacks a checkpoint which is about to be superseded is no reason to copy it.
+        let previous = self.previous.take_if(|previous| previous.lacking(k) > 0);
+        let is_short = latest.is_some() || previous.is_some();
+        let has_any =
+            self.previous.is_some() || self.latest.as_ref().is_some_and(|it| it.stage != Stage::Held);
+        let interval = if is_short { URGENTLY } else { ROUTINELY };
+        if (is_short || has_any) && self.inquired.is_none_or(|inquired| cx.now >= inquired + interval) {
             self.inquire(cx);
         }
-        if missing > 0 {
-            self.make_copies(missing, cx);
+        if let Some(mut latest) = latest {
+            self.make_copies(&mut latest, cx);
+            self.latest = Some(latest);
+        }
+        if let Some(mut previous) = previous {
+            self.make_copies(&mut previous, cx);
+            self.previous = Some(previous);
+        }
+    }
+
+    fn report_shortage(&mut self, cx: &mut Context<impl World>) {
+        let (k, mut shortage) = (cx.config.replicas, Shortage::default());
+        for stored in self.previous.iter().chain(&self.latest).filter(|stored| stored.lacking(k) > 0) {
+            shortage.lost_on.extend(&stored.lost_on);
+            shortage.lacking =
+                (shortage.lacking + stored.lacking(k) as u32).min(shortage.lost_on.len() as u32);
+            if stored.stage == Stage::Durable {
+                shortage.kept_on.clone_from(&stored.kept_on);
+            }
+        }
+        if shortage != self.reported.1 {
+            self.reported = (self.reported.0 + 1, shortage.clone());
+            cx.world.propose(Proposal::Copies { life: self.writer.life, report: self.reported.0, shortage });
         }
     }
 
@@ -303,7 +384,7 @@ impl Storing {
         // Copies that were being replaced are abandoned with the pin.
         latest.attempts.clear();
         (latest.stage, latest.whole) = (Stage::Durable, None);
-        (self.durable, self.trouble) = (Some(latest.id), None);
+        (self.durable, self.previous, self.trouble) = (Some(latest.id), None, None);
         let proof = DurableCheckpoint(latest.manifest.clone());
         cx.world.unpin(latest.id.rank);
         self.inquire(cx);
@@ -321,36 +402,36 @@ impl Storing {
         }
     }
 
-    /// Keeps `missing` copies under way, to the members that are most likely to finish.
-    fn make_copies(&mut self, missing: usize, cx: &mut Context<impl World>) {
-        let latest = self.latest.as_mut().expect("copies are of something");
-        let untimed = Duration::from_secs(latest.manifest.bytes() / MODEST_RATE);
+    /// Keeps the missing copies under way, to the members that are most likely to finish.
+    fn make_copies(&mut self, stored: &mut Stored, cx: &mut Context<impl World>) {
+        let missing = cx.config.replicas.saturating_sub(stored.holders.len());
+        let untimed = Duration::from_secs(stored.manifest.bytes() / MODEST_RATE);
         let patience = PATIENCE + self.took.map_or(untimed, |took| took * 2);
         let is_fresh =
             |attempt: &Attempt| cx.now < attempt.at + if attempt.failed { RETRY } else { patience };
         let under_way =
-            latest.attempts.values().filter(|attempt| !attempt.failed && is_fresh(attempt)).count();
-        self.disgraced.retain(|_, &mut since| cx.now < since + DISGRACE);
+            stored.attempts.values().filter(|attempt| !attempt.failed && is_fresh(attempt)).count();
+        self.disgraced.retain(|_, &mut until| cx.now < until);
 
         let mut candidates: Vec<MachineId> = self.members.to_vec();
         candidates.retain(|member| {
-            latest.answered.contains(member)
-                && !latest.holders.contains(member)
-                && !latest.attempts.get(member).is_some_and(is_fresh)
+            stored.answered.contains(member)
+                && !stored.holders.contains(member)
+                && !stored.attempts.get(member).is_some_and(is_fresh)
         });
         candidates.sort_by_key(|member| {
-            (latest.attempts.get(member).map(|a| a.at), self.disgraced.get(member).copied())
+            (stored.attempts.get(member).map(|a| a.at), self.disgraced.get(member).copied())
         });
         for to in candidates.into_iter().take(missing.saturating_sub(under_way)) {
-            if latest.stage == Stage::Durable {
+            if stored.stage == Stage::Durable {
                 // Taking turns gets past a holder that is slow, and spreads the reading.
-                let Some(&holder) = latest.holders.iter().cycle().nth(self.turn) else { return };
-                self.turn = (self.turn + 1) % latest.holders.len();
-                cx.world.send(Peer::Machine(holder), &Message::Forward { checkpoint: latest.id, to }, &[]);
+                let Some(&holder) = stored.holders.iter().cycle().nth(self.turn) else { return };
+                self.turn = (self.turn + 1) % stored.holders.len();
+                cx.world.send(Peer::Machine(holder), &Message::Forward { checkpoint: stored.id, to }, &[]);
             } else {
-                cx.world.deposit(latest.id, to);
+                cx.world.deposit(stored.id, to);
             }
-            latest.attempts.insert(to, Attempt { at: cx.now, failed: false });
+            stored.attempts.insert(to, Attempt { at: cx.now, failed: false });
         }
     }
 }

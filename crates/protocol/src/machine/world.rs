@@ -76,6 +76,11 @@ pub trait World {
     /// Answered by `handle_fetched` or `VaultEvent::FetchFailed`.
     fn fetch(&mut self, id: CheckpointId, from: MachineId);
 
+    /// Whether this vault's copy cannot be read at present. It is kept, and is not counted meanwhile.
+    fn is_in_doubt(&mut self, _id: CheckpointId) -> bool {
+        false
+    }
+
     /// Deletes this vault's copy.
     fn remove(&mut self, id: CheckpointId);
 

@@ -13,7 +13,7 @@ pub use placements::Placements;
 
 use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -126,6 +126,9 @@ pub enum Proposal {
     CaughtUp { life: Life },
     /// All that the rank needs is on k members of the set with this version. Forget older sets.
     Settled { life: Life, set: u64 },
+    /// Vaults have lost copies of the rank's checkpoints, or those have been made again. Each incarnation numbers its
+    /// reports, and the greatest counts.
+    Copies { life: Life, report: u64, shortage: Shortage },
     /// Every capture that was announced in this round is on k vaults. Void once the round has ended.
     Commit { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
@@ -182,6 +185,17 @@ pub enum StoppedBy {
     Freezer,
     /// It is in a system call that does not return, which nearly always means a dead disk or file server.
     FileSystem,
+}
+
+/// The copies of a rank's checkpoints that are lacking, other than by the loss of a machine. By default, none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shortage {
+    /// How many fewer machines may fail for it.
+    pub lacking: u32,
+    /// The vaults that have lost one.
+    pub lost_on: BTreeSet<MachineId>,
+    /// The vaults that still have the durable checkpoint.
+    pub kept_on: BTreeSet<MachineId>,
 }
 
 /// How long a link has been bad.

@@ -91,3 +91,53 @@ fn another_vault_is_tried_when_one_never_finishes_the_first_checkpoint() {
     assert!(!lone.wait(SECOND).contains(&deposit));
     assert!(lone.wait(10 * SECOND).contains(&deposit));
 }
+
+fn shortages(acts: &[Act]) -> Vec<u32> {
+    let lacking = |act: &Act| match act {
+        Act::Propose(Proposal::Copies { shortage, .. }) => Some(shortage.lacking),
+        _ => None,
+    };
+    acts.iter().filter_map(lacking).collect()
+}
+
+fn capture_again(lone: &mut Lone) -> Vec<Act> {
+    lone.rank(0, RankEvent::WantsCheckpoint);
+    let capture = Capture { taken: Vec::new(), unreplayed: 0, deliveries: 0 };
+    lone.rank(0, RankEvent::Captured { capture, image_len: 1000 })
+}
+
+#[test]
+fn the_durable_checkpoint_is_watched_and_repaired_while_its_successor_cannot_be_stored() {
+    let mut lone = captured(2, &[ME, B, C]);
+    tell(&mut lone, &[ME, B], 2, true);
+    capture_again(&mut lone);
+    tell(&mut lone, &[B], 2, false);
+    let acts = lone.wait(SECOND);
+    assert_eq!(shortages(&acts), [1]);
+    assert!(sent_to(ME, &acts).contains(&Message::Forward { checkpoint: checkpoint(0, 1), to: C }));
+    tell(&mut lone, &[C], 2, true);
+    assert_eq!(shortages(&lone.wait(SECOND)), [0]);
+}
+
+#[test]
+fn a_new_set_is_no_shortage_but_a_loss_in_the_old_one_is() {
+    let mut lone = captured(2, &[ME, B, C]);
+    tell(&mut lone, &[ME, B], 2, true);
+    lone.place(0, &[set(2, 0, &[ME, B, C]), set(9, 0, &[ME, C, D])]);
+    tell(&mut lone, &[C, D], 9, false);
+    assert_eq!(shortages(&lone.wait(SECOND)), []);
+    tell(&mut lone, &[B], 2, false);
+    assert_eq!(shortages(&lone.wait(SECOND)), [1]);
+}
+
+#[test]
+fn a_vault_that_has_lost_a_copy_is_passed_over_for_later_checkpoints() {
+    let mut lone = captured(2, &[ME, B, C]);
+    tell(&mut lone, &[ME, B], 2, true);
+    tell(&mut lone, &[B], 2, false);
+    tell(&mut lone, &[C], 2, true);
+    lone.wait(120 * SECOND);
+    let mut acts = capture_again(&mut lone);
+    acts.retain(|act| matches!(act, Act::Deposit(..)));
+    assert_eq!(acts, [ME, C].map(|to| Act::Deposit(checkpoint(0, 2), to)));
+}

@@ -186,7 +186,7 @@ pub struct Survey<'a> {
     pub roster: &'a Roster,
     pub can_lose: usize,
     pub should_lose: usize,
-    /// Each machine that is up, with the size of its protocol state, and its checkpoints in order.
+    /// Each machine that is up, with the size of its protocol state, and its intact checkpoints in order.
     pub machines: Vec<(MachineId, usize, Vec<CheckpointId>)>,
 }
 

@@ -1,7 +1,7 @@
 //! Redundancy comes back after every loss.
 //!
 //! At rest the job must claim that it can lose as many machines as ever, and that must be true: each
-//! rank's latest checkpoint and receipts are on k machines that are up. Nor may it claim that sooner:
+//! rank's latest checkpoint and receipts are intact on k machines that are up. Nor may it claim that sooner:
 //! a rank lets go of an old replica set only once k members of the new one have all that it needs.
 
 use super::{Common, Fact, Survey, Verdict, ensure};

@@ -1,11 +1,11 @@
 //! A machine's disk, and checkpoints on their way to and from it.
 
 use super::{Daemon, Premises};
-use crate::Moment;
 use crate::checkers::{Fact, Taken};
 use crate::env::{Env, trace};
 use crate::network::{Node, Plane, node};
 use crate::workload::Program;
+use crate::{Bug, Moment};
 use regrow_protocol::machine::{Manifest, VaultEvent};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use std::collections::BTreeMap;
@@ -41,12 +41,14 @@ pub enum Event {
         checkpoint: Rc<Checkpoint>,
     },
     Report(VaultEvent),
+    /// The background check has come to the copies that were damaged.
+    Scrub,
 }
 
 #[derive(Clone, Debug)]
 pub enum Copy {
     Intact(Rc<Checkpoint>),
-    /// Nobody knows until it is read.
+    /// Deleted or changed behind the vault's back. Nobody knows until it is read or scrubbed.
     Rotten,
     /// Found to be rotten, and deleted. The replica still owns up to it.
     Discarded,
@@ -82,18 +84,28 @@ impl fmt::Debug for Checkpoint {
 }
 
 impl Vault {
-    pub fn has_damage(&self) -> bool {
-        self.copies.values().any(|copy| !matches!(copy, Copy::Intact(_)))
+    pub fn intact(&self) -> impl Iterator<Item = CheckpointId> {
+        self.copies.iter().filter(|(_, copy)| matches!(copy, Copy::Intact(_))).map(|(&id, _)| id)
     }
 
-    pub fn damage(&mut self, unlucky: impl Fn(CheckpointId) -> bool) -> bool {
-        let copies =
-            self.copies.iter_mut().filter(|(id, copy)| unlucky(**id) && matches!(copy, Copy::Intact(_)));
-        copies.map(|(_, copy)| *copy = Copy::Rotten).count() > 0
+    pub fn damaged(&self) -> impl Iterator<Item = CheckpointId> {
+        self.copies.iter().filter(|(_, copy)| !matches!(copy, Copy::Intact(_))).map(|(&id, _)| id)
     }
 }
 
 impl Premises {
+    /// Says whether there was any such copy.
+    pub fn damage(&mut self, unlucky: impl Fn(CheckpointId) -> bool, env: &mut Env) -> bool {
+        let delay = env.dice.millis(1, 2000);
+        tell(self.node, delay, Event::Scrub, env);
+        let copies = self
+            .vault
+            .copies
+            .iter_mut()
+            .filter(|(id, copy)| unlucky(**id) && matches!(copy, Copy::Intact(_)));
+        copies.map(|(_, copy)| *copy = Copy::Rotten).count() > 0
+    }
+
     pub(super) fn send_copy(
         &mut self,
         id: CheckpointId,
@@ -179,6 +191,15 @@ impl Daemon {
             Event::Fetched { id, checkpoint } => {
                 if self.machine.handle_fetched(id, &checkpoint.manifest) {
                     here.vault.fetched.insert(id.rank, checkpoint);
+                }
+                return;
+            }
+            Event::Scrub => {
+                for id in Vec::from_iter(here.vault.damaged()) {
+                    if matches!(here.vault.copies[&id], Copy::Rotten) && !env.has(Bug::NeverScrub) {
+                        env.count("damaged copies scrubbed");
+                        let _ = here.read_copy(id, env);
+                    }
                 }
                 return;
             }

@@ -264,6 +264,7 @@ impl World for Surroundings<'_> {
                 let rank = *self.here.processes.keys().next().expect("the root hosts a rank");
                 self.reach(Moment::Commit, rank);
             }
+            Proposal::Copies { .. } => self.env.count("shortages of copies reported"),
             Proposal::Movable { life, .. } => self.reach(Moment::Movable, life.rank),
             Proposal::Archive(Step::Done { number, phase: phase @ Phase::Cutting, .. })
                 if self.env.has(Bug::CutEarly) =>

@@ -4,7 +4,9 @@
 
 use crate::Sim;
 use crate::daemon::Daemon;
-use regrow_protocol::MachineId;
+use crate::network::node;
+use regrow_control::Ledger;
+use regrow_protocol::{CheckpointId, MachineId};
 use std::collections::BTreeSet;
 
 impl Sim {
@@ -38,7 +40,7 @@ impl Sim {
         let is_impaired = |daemon: &&Daemon| {
             // A verdict may still be on its way when a machine comes back.
             let is_convalescent = self.nemesis.convalescent.get(&daemon.here.node) > Some(&self.env.now);
-            let has_failed = self.env.network.is_silent(daemon.here.node) || daemon.here.vault.has_damage();
+            let has_failed = self.env.network.is_silent(daemon.here.node) || self.has_hidden_damage(daemon);
             match roster.map(|roster| roster.machines.get(&daemon.here.id)) {
                 Some(Some(machine)) => !machine.lost && (has_failed || is_convalescent),
                 Some(None) => is_convalescent || has_failed && !self.env.network.is_dead(daemon.here.node),
@@ -46,6 +48,25 @@ impl Sim {
             }
         };
         self.daemons.iter().filter(is_impaired).map(|daemon| daemon.here.id).collect()
+    }
+
+    /// Whether it has lost a copy that is still lacking, and that `can_lose` cannot be expected to count yet.
+    fn has_hidden_damage(&self, daemon: &Daemon) -> bool {
+        let is_reported = |id: CheckpointId| {
+            let mut shortages = self.ledger().into_iter().flat_map(Ledger::shortages);
+            shortages
+                .any(|(life, shortage)| life.rank == id.rank && shortage.lost_on.contains(&daemon.here.id))
+        };
+        daemon.here.vault.damaged().any(|id| !is_reported(id) && !self.is_repaired(id))
+    }
+
+    fn is_repaired(&self, id: CheckpointId) -> bool {
+        let Some(placement) = self.ledger().and_then(|ledger| ledger.roster().placement(id.rank)) else {
+            return false;
+        };
+        let has_it =
+            |&&member: &&MachineId| self.daemons[node(member)].here.vault.intact().any(|held| held == id);
+        matches!(&placement.sets[..], [set] if set.members.iter().filter(has_it).count() >= self.env.scenario.replicas)
     }
 
     /// Whether the job is owed survival of the loss of a rack: it is whole, and spread over three.

@@ -172,7 +172,9 @@ impl Sim {
                 self.env.network.sites[victim].reset = self.env.now;
                 self.break_connections(victim);
             }),
-            Fault::DamageCopies => victims.retain(|&victim| self.daemons[victim].here.vault.damage(|_| true)),
+            Fault::DamageCopies => {
+                victims.retain(|&victim| self.daemons[victim].here.damage(|_| true, &mut self.env))
+            }
             Fault::FillDisks | Fault::SlowDisks => victims.iter().for_each(|&victim| {
                 let vault = &mut self.daemons[victim].here.vault;
                 *(if fault == Fault::FillDisks { &mut vault.is_full } else { &mut vault.is_slow }) = true;
@@ -193,7 +195,8 @@ impl Sim {
             }
             Fault::DamageEveryCopy => {
                 self.env.observe(Fact::BeyondLimits);
-                victims.retain(|&victim| self.daemons[victim].here.vault.damage(|id| id.rank == rank));
+                victims
+                    .retain(|&victim| self.daemons[victim].here.damage(|id| id.rank == rank, &mut self.env));
                 self.crash(rank);
             }
             Fault::LoseOddMachine => {

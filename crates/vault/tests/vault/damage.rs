@@ -1,10 +1,10 @@
 use crate::*;
 use proptest::prelude::*;
 
-const SIZE: usize = 3 * MIB + 17;
+pub const SIZE: usize = 3 * MIB + 17;
 
 #[derive(Clone, Debug)]
-enum Damage {
+pub enum Damage {
     Flip { at: usize, bit: u8 },
     Resize(usize),
     SwapBlocks,
@@ -27,7 +27,7 @@ fn damage() -> impl Strategy<Value = Damage> {
     ]
 }
 
-fn inflict(damage: Damage, path: &Path) {
+pub fn inflict(damage: Damage, path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     match damage {
         Damage::Flip { at, bit } => bytes[at] ^= 1 << bit,
@@ -55,7 +55,7 @@ proptest! {
             Reader::FetchThere => other.vault.fetch(ID, holder.place),
             Reader::Forward => holder.vault.forward(ID, other.place),
         }
-        assert!(matches!(holder.event(), Event::Damaged(ID)));
+        assert!(matches!(holder.event(), Event::Damaged { id: ID, .. }));
         match if let Reader::FetchThere = reader { other.event() } else { holder.event() } {
             Event::FetchFailed { reason, .. } | Event::DepositFailed { reason, .. } => {
                 assert!(reason.contains("damaged"), "{reason}");

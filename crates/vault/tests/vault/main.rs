@@ -5,6 +5,7 @@ mod full_disk;
 mod keeping;
 mod peers;
 mod reuse;
+mod scrubbing;
 mod staging;
 mod tails;
 

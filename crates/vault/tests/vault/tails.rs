@@ -117,7 +117,7 @@ fn a_segment_that_is_found_damaged_is_never_given_out_nor_shared_again() {
     let segment = fs::File::options().write(true).open(&segments(&b)[0]).unwrap();
     segment.write_all_at(&[255], 300 * KIB).unwrap();
     assert!(a.fetch(id(3, 1), b.place).unwrap_err().contains("damaged"));
-    assert!(matches!(b.event(), Event::Damaged(damaged) if damaged == id(3, 1)));
+    assert!(matches!(b.event(), Event::Damaged { id: damaged, .. } if damaged == id(3, 1)));
     assert_eq!(supersede(&a, &b, id(3, 3), &ranges), 500 * KIB + 1);
 }
 
@@ -136,4 +136,12 @@ proptest! {
             supersede(&a, &a, id(3, number), &ranges);
         }
     }
+}
+
+#[test]
+fn damage_to_a_segment_is_found_unasked() {
+    let (a, b) = (Machine::new(), Machine::new());
+    supersede(&a, &b, id(3, 1), &[0..2000 * KIB, 0..1]);
+    crate::damage::inflict(crate::damage::Damage::Flip { at: 1999 << 10, bit: 0 }, &segments(&b)[0]);
+    assert!(matches!(b.event(), Event::Damaged { id: ID, .. }));
 }

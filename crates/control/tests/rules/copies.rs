@@ -1,0 +1,47 @@
+//! Rank 0 is on m0, and vaults lose its checkpoint.
+
+use crate::*;
+use regrow_protocol::roster::Shortage;
+
+impl Job {
+    fn report<const N: usize, const M: usize>(
+        &mut self,
+        report: u64,
+        lost: [u64; N],
+        kept: [u64; M],
+    ) -> &mut Job {
+        let shortage = Shortage { lacking: N as u32, lost_on: ids(lost), kept_on: ids(kept) };
+        self.propose(0, |life| Proposal::Copies { life, report, shortage: shortage.clone() })
+    }
+
+    fn last_event(&self) -> &What {
+        &self.0.events().last().unwrap().what
+    }
+}
+
+#[test]
+fn the_job_can_lose_fewer_machines_while_copies_are_lacking() {
+    let mut job = Job::on(7);
+    assert_eq!(job.report(1, [1], [0, 2]).can_lose(), 1);
+    assert_eq!(job.0.can_lose(&ids([2])), 0);
+    assert_eq!(job.report(2, [1, 2], [0]).can_lose(), 0);
+    assert_eq!(job.last_event(), &What::CopiesLost { rank: 0, machines: vec!["m2".into()], lacking: 2 });
+    assert_eq!(job.report(4, [], []).can_lose(), 2);
+    assert_eq!(job.last_event(), &What::RedundancyRestored { can_lose: 2 });
+    assert_eq!(job.report(3, [2], [0, 3]).can_lose(), 2, "that report was overtaken");
+}
+
+#[test]
+fn a_shortage_outlasts_a_restart_until_the_successor_has_stored_its_checkpoint() {
+    let mut job = Job::on(7);
+    assert_eq!(job.report(1, [1], [0, 2]).crash(0, 9, 0).can_lose(), 1);
+    assert_eq!(job.repair().can_lose(), 2);
+}
+
+#[test]
+fn a_silent_machine_that_has_the_last_copy_is_waited_for() {
+    let mut job = Job::on(7);
+    assert_eq!(job.report(1, [1, 2], [0]).silence([0]).lost(), []);
+    assert_eq!(job.give_up().lost(), [0]);
+    assert_eq!(Job::on(7).report(1, [1], [0, 2]).silence([0]).lost(), [0]);
+}

@@ -1,0 +1,105 @@
+//! Checks the stored copies in the background, so that damage is found while there are others to repair it from.
+//!
+//! A pass reads every copy from the disk, at [`RATE`] or less, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
+//! length of every copy are checked each [`CHECK_NAMES_EVERY`], which needs no reading.
+//!
+//! Only a copy that is proved wrong is given up. One that the disk will not deliver may be the last, and the disk may
+//! recover, so it is kept and merely not counted.
+
+use crate::Failure;
+use crate::block::BLOCK;
+use crate::shelf::Synced;
+use crate::transfer::Store;
+use regrow_protocol::CheckpointId;
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// In bytes a second.
+const RATE: f64 = (16 << 20) as f64;
+const LEAST_PASS: Duration = Duration::from_secs(5);
+const CHECK_NAMES_EVERY: Duration = Duration::from_secs(2);
+/// What is read at once. No copy is kept open in between, so its file can be used again as soon as it is superseded.
+const SLICE: u64 = 8 * BLOCK as u64;
+
+/// Since when the scrubber has been waiting for the disk, if it is.
+#[derive(Default)]
+pub struct Waiting(Mutex<Option<Instant>>);
+
+impl Waiting {
+    pub fn has_lasted(&self, patience: Duration) -> bool {
+        self.0.lock().unwrap().is_some_and(|since| since.elapsed() >= patience)
+    }
+
+    fn during<T>(&self, call: impl FnOnce() -> T) -> T {
+        *self.0.lock().unwrap() = Some(Instant::now());
+        let outcome = call();
+        *self.0.lock().unwrap() = None;
+        outcome
+    }
+}
+
+struct Scrubber<'a> {
+    store: &'a Store,
+    names_checked: Instant,
+    buffer: Vec<u8>,
+}
+
+/// Returns once the vault has closed.
+pub fn scrub(store: &Store) {
+    let mut scrubber = Scrubber { store, names_checked: Instant::now(), buffer: Vec::new() };
+    let mut began = Instant::now();
+    while scrubber.rest_until(began + LEAST_PASS) {
+        began = Instant::now();
+        // The order is random, so no copy is always last in a store whose copies are replaced within a pass.
+        store.held_ids().into_iter().for_each(|id| scrubber.read_through(id));
+        scrubber.buffer = Vec::new();
+    }
+}
+
+impl Scrubber<'_> {
+    fn read_through(&mut self, id: CheckpointId) {
+        let (mut file, mut offset) = (0, 0);
+        loop {
+            let (began, buffer) = (Instant::now(), &mut self.buffer);
+            let checked = attempt(self.store, id, |copy| {
+                let checked = copy.with_file(file, |file| file.check_on_disk(offset..offset + SLICE, buffer));
+                if checked.is_none() {
+                    copy.set_in_doubt(false);
+                }
+                checked.transpose()
+            });
+            let Some(Some(len)) = checked else { return };
+            (file, offset) = if len < SLICE { (file + 1, 0) } else { (file, offset + len) };
+            if !self.rest_until(began + Duration::from_secs_f64(len as f64 / RATE)) {
+                return;
+            }
+        }
+    }
+
+    /// Says whether the vault is still open.
+    fn rest_until(&mut self, end: Instant) -> bool {
+        while !self.store.shelf.is_closed() {
+            if self.names_checked.elapsed() >= CHECK_NAMES_EVERY {
+                self.store.held_ids().into_iter().for_each(|id| _ = attempt(self.store, id, check_names));
+                self.names_checked = Instant::now();
+            }
+            let Some(left) = end.checked_duration_since(Instant::now()) else { return true };
+            thread::sleep(left.min(CHECK_NAMES_EVERY.saturating_sub(self.names_checked.elapsed())));
+        }
+        false
+    }
+}
+
+fn check_names(copy: &Synced) -> Result<(), Failure> {
+    copy.tails.segments().try_for_each(|segment| segment.lend(Synced::open).map(drop))
+}
+
+/// The store itself checks the name and length of the copy's own file, and acts on any failure.
+fn attempt<T>(
+    store: &Store,
+    id: CheckpointId,
+    check: impl FnOnce(&Synced) -> Result<T, Failure>,
+) -> Option<T> {
+    store.scrubber.during(|| store.read(id, |reading| check(&reading.into_copy()))).ok()
+}
