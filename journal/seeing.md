@@ -71,6 +71,16 @@ Daemons keep 4,096 events, and 84 machines of 16 ranks make more. Keeping more w
 collects output appends events to a file, and readers merge that with the daemons' latest. A gap needs thousands of events with no
 console, and is then reported.
 
+## Counting failures
+
+An independent review found two wrong summaries. A job that SIGTERM ended during a recovery had "no failures", and one that had been resumed
+and had finished "did not recover from 2 failures". A third came up while mending them: a job that a crash ended had "survived 7 failures".
+
+The first came from a guess. Slurm signals every process, so the daemons that go first look lost, and whatever was still being mended
+within 10 s of such an end was left out. A shorter time would only have moved the error. Now a daemon that gets a signal has that written into
+the history, for which it waits at most a second, and only what is known to come from a signal is left out.
+The others came from having two outcomes where there are four: survived, resumed, fatal and interrupted.
+
 ## Metrics
 
 Each daemon serves its own, so nothing is central and a dead machine is just a target that is down. The port is open to strangers, in

@@ -30,6 +30,8 @@ fn mpi_abort_ends_the_job_with_its_code() {
 fn a_crash_that_repeats_ends_the_job_with_its_signal() {
     let outcome = ending("crash", 128 + SIGSEGV);
     assert!(outcome.stderr.contains("rank 2"), "{}", outcome.stderr);
+    let fate = ", and did not recover from 1 failure\n";
+    assert!(outcome.stderr.contains(fate) && !outcome.stderr.contains("survived"), "{}", outcome.stderr);
     for rank in &outcome.status.ranks {
         assert_eq!(
             rank.incarnation > 0,

@@ -141,3 +141,48 @@ fn status_shows_how_the_latest_life_of_a_machine_ended() {
     job.tell("enough");
     job.finish();
 }
+
+#[test]
+fn a_failure_counts_though_sigterm_ends_the_job_during_its_recovery() {
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1h", &Program::new("standstill.c", ""));
+    job.wait_for_line("rank 1 ready").tell("hold").kill_machines(&["m1"]);
+    job.wait_to_see("the restart", |status| status.ranks[1].incarnation > 0);
+    job.terminate_launcher();
+    let outcome = job.finish_with(143);
+    assert!(
+        outcome.stderr.contains("was ended while it was recovering from 1 failure"),
+        "{}",
+        outcome.stderr
+    );
+    assert!(outcome.regrow("top job").contains("0 survived, 1 ended while recovering"));
+}
+
+/// As when Slurm signals every process of a job, and the launcher is the last to act on it.
+#[test]
+fn a_daemon_that_the_same_sigterm_ends_first_has_not_failed() {
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1h", &Program::new("standstill.c", ""));
+    job.wait_for_line("rank 1 ready").tell("hold").terminate_daemon("m1");
+    job.wait_to_see("the restart", |status| status.ranks[1].incarnation > 0);
+    job.terminate_launcher();
+    let stderr = job.finish_with(143).stderr;
+    assert!(stderr.contains("m1 got SIGTERM") && stderr.contains("with no failures"), "{stderr}");
+}
+
+#[test]
+fn a_job_that_is_resumed_after_a_halt_and_after_a_power_cut_has_got_past_two_failures() {
+    let options = "-n 5 --machines 5 --archive-every 500ms --wait-for-machines 3s";
+    let mut job = Job::run(options, &Program::new("idler.c", ""));
+    job.wait_for_archive();
+    job.kill_machines(&["m0", "m1", "m2"]).end_leg(70);
+    job.resume("--machines 5 --store store").wait_for_recovery();
+    job.cut_all_power().resume("--machines 5 --store store").wait_for_recovery();
+    job.tell("enough");
+
+    let outcome = job.finish_with(0);
+    let fate = "in 3 legs, and went on from an archive after 2 failures\n";
+    assert!(outcome.stderr.contains(fate), "{}", outcome.stderr);
+    for command in ["top job", "report job --output -"] {
+        let shown = outcome.regrow(command);
+        assert!(shown.contains("2 resumed from an archive") && !shown.contains("not recovered"), "{shown}");
+    }
+}

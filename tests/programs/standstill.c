@@ -4,6 +4,8 @@
  *   2         once there is a file named `block`, is in a system call that cannot be interrupted, unless there is one named `go`
  *   3         computes, until there is a file named `end`
  *   4         sleeps, likewise
+ *
+ * While there is a file named `hold`, a rank that is restarted from the program's start cannot catch up.
  */
 #include "testing.h"
 
@@ -26,6 +28,8 @@ static void block(void) {
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
+    while (exists("hold")) usleep(10000);
+    pass_round(rank);
     printf("rank %d ready\n", rank);
     fflush(stdout);
     if (rank == 2) block();

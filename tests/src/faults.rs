@@ -120,6 +120,12 @@ impl Job {
         self
     }
 
+    pub fn terminate_daemon(&mut self, name: &str) -> &mut Job {
+        let daemon = self.status().machine(name).and_then(|machine| Process::find(machine.pid?));
+        assert!(daemon.is_some_and(|daemon| daemon.signal(Signal::TERM)));
+        self
+    }
+
     /// Stopping comes before killing, so that no process can see another die and tell the rest.
     fn freeze_machines(&mut self, names: &[&str]) -> Vec<Process> {
         let status = self.status();

@@ -35,6 +35,11 @@ pub enum What {
         /// For about how long it had not answered. 0 if that is not why.
         silent_ms: u64,
     },
+    /// Its daemon is exiting for this signal. Unless the job ends first, the machine is then lost like any other.
+    MachineSignalled {
+        machine: String,
+        signal: String,
+    },
     /// These machines are silent, and the job could not be recovered without them.
     Waiting {
         machines: Vec<String>,
@@ -69,7 +74,7 @@ pub enum What {
     RankContinued {
         rank: Rank,
     },
-    /// It has died too often without getting any further, and the job ends for that.
+    /// It has died without protection, or too often without getting any further, and the job ends for that.
     RankGivenUp {
         rank: Rank,
         /// When it first died there, in milliseconds since the Unix epoch.
@@ -149,6 +154,9 @@ impl fmt::Display for What {
             What::Started { ranks, machines } => write!(f, "started {ranks} ranks on {machines} machines"),
             What::MachineJoined { machine, rack } => write!(f, "machine {machine} joined in rack {rack}"),
             What::MachineLost { machine, reason, .. } => write!(f, "machine {machine} is lost: {reason}"),
+            What::MachineSignalled { machine, signal } => {
+                write!(f, "the daemon of {machine} got {signal}, and exits")
+            }
             What::Waiting { machines, .. } => {
                 write!(f, "waiting for silent machines that the job needs: {}", machines.join(", "))
             }
@@ -172,7 +180,7 @@ impl fmt::Display for What {
                 )
             }
             What::RankContinued { rank } => write!(f, "rank {rank} runs again"),
-            What::RankGivenUp { rank, .. } => write!(f, "rank {rank} has died again, and is not restarted"),
+            What::RankGivenUp { rank, .. } => write!(f, "rank {rank} has died, and is not restarted"),
             What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
             What::CopiesLost { rank, machines, .. } => write!(
                 f,

@@ -8,9 +8,9 @@ use crate::lookout::Lookout;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
 use crate::tenant::Tenant;
-use regrow_control::Standing;
+use regrow_control::{Standing, What};
 use regrow_job::{Farewell, JobDir, Reply};
-use regrow_protocol::roster::End;
+use regrow_protocol::roster::{End, Proposal};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -25,6 +25,8 @@ const LINGER: Duration = Duration::from_secs(3);
 const LINGER_AS_LOGGER: Duration = Duration::from_millis(200);
 /// How long other machines get to hear of the end from this one.
 const SPREAD: Duration = Duration::from_secs(10);
+/// How long a daemon that has got a signal may take to have that written into the history.
+const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// As for a halt: this daemon's part of the job has come to nothing.
 const SUPERSEDED: i32 = 70;
@@ -62,7 +64,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
         }
         Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
         Parting::Missed(end) => Some(end.code),
-        Parting::Signalled(number) => Some(128 + number),
+        Parting::Signalled(number) => {
+            tell_of_signal(&mut courier, number)?;
+            Some(128 + number)
+        }
         Parting::Drained => {
             tracing::info!("this machine has been drained, and leaves the job");
             Some(0)
@@ -104,6 +109,23 @@ fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
         if let Some(end) = lookout.poll(&courier.site.job, courier.view.has_quorum) {
             return Ok(Parting::Missed(end));
         }
+    }
+}
+
+/// Slurm ends a job by signalling all of its processes. The daemons that go first must not seem to have failed.
+fn tell_of_signal(courier: &mut Courier, signal: i32) -> io::Result<()> {
+    let (since, earlier) = (Instant::now(), courier.view.events.last().map_or(0, |event| event.number));
+    courier.site.member.propose(Proposal::Signalled { machine: courier.site.me, signal });
+    loop {
+        let (view, name) = (&courier.view, &courier.site.name);
+        let mut new = view.events.iter().rev().take_while(|event| event.number > earlier);
+        let is_told =
+            new.any(|event| matches!(&event.what, What::MachineSignalled { machine, .. } if machine == name));
+        let may_be_told = view.standing == Standing::Member && view.has_quorum && view.roster.end.is_none();
+        if is_told || !may_be_told || since.elapsed() >= LAST_WORDS {
+            return Ok(());
+        }
+        courier.run_for_a_tick()?;
     }
 }
 

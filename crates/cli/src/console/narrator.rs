@@ -148,6 +148,7 @@ fn is_told_together(what: &What) -> bool {
         what,
         What::MachineLost { .. }
             | What::MachineJoined { .. }
+            | What::MachineSignalled { .. }
             | What::MachineDrained { .. }
             | What::RankMoved { .. }
             | What::RankStopped { .. }

@@ -81,6 +81,9 @@ fn summary(alike: &[&Event]) -> String {
             format!("{number}{rack} are lost ({}), each because {reason}", names(machines))
         }
         What::MachineJoined { .. } => format!("{number} joined ({})", names(machines)),
+        What::MachineSignalled { signal, .. } => {
+            format!("the daemons of {number} got {signal}, and exit ({})", names(machines))
+        }
         What::RankRestarted { .. } => restarts(alike.iter().copied()),
         What::RankMoved { .. } => moves(alike.iter().copied()),
         What::MachineDrained { .. } => {
@@ -190,6 +193,7 @@ fn machine_of(what: &What) -> Option<&str> {
     match what {
         What::MachineLost { machine, .. }
         | What::MachineJoined { machine, .. }
+        | What::MachineSignalled { machine, .. }
         | What::RankStopped { machine, .. }
         | What::MachineDrained { machine } => Some(machine),
         _ => None,

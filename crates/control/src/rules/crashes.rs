@@ -97,6 +97,7 @@ impl Ledger {
     pub(super) fn crashed(&mut self, rank: Rank, signal: i32, progress: u64, circumstance: Circumstance) {
         let name = signal_name(signal);
         if !self.protected {
+            self.record(What::RankGivenUp { rank, since_ms: self.unix_ms });
             return self.halt(format!(
                 "rank {rank} was killed by {name}, and protection is off.\n\
                  {NOTHING_WRONG} Run without --protection off to have it restarted."

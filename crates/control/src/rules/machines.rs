@@ -157,6 +157,7 @@ impl Ledger {
         Arc::make_mut(&mut self.suspects).remove(&id);
         self.leave_seat(id);
         self.births.remove(&id);
+        self.signalled.remove(&id);
         self.links.forget(id);
         self.voters.strike(id);
         Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).push_back(id);

@@ -107,6 +107,8 @@ pub struct Ledger {
     degraded: bool,
     /// When each live machine was born. For a founder, the job's start stands in.
     births: BTreeMap<MachineId, u64>,
+    /// The live machines whose daemons have said that a signal ends them.
+    signalled: BTreeSet<MachineId>,
     links: Links,
     notes: BTreeMap<Rank, RankNotes>,
     /// The latest report on copies from each incarnation that has made any, and its number.
@@ -133,6 +135,7 @@ impl Ledger {
             waiting: false,
             degraded: false,
             births: BTreeMap::new(),
+            signalled: BTreeSet::new(),
             links: Links::default(),
             notes: BTreeMap::new(),
             shortages: BTreeMap::new(),

@@ -40,6 +40,9 @@ impl Ledger {
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
+            Proposal::Signalled { machine, .. } => {
+                !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
+            }
             Proposal::Archive(step) => self.is_step_open(step),
             Proposal::Order(order) => order.number == self.roster.orders.next,
             Proposal::Movable { life, order, set } => holds(life, &|_| {
@@ -150,6 +153,11 @@ impl Ledger {
             }
             Proposal::Immovable { life, ref reason, .. } => self.stay_for(life.rank, reason),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
+            Proposal::Signalled { machine, signal } => {
+                self.signalled.insert(machine);
+                let machine = self.roster.name(machine).into();
+                self.record(What::MachineSignalled { machine, signal: signal_name(signal) });
+            }
             Proposal::Interrupt { signal } => {
                 self.end(128 + signal, format!("interrupted by {}.", signal_name(signal)))
             }

@@ -48,7 +48,9 @@ impl Tenant {
             );
             self.bury(Death::Killed(libc::SIGSEGV), news);
         } else if lost_inner && !self.is_exiting && !matches!(self.phase, Phase::Aborted(_)) {
-            self.bury(Death::Killed(libc::SIGKILL), news);
+            // Only its parent learns how it died. But a signal that has ended the script was most likely for both.
+            let signalled = death.filter(|death| matches!(death, Death::Killed(_)));
+            self.bury(signalled.unwrap_or(Death::Killed(libc::SIGKILL)), news);
         } else if let Some(death) = death {
             self.bury(death, news);
         }

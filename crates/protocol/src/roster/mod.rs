@@ -146,6 +146,8 @@ pub enum Proposal {
     Stopped { life: Life, number: u64, stop: Option<Stop> },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
     Interrupt { signal: i32 },
+    /// This machine's daemon has been sent `signal`, and is about to exit. It only goes into the history.
+    Signalled { machine: MachineId, signal: i32 },
     /// Both machines are alive, and no data connection between them works. `ends` is in order.
     BadLink { ends: [MachineId; 2], urgency: Urgency },
     /// A step towards an archive.

@@ -95,7 +95,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
                 .name { "Time lost" }
                 .scale { span { (duration(longest)) } span { "0" } }
                 @for (number, failure) in failures() {
-                    a.bar.fatal[failure.outcome == Outcome::Fatal] href={ "#failure-" (number) } title=(tip(failure))
+                    a.bar.fatal[is_cut_short(failure)] href={ "#failure-" (number) } title=(tip(failure))
                         style=(format!("left:{:.3}%;height:{:.1}%", axis.percent(failure.began_ms), share(failure, longest))) {
                         (phases(failure))
                         @if let Some(label) = label(failure, chronicle.failures.len()) {
@@ -148,11 +148,15 @@ fn tip(failure: &Failure) -> String {
     )
 }
 
+fn is_cut_short(failure: &Failure) -> bool {
+    !matches!(failure.outcome, Outcome::Survived | Outcome::Open)
+}
+
 /// Among many, only those that stand out.
 fn label(failure: &Failure, among: usize) -> Option<String> {
     match failure.rack() {
-        _ if failure.outcome == Outcome::Fatal => {
-            Some(format!("not recovered, {}", duration(failure.lost_ms())))
+        _ if is_cut_short(failure) => {
+            Some(format!("{}, {}", failure.outcome.label()?, duration(failure.lost_ms())))
         }
         _ if among <= 3 => Some(format!("{}, {}", failure.title(), duration(failure.lost_ms()))),
         rack => rack.map(|rack| format!("rack {rack}")),

@@ -75,6 +75,8 @@ impl Page<'_> {
             (survived, all) if survived == all => all.to_string(),
             (survived, all) => format!("{survived} of {all}"),
         };
+        let toll = Some(chronicle.toll()).filter(|toll| !toll.is_empty());
+        let remarks = Vec::from_iter(toll.into_iter().chain(chronicle.others_by_outcome()));
         let legs = if chronicle.legs.len() > 1 {
             format!("in {} legs", chronicle.legs.len())
         } else {
@@ -82,7 +84,7 @@ impl Page<'_> {
         };
         html! { .totals {
             (total("Ran for", duration(chronicle.ran_ms()), legs))
-            (total("Failures survived", survived, chronicle.toll()))
+            (total("Failures survived", survived, remarks.join("; ")))
             (total("Time lost", duration(chronicle.lost_ms()), format!("{} of the time", percent(chronicle.share_lost()))))
             @if let Some(newest) = chronicle.archives.last() {
                 (total("Archives", chronicle.archives.len().to_string(), format!("newest {}", date_and_time(newest.unix_ms))))
@@ -152,10 +154,9 @@ fn row(number: usize, failure: &Failure, scale_ms: u64) -> Markup {
         td.time { (date_and_time(failure.began_ms)) }
         td {
             (failure.title()) " "
-            @match failure.outcome {
-                Outcome::Survived => {},
-                Outcome::Open => span.state.recovering { "recovering" },
-                Outcome::Fatal => span.state.halted { "not recovered" },
+            @if let Some(label) = failure.outcome.label() {
+                @let is_fatal = failure.outcome == Outcome::Fatal;
+                span.state.halted[is_fatal].recovering[!is_fatal] { (label) }
             }
             @if let Some((_, rack)) = rack { span.faint { " in " (rack) } }
             @if !failure.reason.is_empty() { span.faint { " (" (failure.reason) ")" } }
@@ -210,7 +211,7 @@ mod tests {
         for part in [
             "86 of 87",
             "32 machines of rack r2 lost (m64 to m95)",
-            "not recovered",
+            "1 resumed from an archive",
             ">stopped<",
             "Done again",
         ] {

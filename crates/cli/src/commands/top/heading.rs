@@ -114,8 +114,9 @@ fn failures(Picture { chronicle, .. }: &Picture) -> Option<Spans> {
     let text = match chronicle.failures.len() {
         0 => "none".to_owned(),
         _ => format!(
-            "{} survived; time lost {} ({})",
+            "{} survived{}; time lost {} ({})",
             chronicle.survived().count(),
+            String::from_iter(chronicle.others_by_outcome().map(|others| format!(", {others}"))),
             duration(chronicle.lost_ms()),
             percent(chronicle.share_lost())
         ),

@@ -55,6 +55,10 @@ impl Story {
         self.restart(rank, "it was killed by SIGTERM".into())
     }
 
+    pub fn signal(&mut self, machine: &str) -> &mut Story {
+        self.tell(What::MachineSignalled { machine: machine.into(), signal: "SIGTERM".into() })
+    }
+
     pub fn catch_up(&mut self, ranks: Range<Rank>) -> &mut Story {
         ranks.fold(self, |story, rank| story.tell(What::RankCaughtUp { rank, incarnation: 1 }))
     }

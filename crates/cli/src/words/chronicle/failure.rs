@@ -32,6 +32,8 @@ pub struct Failure {
     pub crashed: BTreeSet<Rank>,
     /// The first that was given.
     pub reason: String,
+    /// Whether any of it is due to something other than a signal that asks a process to end.
+    pub is_accident: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,8 +42,25 @@ pub enum Outcome {
     Survived,
     /// The job is dealing with it now.
     Open,
-    /// The leg ended first.
+    /// The job ended for it.
     Fatal,
+    /// The job was dealing with it when its user or its program ended it.
+    Interrupted,
+    /// Its leg ended first, and the job went on from an archive.
+    Resumed,
+}
+
+impl Outcome {
+    /// For a failure's row and mark in the report.
+    pub fn label(self) -> Option<&'static str> {
+        match self {
+            Outcome::Survived => None,
+            Outcome::Open => Some("recovering"),
+            Outcome::Fatal => Some("not recovered"),
+            Outcome::Interrupted => Some("ended while recovering"),
+            Outcome::Resumed => Some("resumed from an archive"),
+        }
+    }
 }
 
 impl Failure {
@@ -59,6 +78,16 @@ impl Failure {
         let noticed = self.noticed_ms.unwrap_or(ended).clamp(self.began_ms, ended);
         let restored = self.restored_ms.unwrap_or(ended).clamp(noticed, ended);
         [noticed - self.began_ms, restored - noticed, ended - restored]
+    }
+
+    /// Takes in one that came later.
+    pub(super) fn absorb(&mut self, later: Failure) {
+        (self.restored_ms, self.ended_ms) = (later.restored_ms, later.ended_ms);
+        self.is_accident |= later.is_accident;
+        self.machines.extend(later.machines);
+        self.awaited.extend(later.awaited);
+        self.ranks.extend(later.ranks);
+        self.crashed.extend(later.crashed);
     }
 
     /// The rack that all of several lost machines were in.
@@ -79,6 +108,7 @@ impl Failure {
         let silent = self.awaited.iter().filter(|name| !self.machines.contains_key(*name));
         let silent = BTreeSet::from_iter(silent.map(String::as_str));
         let silent = (!silent.is_empty()).then(|| format!("{} silent", story::names(silent)));
-        Vec::from_iter([lost, crashed, silent].into_iter().flatten()).join("; ")
+        let parts = Vec::from_iter([lost, crashed, silent].into_iter().flatten());
+        if parts.is_empty() { "the whole job lost".into() } else { parts.join("; ") }
     }
 }

@@ -1,11 +1,11 @@
 //! One leg of a job, as its events tell it.
 
-use super::{Failure, Outcome, Present};
+use super::{Failure, Present};
 use crate::words::way_on;
 use regrow_protocol::roster::End;
 
 /// How long one SIGTERM for the whole job may take to end it.
-const ENDING_MS: u64 = 10_000;
+pub(super) const ENDING_MS: u64 = 10_000;
 
 /// From a start or a resumption.
 #[derive(Debug)]
@@ -26,11 +26,7 @@ impl Leg {
             (None, Present::RunningAt(now_ms)) => self.ended_ms < now_ms,
             (None, _) => true,
         };
-        let was_overtaken = failure.outcome == Outcome::Fatal
-            && self.end.as_ref().is_some_and(|end| end.code == 128 + libc::SIGTERM);
         let last_moments = self.ended_ms.saturating_sub(ENDING_MS).max(self.began_ms)..=self.ended_ms;
-        was_cut_short
-            && (failure.reason.ends_with("SIGTERM") || was_overtaken)
-            && last_moments.contains(&failure.began_ms)
+        was_cut_short && !failure.is_accident && last_moments.contains(&failure.began_ms)
     }
 }

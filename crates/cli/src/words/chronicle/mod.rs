@@ -28,8 +28,10 @@ pub struct Chronicle {
     pub missing: u64,
     replaying: BTreeSet<Rank>,
     is_waiting: bool,
-    /// When a machine was last lost. Its ranks are restarted in the same decision.
-    last_loss_ms: Option<u64>,
+    /// The machines whose latest daemons have exited for a signal.
+    signalled: BTreeSet<String>,
+    /// When a signal last asked a daemon or a rank to end.
+    last_signal_ms: Option<u64>,
 }
 
 /// What is known of the job besides its events.
@@ -43,13 +45,18 @@ pub enum Present<'a> {
 
 impl Chronicle {
     pub fn of(events: &[Event], present: Present) -> Chronicle {
-        let (mut chronicle, mut number) = (Chronicle::default(), 0);
+        let (mut chronicle, mut number, mut greatest) = (Chronicle::default(), 0, 0);
         for event in events {
-            let missing = event.number.saturating_sub(std::mem::replace(&mut number, event.number) + 1);
+            // A leg numbers its events from the end of whichever history it found, which may be an earlier leg's.
+            let is_resume = matches!(event.what, What::Resumed { .. });
+            let missing = event.number.saturating_sub(if is_resume { greatest } else { number } + 1);
+            (number, greatest) = (event.number, greatest.max(event.number));
             if missing > 0 {
                 // The job went on, so whatever was open was survived.
                 chronicle.missing += missing;
                 chronicle.close_failure(Outcome::Survived);
+            } else if is_resume {
+                chronicle.note_unexplained_end();
             }
             chronicle.add(event);
         }
@@ -58,10 +65,7 @@ impl Chronicle {
                 leg.ended_ms = leg.ended_ms.max(now_ms);
                 chronicle.close_failure(Outcome::Open);
             }
-            (Some(leg), Present::Ended(end)) => {
-                leg.end = Some(end.clone());
-                chronicle.close_failure(Outcome::Fatal);
-            }
+            (Some(_), Present::Ended(end)) => chronicle.end_leg(end),
             _ => chronicle.close_failure(Outcome::Fatal),
         }
         chronicle
@@ -91,7 +95,11 @@ impl Chronicle {
     }
 
     pub fn survived(&self) -> impl Iterator<Item = &Failure> {
-        self.failures.iter().filter(|failure| failure.outcome == Outcome::Survived)
+        self.with_outcome(Outcome::Survived)
+    }
+
+    fn with_outcome(&self, outcome: Outcome) -> impl Iterator<Item = &Failure> {
+        self.failures.iter().filter(move |failure| failure.outcome == outcome)
     }
 
     fn add(&mut self, event: &Event) {
@@ -120,21 +128,41 @@ impl Chronicle {
         (leg.ended_ms, leg.end) = (leg.ended_ms.max(at), None);
         match what {
             What::MachineLost { machine, rack, reason, silent_ms } => {
-                let failure = self.fail(at, *silent_ms, Some(reason));
+                let is_accident = !self.signalled.contains(machine);
+                let failure = self.fail(at, *silent_ms, Some(reason), is_accident);
                 failure.machines.insert(machine.clone(), rack.clone());
-                self.last_loss_ms = Some(at);
                 self.count_machines(at, -1);
             }
             What::RankRestarted { rank, reason, .. } => {
-                let has_crashed = self.last_loss_ms != Some(at);
-                let failure = self.fail(at, 0, Some(reason));
+                let (was_killed, was_asked) =
+                    (reason.starts_with("it was killed"), reason.ends_with("SIGTERM"));
+                self.last_signal_ms = was_asked.then_some(at).or(self.last_signal_ms);
+                let failure = self.fail(at, 0, Some(reason), was_killed && !was_asked);
                 failure.ranks.insert(*rank);
-                failure.crashed.extend(has_crashed.then_some(*rank));
+                failure.crashed.extend((was_killed || failure.machines.is_empty()).then_some(*rank));
                 self.replaying.insert(*rank);
             }
+            &What::RankGivenUp { rank, since_ms } => {
+                self.fail(at, at.saturating_sub(since_ms), None, true).crashed.insert(rank);
+                // Each restart caught up only to die again, so none of them was survived.
+                while let [.., earlier, _] = &self.failures[..]
+                    && earlier.ended_ms >= since_ms
+                {
+                    let later = self.failures.pop().expect("there are two");
+                    self.failures.last_mut().expect("there were two").absorb(later);
+                }
+                self.extend_failure(at).outcome = Outcome::Fatal;
+                (self.replaying, self.is_waiting) = Default::default();
+            }
             What::Waiting { machines, silent_ms } => {
-                self.fail(at, *silent_ms, None).awaited.extend(machines.iter().cloned());
+                let is_accident = !machines.iter().all(|machine| self.signalled.contains(machine));
+                self.fail(at, *silent_ms, None, is_accident).awaited.extend(machines.iter().cloned());
                 self.is_waiting = true;
+            }
+            What::MachineSignalled { machine, .. } => {
+                self.signalled.insert(machine.clone());
+                self.last_signal_ms = Some(at);
+                return false;
             }
             What::RankRestored { rank, .. } if self.replaying.contains(rank) => {
                 self.extend_failure(at).restored_ms = Some(at);
@@ -150,15 +178,13 @@ impl Chronicle {
                 }
             }
             What::Archived(archive) => self.archives.push(*archive),
-            What::MachineJoined { .. } | What::MachineDrained { .. } => {
+            What::MachineJoined { machine, .. } | What::MachineDrained { machine } => {
+                self.signalled.remove(machine);
                 self.count_machines(at, if matches!(what, What::MachineJoined { .. }) { 1 } else { -1 });
                 return false;
             }
             What::Ended(end) => {
-                leg.end = Some(end.clone());
-                // A loss that halts the job does so before any rank is restarted.
-                self.is_waiting |= end.halted && self.last_loss_ms == Some(at);
-                self.close_failure(Outcome::Fatal);
+                self.end_leg(end);
                 return false;
             }
             _ => return false,
@@ -166,8 +192,40 @@ impl Chronicle {
         true
     }
 
+    fn end_leg(&mut self, end: &End) {
+        let leg = self.legs.last_mut().expect("it has begun");
+        leg.end = Some(end.clone());
+        // A loss can halt the job before any rank is restarted, and a replay can just after it has caught up.
+        let is_cause = |failure: &Failure| {
+            let is_named = failure.ranks.iter().any(|rank| end.report.starts_with(&format!("rank {rank} ")));
+            failure.began_ms >= leg.began_ms
+                && leg.ended_ms <= failure.ended_ms + if is_named { leg::ENDING_MS } else { 0 }
+        };
+        self.is_waiting |= end.halted && self.failures.last().is_some_and(is_cause);
+        self.close_failure(if end.halted { Outcome::Fatal } else { Outcome::Interrupted });
+    }
+
+    /// What ends a whole leg at once, such as a power cut, leaves no events. It shows only in the resume.
+    fn note_unexplained_end(&mut self) {
+        let Some(&Leg { ended_ms, end: None, .. }) = self.legs.last() else { return };
+        if !self.has_open_failure() && self.last_signal_ms.is_none_or(|at| at + leg::ENDING_MS < ended_ms) {
+            let (began_ms, outcome) = (ended_ms, Outcome::Fatal);
+            self.failures.push(Failure {
+                began_ms,
+                ended_ms,
+                outcome,
+                is_accident: true,
+                ..Failure::default()
+            });
+        }
+    }
+
     fn begin_leg(&mut self, at: u64, machines: u32) {
         self.close_failure(Outcome::Fatal);
+        for failure in self.failures.iter_mut().filter(|failure| failure.outcome != Outcome::Survived) {
+            failure.outcome = Outcome::Resumed;
+        }
+        (self.signalled, self.last_signal_ms) = Default::default();
         self.legs.push(Leg { began_ms: at, ended_ms: at, end: None, undone_ms: None });
         self.machines.push((at, machines));
     }
@@ -196,7 +254,7 @@ impl Chronicle {
 
     /// The failure that something belongs to, if it was known `at` and began `silent_ms` before.
     /// With a `reason`, the job has acted on it.
-    fn fail(&mut self, at: u64, silent_ms: u64, reason: Option<&String>) -> &mut Failure {
+    fn fail(&mut self, at: u64, silent_ms: u64, reason: Option<&String>, is_accident: bool) -> &mut Failure {
         let leg_began = self.legs.last().map_or(0, |leg| leg.began_ms);
         let began_ms = at.saturating_sub(silent_ms).max(leg_began);
         let overlaps = |last: &Failure| last.began_ms >= leg_began && last.ended_ms >= began_ms;
@@ -204,6 +262,7 @@ impl Chronicle {
             self.failures.push(Failure { began_ms, ..Failure::default() });
         }
         let failure = self.extend_failure(at);
+        failure.is_accident |= is_accident;
         if let Some(reason) = reason.filter(|_| failure.noticed_ms.is_none()) {
             (failure.noticed_ms, failure.reason) = (Some(at), reason.clone());
         }
@@ -307,8 +366,12 @@ mod tests {
         assert_eq!(failures(|story| story.catch_up(3..4).end(0), ended), 1);
         assert_eq!(failures(|story| story.catch_up(3..4).wait(60_000).end(143), ended), 1);
 
-        let daemon_first = Story::start(8).wait(20_000).lose(1..2).wait(20).end(143).events.clone();
-        assert!(Chronicle::of(&daemon_first, ended).failures.is_empty());
+        assert_eq!(failures(|story| story.crash(4).end(143), ended), 1);
+
+        let daemon_first =
+            |story: &mut Story| Chronicle::of(&story.lose(1..2).wait(20).end(143).events, ended);
+        assert!(daemon_first(Story::start(8).wait(20_000).signal("m1")).failures.is_empty());
+        assert_eq!(daemon_first(Story::start(8).wait(20_000)).failures.len(), 1);
     }
 
     #[test]

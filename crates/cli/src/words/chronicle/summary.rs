@@ -1,6 +1,6 @@
 //! The lines with which a job ends.
 
-use super::{Chronicle, Failure};
+use super::{Chronicle, Failure, Outcome};
 use crate::words::count;
 use crate::words::units::{duration, percent};
 
@@ -12,7 +12,7 @@ impl Chronicle {
         }
         let legs = if self.legs.len() > 1 { format!(" in {} legs", self.legs.len()) } else { String::new() };
         let mut lines = vec![format!("summary: ran for {}{legs}{}", duration(self.ran_ms()), self.fate())];
-        if !self.failures.is_empty() {
+        if self.failures.iter().any(|failure| failure.outcome == Outcome::Survived || failure.lost_ms() > 0) {
             let longest =
                 self.failures.iter().map(Failure::lost_ms).max().filter(|_| self.failures.len() > 1);
             lines.push(format!(
@@ -48,25 +48,44 @@ impl Chronicle {
         Vec::from_iter(parts.map(|(number, noun, rest)| count(number, noun) + rest)).join(", ")
     }
 
+    /// The failures that were not survived, as in "1 resumed from an archive".
+    pub fn others_by_outcome(&self) -> impl Iterator<Item = String> {
+        [Outcome::Resumed, Outcome::Fatal, Outcome::Interrupted, Outcome::Open].into_iter().filter_map(
+            |outcome| {
+                let number = self.with_outcome(outcome).count();
+                outcome.label().filter(|_| number > 0).map(|label| format!("{number} {label}"))
+            },
+        )
+    }
+
     fn fate(&self) -> String {
-        let (survived, all) = (self.survived().count(), self.failures.len());
-        match survived {
-            // What ends a whole leg at once, such as a power cut, leaves no events.
-            _ if all == 0 && self.legs.iter().any(|leg| leg.end.as_ref().is_none_or(|end| end.halted)) => {
-                String::new()
-            }
-            _ if all == 0 => ", with no failures".to_owned(),
-            0 => format!(", and did not recover from {}", count(all, "failure")),
-            _ if survived == all => format!(", and survived {} ({})", count(all, "failure"), self.toll()),
-            _ => format!(", and survived {survived} of {all} failures ({})", self.toll()),
+        if self.failures.is_empty() {
+            // A halt need not be for a failure of any machine or rank, but nor did all go well.
+            let is_in_doubt = self.legs.iter().any(|leg| leg.end.as_ref().is_none_or(|end| end.halted));
+            return if is_in_doubt { "" } else { ", with no failures" }.to_owned();
         }
+        let clauses = [
+            (Outcome::Survived, "survived"),
+            (Outcome::Resumed, "went on from an archive after"),
+            (Outcome::Fatal, "did not recover from"),
+            (Outcome::Interrupted, "was ended while it was recovering from"),
+            (Outcome::Open, "is recovering from"),
+        ];
+        let clause = |(outcome, verb)| {
+            let number = self.with_outcome(outcome).count();
+            let toll =
+                if outcome == Outcome::Survived { format!(" ({})", self.toll()) } else { String::new() };
+            (number > 0).then(|| format!(", and {verb} {}{toll}", count(number, "failure")))
+        };
+        clauses.into_iter().filter_map(clause).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::words::chronicle::examples::{self, Story};
+    use crate::words::chronicle::examples::{self, START, Story};
     use crate::words::chronicle::{Chronicle, Present};
+    use regrow_control::What;
 
     #[test]
     fn a_summary_says_what_was_survived_and_what_it_cost() {
@@ -85,10 +104,39 @@ mod tests {
         assert_eq!(summary(&Story::start(8).wait(2000).end(70).events), ["summary: ran for 2.0 s"]);
         let long = summary(&examples::three_weeks());
         assert!(
-            long[0]
-                .ends_with("in 4 legs, and survived 86 of 87 failures (116 machines lost, 1 rank crashed)"),
+            long[0].ends_with(
+                "in 4 legs, and survived 86 failures (116 machines lost, 1 rank crashed), \
+                 and went on from an archive after 1 failure"
+            ),
             "{long:?}"
         );
         assert!(long[2].starts_with("done again"), "{long:?}");
+    }
+
+    #[test]
+    fn every_failure_is_counted_once_by_what_became_of_it() {
+        let fate = |then: fn(&mut Story) -> &mut Story| {
+            Chronicle::of(&then(Story::start(8).wait(20_000).archive()).events, Present::Unknown).fate()
+        };
+        let interrupted = ", and was ended while it was recovering from 1 failure";
+        assert_eq!(fate(|story| story.lose(1..2).wait(500).end(143)), interrupted);
+        assert_eq!(fate(|story| story.crash(3).wait(500).end(42)), interrupted);
+
+        let resumed = ", and went on from an archive after 1 failure";
+        assert_eq!(fate(|story| story.lose(1..4).end(70).wait(9000).resume(8).end(0)), resumed);
+        assert_eq!(fate(|story| story.crash(3).wait(500).end(143).wait(9000).resume(8).end(0)), resumed);
+        assert_eq!(fate(|story| story.wait(9000).resume(8).end(0)), resumed);
+        assert_eq!(fate(|story| story.signal("m1").wait(9000).resume(8).end(0)), "");
+
+        let fatal = ", and did not recover from 1 failure";
+        assert_eq!(fate(|story| story.crash(17).catch_up(17..18).wait(50).end(70)), fatal);
+        let crash_loop: fn(&mut Story) -> &mut Story = |story| {
+            story.crash(3).catch_up(3..4).wait(900).crash(3).catch_up(3..4).wait(900);
+            story.tell(What::RankGivenUp { rank: 3, since_ms: START + 20_000 }).end(139)
+        };
+        assert_eq!(fate(crash_loop), fatal);
+
+        let survived = ", and survived 1 failure (1 rank crashed)";
+        assert_eq!(fate(|story| story.crash(3).catch_up(3..4).wait(50).end(70)), survived);
     }
 }
