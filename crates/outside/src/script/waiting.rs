@@ -70,7 +70,8 @@ fn lengthen(nap: &mut Duration) -> rustix::thread::Timespec {
 
 /// Says whether the rank has called `MPI_Init`. Until then nobody knows which process it is.
 fn leave_image() -> bool {
-    let Some(rank) = board().rank_process() else { return false };
+    // A busy daemon may be later than the rank in saying where the line of ancestors ends.
+    let Some(rank) = board().first_process().and(board().rank_process()) else { return false };
     let own = crate::threads::real_pid() as u32;
     if ENDED_CHILD.load(Relaxed) != 0 || !family::ancestors(rank).contains(&own) {
         return true;
