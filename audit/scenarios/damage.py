@@ -68,17 +68,16 @@ def undo_data(legs):
 
 
 def undo_of_contents(legs):
-    return sorted((path for path in undo_data(legs) if path.suffix != ".kept"),
-                  key=lambda path: -path.stat().st_size)[:2]
+    return sorted(undo_data(legs), key=lambda path: -path.stat().st_size)[:2]
 
 
 def undo_of_anything(legs):
-    return legs.choose.sample(sorted(path for path in undo_data(legs) if path.suffix != ".kept"), 2)
+    return legs.choose.sample(sorted(undo_data(legs)), 2)
 
 
 def kept_file(legs):
-    """A restart file as it was at the archive, which has been replaced since, and will be read again."""
-    kept = sorted((path for path in undo_data(legs) if path.suffix == ".kept" and path.stat().st_size > 2200),
+    """The copy of a file as it was at the archive, which has been replaced or rewritten since."""
+    kept = sorted((path for path in undo_data(legs) if path.stat().st_size > 2200),
                   key=lambda path: path.stat().st_mtime_ns)
     return kept[0], kept[-1]
 

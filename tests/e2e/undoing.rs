@@ -1,8 +1,10 @@
 //! A job that runs on after its archive, loses all power and is resumed ends with the files of an undisturbed one.
 
-use regrow_tests::{Job, Outcome, Program};
+use regrow_tests::{Cluster, Job, Outcome, Program, succeed};
 use std::fs;
+use std::process::Command;
 
+const ONE: &str = "-n 1 --machines 5";
 const FOUR: &str = "-n 4 --machines 5";
 const ARCHIVING: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 1s --archive-every 2s";
 const RESUMED: &str = "going on from the archive";
@@ -95,4 +97,92 @@ fn netcdf_data_is_identical_after_power_cuts() {
     let tides = outcome.regrow("attach job").lines().filter(|line| line.starts_with("hour")).count() / 12;
     let reference = Job::run("-n 1 --protection off", &coast(&format!("--tides {tides}")));
     outcome.assert_same_files_under_out_as(&reference.finish());
+}
+
+#[test]
+fn nothing_that_a_rank_or_its_child_can_see_shows_that_there_is_an_archive() {
+    let seen = |has_archive: bool| {
+        let mut job = Job::run(ONE, &Program::new("unnoticed.c", ""));
+        job.wait_for_line("ready");
+        if has_archive {
+            job.stop_with_archive();
+            job.resume("");
+        }
+        job.tell("go");
+        Vec::from_iter(job.finish().stdout.lines().filter(|line| line.starts_with("seen")).map(String::from))
+    };
+    let without = seen(false);
+    assert_eq!(without.len(), 6);
+    assert_eq!(seen(true), without);
+}
+
+/// Everything under `out`, with all that a resume is to put back besides contents.
+fn described(job: &Job) -> Vec<String> {
+    let format = ["-type", "d", "-printf", "%p %m %U\\n", "-o", "-printf", "%p %m %U %n %T@\\n"];
+    let found = succeed(Command::new("find").arg(job.path("out")).args(format));
+    let describe = |line: &str| {
+        let path = line.split(' ').next().unwrap();
+        let has = |name| rustix::fs::getxattr(path, name, &mut [0; 8]).is_ok();
+        format!("{line} {:?}", ["user.old", "user.new"].map(has))
+    };
+    let mut lines = Vec::from_iter(found.lines().map(describe));
+    lines.sort();
+    lines
+}
+
+#[test]
+fn unusual_calls_by_a_rank_or_a_child_are_taken_back() {
+    let seeds = std::env::var("UNDO_SEEDS").map_or(1, |count| count.parse().unwrap());
+    for arguments in (1..=seeds).flat_map(|seed| ["child"].map(|who| format!("{seed} {who}"))) {
+        let mut job = Job::run(ONE, &Program::new("unusual_calls.c", &arguments));
+        job.wait_for_line("ready").stop_with_archive();
+        let (before, files) = (described(&job), job.files());
+        for _ in 0..2 {
+            job.tell("go").resume("").wait_for_line("changed").cut_all_power();
+            fs::remove_file(job.path("go")).unwrap();
+            job.resume("").wait_for_warning(RESUMED);
+            assert_eq!(described(&job), before, "with {arguments}");
+            assert!(job.files() == files, "with {arguments}, a file holds other bytes");
+            job.cut_all_power();
+        }
+    }
+}
+
+/// Has `errands.c` run its script with this number.
+fn give_errand(job: &Job, number: u32, script: &str) {
+    fs::write(job.path("draft"), script).unwrap();
+    fs::rename(job.path("draft"), job.path(&format!("errand.{number}"))).unwrap();
+}
+
+#[test]
+fn work_that_was_left_running_across_an_archive_or_done_elsewhere_is_refused() {
+    let mut job = Job::run(&format!("{ONE} --archive-every 1s"), &Program::new("errands.c", ""));
+    give_errand(&job, 0, "while true; do echo more >>log; sleep 0.05; done >/dev/null 2>&1 &");
+    job.wait_for_line("done 0").wait_for_archive();
+    job.wait_for_archive();
+    // This never ends, so no later archive is taken.
+    give_errand(&job, 1, "cp /bin/true ssh; ./ssh; touch sent; sleep 1000");
+    job.wait_for_file("sent").wait_for_growth("log").wait_for_growth("log").cut_all_power();
+    job.assert_refuses("resume job", "`sh` went on working, which had been left in the background");
+    job.assert_refuses("resume job", "the job ran ./ssh, whose changes to files cannot be seen");
+}
+
+#[test]
+fn a_file_server_that_is_away_is_waited_for_and_a_halt_says_what_to_mend() {
+    if fs::File::options().write(true).open("/dev/fuse").is_err() {
+        return eprintln!("skipped: /dev/fuse cannot be opened");
+    }
+    let mut cluster = Cluster::run(&format!("{ONE} --archive-every 1s"), &Program::new("errands.c", ""));
+    cluster.wait_for_archive();
+    // A FUSE file system without a server fails as that of GlusterFS does in an outage.
+    let outage = "mount -n -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 away job/undo 3<>/dev/fuse";
+    give_errand(&cluster, 0, &format!("touch victim; exec {outage}"));
+    let pid = cluster.wait_for_warning("cannot reach the file server").status().ranks[0].pid.unwrap();
+    assert!(cluster.path("victim").exists());
+    cluster.shell(&format!("nsenter --mount --target {pid} umount -n -l $PWD/job/undo"));
+    assert!(!cluster.wait_for_line("done 0").path("victim").exists());
+
+    give_errand(&cluster, 1, "mount -n --bind -o ro job/undo job/undo; touch more");
+    let report = cluster.finish_with(70).stderr;
+    assert!(report.contains("Make it writable, and resume"), "{report}");
 }

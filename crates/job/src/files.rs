@@ -1,30 +1,17 @@
 //! Writing files that several machines share, with only what NFS also keeps atomic:
 //! exclusive creation, and renaming.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::time::Duration;
 
 /// Makes a directory that only its owner can enter, unless it exists. Its parent must exist,
 /// so that a straggler never brings back a job directory that the user has removed.
 pub fn private_directory(path: &Path) -> io::Result<()> {
-    match DirBuilder::new().mode(0o700).create(path) {
-        Ok(()) => path.parent().map_or(Ok(()), sync_directory),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && appears(path) => Ok(()),
-        Err(error) => Err(error),
+    match regrow_undo::directory::make(path)? {
+        true => path.parent().map_or(Ok(()), sync_directory),
+        false => Ok(()),
     }
-}
-
-/// On a network file system, a directory that another machine is making can be in the way before it can be seen.
-fn appears(directory: &Path) -> bool {
-    (0..100).any(|_| {
-        directory.is_dir() || {
-            std::thread::sleep(Duration::from_millis(50));
-            false
-        }
-    })
 }
 
 /// Makes `bytes` appear whole and synced under `name`, with mode 0600, or not at all.
@@ -38,11 +25,7 @@ pub fn publish(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
 }
 
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    match File::open(directory)?.sync_all() {
-        // Some network file systems have nothing to sync, and say so with an error.
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
-        outcome => outcome,
-    }
+    Ok(regrow_undo::directory::sync(directory)?)
 }
 
 /// The names that have been published in `directory`, which need not exist.

@@ -153,6 +153,8 @@ impl Session<'_> {
         threads::note_process();
         time::thaw(is_restored);
         if is_restored {
+            // It knows file systems by the device numbers of the machine that it was on.
+            self.outside.keeper = None;
             self.outside.files.detach();
             self.join_leg();
         }

@@ -14,7 +14,7 @@ const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
 static AT_START_UP: extern "C" fn() = {
     extern "C" fn start() {
         let Link::Daemon(daemon) = Link::open() else {
-            // A script has started it with every other descriptor closed, or a rank has that has passed a cut.
+            // A script has started it with every other descriptor closed, or a rank has.
             if regrow_shm::Board::inherited().or_else(regrow_shm::Board::lent).is_some() {
                 regrow_outside::divert_system_calls();
             }

@@ -48,7 +48,7 @@ impl Board<BorrowedFd<'static>> {
         Board::at(fd::BOARD, c"/proc/self/fd/1004")
     }
 
-    /// `None` except in a child of a rank that has passed a cut.
+    /// `None` except in a child of a rank.
     pub fn lent() -> Option<Self> {
         const _: () = assert!(fd::LENT_BOARD == 1009);
         Board::at(fd::LENT_BOARD, c"/proc/self/fd/1009")
@@ -119,7 +119,7 @@ impl<F: AsFd> Board<F> {
         self.set_word(SPANS_HOSTS, spans_hosts.into());
     }
 
-    /// The cut that the job had passed when the rank last started a child, or left to its script. Zero if none.
+    /// The latest cut that the job has passed. Zero if none.
     pub fn cut(&self) -> u64 {
         let mut cut = [0; 8];
         let _ = rustix::io::pread(&self.0, &mut cut[..], CUT);

@@ -97,7 +97,7 @@ fn handle_of(system: i64, file: BorrowedFd) -> Result<u64> {
     match system {
         libc::FUSE_SUPER_MAGIC => {
             // GlusterFS shows the random id that its servers know the file by.
-            let (path, mut id) = (format!("/proc/self/fd/{}", file.as_raw_fd()), [0; 16]);
+            let (path, mut id) = (format!("/proc/thread-self/fd/{}", file.as_raw_fd()), [0; 16]);
             fs::getxattr(path, c"glusterfs.gfid", &mut id).map(|len| xxh3_64(&id[..len]))
         }
         // An overlay has no handle that a file can be opened by. Since Linux 6.6 it has one that can be compared.

@@ -8,11 +8,14 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `identity` | tells one file from another, on every machine |
-//! | `record` | what a record says, and its bytes |
+//! | `directory` | makes and syncs directories that machines share |
+//! | `record`, `attributes` | what a record says |
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
 
+mod attributes;
+pub mod directory;
 mod error;
 pub mod identity;
 mod keeping;
@@ -24,9 +27,11 @@ mod tests;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
-pub use keeping::{At, Keeper};
+pub use keeping::{At, Keeper, Move};
 pub use rolling::{OnDoubt, Report};
 
+use identity::FileId;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
@@ -39,7 +44,8 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/7.tally   their names, so that the loss of one shows
 /// JOB/undo/oldest    the earliest cut that the files can still be taken back to
 /// JOB/undo/newest    the latest, while they are being taken back
-/// JOB/undo/remade/   a mark for each file that came back as a copy
+/// JOB/undo/held/     likewise, links to the files that are between names
+/// JOB/undo/remade/   for each file that came back as a copy, which it was
 /// JOB/set-aside/     what was in the way
 /// ```
 pub struct Undo {
@@ -49,6 +55,7 @@ pub struct Undo {
 
 const OLDEST: &str = "oldest";
 const NEWEST: &str = "newest";
+const HELD: &str = "held";
 
 impl Undo {
     pub fn in_job(job: &Path) -> Undo {
@@ -62,10 +69,7 @@ impl Undo {
 
     /// Call before an archive is published, so that the loss of every record is not taken for there being none.
     pub fn begin(&self) -> std::io::Result<()> {
-        match fs::create_dir(&self.directory) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => sync(&self.job),
-        }
+        Ok(directory::make(&self.directory).and_then(|_| directory::sync(&self.job))?)
     }
 
     /// Frees the records that only archives before `cut` would need.
@@ -78,12 +82,16 @@ impl Undo {
     }
 
     fn shelf(&self, cut: u64) -> shelf::Shelf {
-        shelf::Shelf::new(self.directory.as_os_str().as_bytes(), cut)
+        shelf::Shelf::new(&self.directory, cut)
+    }
+
+    fn held(&self, file: record::Id) -> PathBuf {
+        self.directory.join(format!("{HELD}/{:032x}", record::digest(&file)))
     }
 
     /// Those after which something was changed, in order.
     fn cuts(&self) -> Result<Vec<u64>, Error> {
-        shelf::cuts(self.directory.as_os_str().as_bytes()).map_err(Error::io("read", &self.directory))
+        shelf::cuts(&self.directory).map_err(Error::io("read", &self.directory))
     }
 
     fn bound(&self, name: &str) -> Result<Option<u64>, Error> {
@@ -108,14 +116,30 @@ impl Undo {
     }
 }
 
-/// Whether a roll-back made the file that is now at `path`, as a copy of one that was deleted.
-pub fn was_remade(directory: &[u8], path: &[u8], inode: u64) -> bool {
-    rustix::fs::stat(remade_mark(directory, path, inode)).is_ok()
+/// If a roll-back made the file or directory `now` in the place of one that the job had removed, then that one, and
+/// so on for each that was itself such a copy. This does not call the C library.
+pub fn predecessors(directory: &[u8], now: FileId) -> impl Iterator<Item = FileId> {
+    let before = move |id: &FileId| {
+        let mark = directory::open_unnoticed(&remade_mark(as_path(directory), *id)).ok()?;
+        postcard::from_bytes(&shelf::read_at(mark, 0, 64).ok()?).ok()
+    };
+    // Ids that are no proof may come round again.
+    std::iter::successors(Some(now), before).skip(1).take(1000)
 }
 
-fn remade_mark(directory: &[u8], path: &[u8], inode: u64) -> Vec<u8> {
-    let digest = xxhash_rust::xxh3::xxh3_128_with_seed(path, inode);
-    [directory, format!("/remade/{digest:032x}").as_bytes()].concat()
+fn remade_mark(directory: &Path, now: FileId) -> PathBuf {
+    directory.join(format!("remade/{:032x}", record::digest(&now)))
+}
+
+fn as_path(bytes: &[u8]) -> &Path {
+    Path::new(OsStr::from_bytes(bytes))
+}
+
+fn unless_gone(removed: std::io::Result<()>) -> std::io::Result<()> {
+    match removed {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => Ok(step()?),
+    }
 }
 
 fn sync(path: &Path) -> std::io::Result<()> {

@@ -1,170 +1,101 @@
-//! What a record says of how things were at a cut, and its bytes.
+//! What a record says of how things were at a cut.
 //!
-//! ```text
-//! | digest of the rest: 8 | the record, by postcard | a block's bytes |
-//! ```
-//!
-//! Names are recorded by path, and contents by inode, since a file may be renamed while others write to it.
+//! Names are recorded by path, and contents by the file's id, since a file may be renamed while others write to it.
 
+use crate::attributes::Attributes;
+use crate::identity::FileId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// Old contents are kept in pieces of this size. Each costs two syncs, and a change of one byte costs a piece.
 pub const BLOCK: u64 = 1 << 20;
 
-/// A file, as every machine knows it. Device numbers differ between machines.
+/// A file among those of all file systems.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FileId {
+pub struct Id {
     /// A digest of where its file system is mounted, or zero for that of the job directory.
     pub volume: u64,
-    pub inode: u64,
+    pub file: FileId,
 }
-
-/// Seconds since 1970, and nanoseconds.
-pub type Time = (i64, u32);
 
 /// A regular file as it was at the cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Original {
-    pub id: FileId,
-    /// Tells it from a later file with the same inode number, where the file system says.
-    pub birth: Option<Time>,
+    pub id: Id,
     pub path: Vec<u8>,
-    pub names: Names,
+    /// If not, it was open under a name that it no longer had.
+    pub is_path_true: bool,
+    /// How many hard links it had.
+    pub names: u32,
     pub len: u64,
-    pub mode: u32,
-    pub modified: Time,
-}
-
-/// Which names a file had, apart from the links that keep it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Names {
-    /// It had been deleted, and was still open.
-    None,
-    One,
-    Several(u32),
-    /// It was open under a name that it no longer had.
-    Unknown,
-}
-
-impl Original {
-    pub fn blocks(&self) -> u64 {
-        self.len.div_ceil(BLOCK)
-    }
-
-    pub fn len_of_block(&self, index: u64) -> usize {
-        self.len.saturating_sub(index * BLOCK).min(BLOCK) as usize
-    }
+    pub attributes: Attributes,
 }
 
 /// What a path was the name of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Was {
     Nothing,
-    File(FileId),
-    Directory {
-        mode: u32,
-    },
-    Link {
-        target: Vec<u8>,
-    },
-    /// A named pipe or a socket. The mode says which.
-    Special {
-        mode: u32,
-    },
+    File(Id),
+    Directory(FileId, Attributes),
+    /// A symbolic link with its target, or a named pipe or a socket.
+    Other(Vec<u8>, Attributes),
 }
 
 impl Was {
     /// If not, whatever is under this path has been put there since, and needs no records.
     pub fn is_directory(&self) -> bool {
-        matches!(self, Was::Directory { .. })
+        matches!(self, Was::Directory(..))
     }
 }
 
+/// Paths are absolute, and have no symbolic link before their last part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    /// The path is absolute, and has no symbolic link before its last part.
-    Name {
-        path: Vec<u8>,
-        was: Was,
-    },
+    Name(Vec<u8>, Was),
     File(Original),
-    /// Its bytes follow, less any zeroes at their end.
-    Block {
-        file: FileId,
-        index: u64,
-    },
-    /// Every block of the file has been kept, because a hard link to it could not be.
-    Copied(FileId),
-    /// The file was about to be given this name. A hard link would find it too, but programs can see those.
-    Moved {
-        file: FileId,
-        to: Vec<u8>,
-    },
-    /// Digests of some blocks of a file that a link keeps, by their index, and the length that they were taken of.
-    Digests {
-        file: FileId,
-        len: u64,
-        blocks: Vec<(u64, u64)>,
-    },
+    /// The bytes of one block of the file follow.
+    Block(Id, u64),
+    /// All its bytes follow. Where a block of the same cut has a record, that is the earlier, and counts instead.
+    Whole(Id),
+    /// The file was about to be given this name.
+    Moved(Id, Vec<u8>),
+    /// The directory was about to be moved, and everything in it has a record.
+    Listed(Vec<u8>),
+    /// The job has made this on the own disk of the computer with this boot id. The record goes when that does.
+    Stray(Vec<u8>, Vec<u8>),
     /// Something has been done that cannot be taken back. The text continues "after the archive".
     Unseen(String),
 }
 
-/// What a record is about. There is one record at most about each thing.
-#[derive(Clone, Copy, Serialize)]
-pub enum Subject<'a> {
-    Name(&'a [u8]),
-    File(FileId),
-    Block(FileId, u64),
-    Copied(FileId),
-    Moved(FileId, &'a [u8]),
-    /// The hard link that keeps a deleted file.
-    Link(FileId),
-    Digests(FileId),
-    Unseen(&'a str),
-}
-
-/// A digest of a subject. It is the name of the record's file.
+/// A digest of what a record is about, and the name of its file. There is one record at most about each thing.
 pub type Key = u128;
 
-impl Subject<'_> {
-    pub fn key(self) -> Key {
-        xxh3_128(&postcard::to_stdvec(&self).expect("a Vec has room"))
-    }
+pub fn digest(subject: &impl Serialize) -> Key {
+    xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(subject).expect("a Vec has room"))
+}
+
+pub fn key_of_name(path: &[u8]) -> Key {
+    digest(&(0u8, path))
+}
+
+pub fn key_of_file(id: Id) -> Key {
+    digest(&(1u8, id))
 }
 
 impl Record {
-    pub fn subject(&self) -> Subject<'_> {
+    pub fn key(&self) -> Key {
         match self {
-            Record::Name { path, .. } => Subject::Name(path),
-            Record::File(original) => Subject::File(original.id),
-            &Record::Block { file, index } => Subject::Block(file, index),
-            &Record::Copied(file) => Subject::Copied(file),
-            Record::Moved { file, to } => Subject::Moved(*file, to),
-            &Record::Digests { file, .. } => Subject::Digests(file),
-            Record::Unseen(what) => Subject::Unseen(what),
+            Record::Name(path, _) => key_of_name(path),
+            Record::File(original) => key_of_file(original.id),
+            whole => digest(whole),
         }
-    }
-
-    pub fn encode(&self, bytes: &[u8]) -> Vec<u8> {
-        let mut encoded = postcard::to_extend(self, vec![0; 8]).expect("a Vec has room");
-        encoded.extend_from_slice(&bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1)]);
-        let digest = xxh3_64(&encoded[8..]);
-        encoded[..8].copy_from_slice(&digest.to_le_bytes());
-        encoded
-    }
-
-    /// `None` unless this is the whole record for `key`.
-    pub fn decode(encoded: &[u8], key: Key) -> Option<(Record, &[u8])> {
-        let (digest, rest) = encoded.split_first_chunk()?;
-        let (record, bytes) = postcard::take_from_bytes::<Record>(rest).ok()?;
-        (u64::from_le_bytes(*digest) == xxh3_64(rest) && record.subject().key() == key)
-            .then_some((record, bytes))
     }
 }
 
 /// The directories above `path`, from the top, without the root.
 pub fn ancestors(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     (1..path.len()).filter(|&at| path[at] == b'/').map(|at| &path[..at])
+}
+
+pub fn parent(path: &[u8]) -> &[u8] {
+    ancestors(path).last().unwrap_or(b"/")
 }

@@ -44,6 +44,7 @@ impl Courier {
             // Crashing is the one failure that the other machines are certain to handle.
             self.site.fence = Some(Fence::spawn(&self.site.job).expect("a thread can be started"));
         }
+        self.site.tenants.values().for_each(|tenant| tenant.board.set_cut(self.view.roster.archives.cut));
         self.site.cores = Cores::of(self.site.me, &self.view.roster);
         self.site.tenants.values().for_each(|tenant| tenant.link.set_spin(self.site.cores.spin()));
         self.machine.handle_roster(self.view.roster.clone(), now, world!(self));

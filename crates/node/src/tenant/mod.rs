@@ -83,7 +83,7 @@ pub struct Tenant {
     process: Option<Process>,
     /// As they were before the process started.
     oom_kills: OomKills,
-    board: Board<File>,
+    pub board: Board<File>,
     pid: u32,
     ranks: u32,
     phase: Phase,

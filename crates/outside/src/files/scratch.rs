@@ -30,10 +30,8 @@ impl Session<'_> {
         let question = Question::about(libc::SYS_unlink, fd as usize);
         let size = self.remember(question, |session| {
             let is_there = session.outside.files.table[fd].state == State::Attached;
-            let look = || examine(borrow(fd), b"").ok().filter(|it| is_there && it.stx_size <= MOST_KEPT);
-            // A link that keeps it for an archive would count as another name.
-            look().map(|_| session.await_lease_to_lose_sight(fd))?;
-            look().filter(|status| status.stx_nlink == 1).map(|status| status.stx_size)
+            let status = examine(borrow(fd), b"").ok().filter(|it| is_there && it.stx_size <= MOST_KEPT);
+            status.filter(|status| status.stx_nlink == 1).map(|status| status.stx_size)
         })?;
         let mut contents = vec![0; size as usize];
         let mut is_whole = true;

@@ -12,10 +12,6 @@ fn is_on_fuse(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
     Ok(rustix::fs::fstatfs(file)?.f_type == FUSE_SUPER_MAGIC)
 }
 
-pub fn is_needed_here() -> bool {
-    is_on_fuse(CWD, b".") == Ok(true)
-}
-
 /// Makes the call, if it opens such a file for writing.
 pub fn open(call: Syscall) -> Option<Returned> {
     let place = crate::route::place_of(call)?;

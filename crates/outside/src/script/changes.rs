@@ -127,6 +127,9 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     let mut head = [0; 4096];
     let len = rustix::io::read(file, &mut head[..]).unwrap_or(0);
     let is_static = head.starts_with(b"\x7fELF") && !head[..len].windows(8).any(|part| part == b"ld-linux");
+    // Go makes its system calls without the C library. Its linker leaves a note near the start.
+    let is_go =
+        head.starts_with(b"\x7fELF") && head[..len].windows(8).any(|part| part == b"\x04\0\0\0Go\0\0");
     let variables = (0..).map_while(|index| {
         let variable = call.with(2, call.args[2] + index * size_of::<usize>());
         variable.input::<usize>(2).filter(|&address| address != 0).map(|address| call.with(2, address))
@@ -137,7 +140,7 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     };
     let is_preloaded = call.args[2] != 0 && variables.into_iter().any(preloads);
     // Python finds libraries with `ldconfig -p`.
-    (is_static || !is_preloaded) && !path.ends_with(b"bin/ldconfig")
+    (is_static || is_go || !is_preloaded) && !path.ends_with(b"bin/ldconfig")
 }
 
 fn check_program(call: Syscall) {

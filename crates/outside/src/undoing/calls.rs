@@ -3,30 +3,35 @@
 use crate::files::{Place, flags_of, parts};
 use crate::syscall::{Syscall, borrow};
 use libc::*;
-use regrow_undo::{At, Keeper};
+use regrow_undo::{At, Keeper, Move};
 use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
 use std::ops::Range;
 use std::os::fd::RawFd;
 
-/// For a change to a file's length, mode or time alone.
+/// For a change to a file's length or attributes alone.
 const NO_BYTES: Range<u64> = 0..0;
 
 pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
+    if call.number == SYS_openat2 {
+        let flags = call.input::<u64>(2).unwrap_or(0) as usize;
+        return keep_for(keeper, Syscall { number: SYS_openat, ..call.with(2, flags) });
+    }
     if let Some(place) = crate::route::place_of(call) {
         return keep_for_path(keeper, call, place);
     }
     let argument = |index: usize| call.args[index] as u64;
     let total = || parts(call).map(|part| part.len() as u64).sum();
     let (index, range) = match call.number {
-        SYS_write => (0, written(call.int(0), None, argument(2))),
-        SYS_pwrite64 => (0, written(call.int(0), Some(argument(3)), argument(2))),
-        SYS_writev => (0, written(call.int(0), None, total())),
-        SYS_pwritev | SYS_pwritev2 => {
-            (0, written(call.int(0), Some(argument(3)).filter(|&at| at != u64::MAX), total()))
+        SYS_write => (0, written(call.int(0), None, argument(2), 0)),
+        SYS_pwrite64 => (0, written(call.int(0), Some(argument(3)), argument(2), 0)),
+        SYS_writev => (0, written(call.int(0), None, total(), 0)),
+        SYS_pwritev => (0, written(call.int(0), Some(argument(3)), total(), 0)),
+        SYS_pwritev2 => {
+            (0, written(call.int(0), Some(argument(3)).filter(|&at| at != u64::MAX), total(), call.int(5)))
         }
-        SYS_sendfile => (0, written(call.int(0), None, argument(3))),
-        SYS_copy_file_range | SYS_splice => (2, written(call.int(2), call.input(3), argument(4))),
+        SYS_sendfile => (0, written(call.int(0), None, argument(3), 0)),
+        SYS_copy_file_range | SYS_splice => (2, written(call.int(2), call.input(3), argument(4), 0)),
         SYS_ftruncate => (0, argument(1)..u64::MAX),
         SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => (0, NO_BYTES),
         SYS_fallocate if call.int(1) & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE) != 0 => {
@@ -34,7 +39,7 @@ pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
         }
         SYS_fallocate => (0, argument(2)..u64::MAX),
         SYS_ioctl if matches!(argument(1), FICLONE | FICLONERANGE) => (0, 0..u64::MAX),
-        SYS_fchmod => (0, NO_BYTES),
+        SYS_fchmod | SYS_fchown | SYS_fsetxattr | SYS_fremovexattr => (0, NO_BYTES),
         // What is stored there passes no system call, so all of it is kept now.
         SYS_mmap if call.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED && is_writable(call.int(4)) => {
             (4, argument(5)..argument(5).saturating_add(argument(1)))
@@ -52,16 +57,13 @@ fn is_writable(fd: RawFd) -> bool {
     flags(fd).intersects(OFlags::ACCMODE)
 }
 
-fn written(fd: RawFd, at: Option<u64>, len: u64) -> Range<u64> {
-    if fd < 0 || flags(fd).contains(OFlags::APPEND) {
+/// `how` is the flags of `pwritev2`, which overrule those of the descriptor.
+fn written(fd: RawFd, at: Option<u64>, len: u64, how: i32) -> Range<u64> {
+    if fd < 0 || how & RWF_APPEND != 0 || how & RWF_NOAPPEND == 0 && flags(fd).contains(OFlags::APPEND) {
         return NO_BYTES;
     }
     let start = at.unwrap_or_else(|| rustix::fs::tell(borrow(fd)).unwrap_or(0));
     start..start.saturating_add(len)
-}
-
-fn is_device(path: &[u8]) -> bool {
-    path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/") || path.starts_with(b"/proc/")
 }
 
 fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()> {
@@ -69,38 +71,36 @@ fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()>
         |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
     let path = at(place.directory, place.argument);
     if let Some(flags) = flags_of(call, place) {
-        // These are the flags and the mode of `mkstemp`, and of Python's `tempfile`.
-        let is_temporary = flags & (O_ACCMODE | O_CREAT | O_EXCL) == O_RDWR | O_CREAT | O_EXCL
-            && call.args[place.argument + 2] as mode_t == 0o600;
-        if is_temporary {
-            keeper.before_creating_temporary(path)?;
-        } else if flags & O_CREAT != 0 && !is_device(path.1) {
+        if flags & O_CREAT != 0 {
             keeper.before_creating(path)?;
         }
-        return if flags & O_TRUNC != 0 { keeper.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };
+        let empties = flags & O_TRUNC != 0 && flags & (O_CREAT | O_EXCL) != O_CREAT | O_EXCL;
+        return if empties { keeper.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };
     }
+    let stops_at_link = |flags: usize| call.int(flags) & AT_SYMLINK_NOFOLLOW != 0 && !path.1.is_empty();
     match call.number {
         SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => {
             keeper.before_making(path)
         }
-        SYS_link | SYS_linkat => {
-            keeper.before_linking(if call.number == SYS_link {
-                at(AT_FDCWD, 0)
-            } else {
-                at(call.int(0), 1)
-            })?;
-            keeper.before_making(path)
-        }
+        SYS_link => keeper.before_linking(at(AT_FDCWD, 0), path),
+        SYS_linkat => keeper.before_linking(at(call.int(0), 1), path),
         SYS_unlink | SYS_unlinkat | SYS_rmdir => keeper.before_removing(path),
-        SYS_rename => keeper.before_moving(path, at(AT_FDCWD, 1)),
-        SYS_renameat2 if call.args[4] as u32 & RENAME_EXCHANGE != 0 => {
-            keeper.before_moving(path, at(call.int(2), 3))?;
-            keeper.before_moving(at(call.int(2), 3), path)
+        SYS_rename => keeper.before_moving(path, at(AT_FDCWD, 1), Move::Replacing),
+        SYS_renameat => keeper.before_moving(path, at(call.int(2), 3), Move::Replacing),
+        SYS_renameat2 => {
+            let how = match call.args[4] as u32 {
+                RENAME_EXCHANGE => Move::Exchanging,
+                RENAME_NOREPLACE => Move::NotReplacing,
+                _ => Move::Replacing,
+            };
+            keeper.before_moving(path, at(call.int(2), 3), how)
         }
-        SYS_renameat | SYS_renameat2 => keeper.before_moving(path, at(call.int(2), 3)),
         SYS_truncate => keeper.before_writing_at(path, call.args[1] as u64..u64::MAX),
-        SYS_utimensat if path.1.is_empty() => keeper.before_writing(path.0, NO_BYTES),
-        SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_utime | SYS_utimes | SYS_utimensat => {
+        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => keeper.before_touching(path),
+        SYS_utimensat | SYS_fchmodat2 if stops_at_link(3) => keeper.before_touching(path),
+        SYS_fchownat if stops_at_link(4) => keeper.before_touching(path),
+        SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_fchownat | SYS_setxattr
+        | SYS_removexattr | SYS_utime | SYS_utimes | SYS_utimensat => {
             keeper.before_writing_at(path, NO_BYTES)
         }
         _ => Ok(()),

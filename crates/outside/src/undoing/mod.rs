@@ -11,32 +11,85 @@ use crate::Session;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
+use regrow_undo::identity::FileId;
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
+use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::time::Duration;
+
+/// How long a file server may be out of reach before the job halts. It is as long as lost machines are waited for.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
 /// Runs `keep` with the keeper of `cut`. One that has failed is not used again.
 fn with_keeper(
     slot: &mut Option<Keeper>,
     board: &Board<BorrowedFd>,
     cut: u64,
-    keep: impl FnOnce(&mut Keeper) -> Result<()>,
+    keep: &impl Fn(&mut Keeper) -> Result<()>,
 ) -> Result<()> {
     let current = slot.take().filter(|keeper| keeper.cut() == cut);
     let mut keeper = current.unwrap_or_else(|| Keeper::new(&board.undo(), cut, board.spans_hosts()));
-    keep(&mut keeper).map(|()| *slot = Some(keeper))
+    match keep(&mut keeper) {
+        // The file system is being mounted again.
+        Err(Errno::NOENT)
+            if rustix::fs::stat(board.undo().strip_suffix(b"/undo").unwrap_or(b"/")).is_err() =>
+        {
+            Err(Errno::NOTCONN)
+        }
+        kept => kept.map(|()| *slot = Some(keeper)),
+    }
+}
+
+/// What network file systems say while their server is away, and for a moment after it has come back.
+fn is_outage(errno: Errno) -> bool {
+    use libc::*;
+    let network = [ENOTCONN, ETIMEDOUT, EHOSTDOWN, EHOSTUNREACH, ENETDOWN, ENETUNREACH, ESHUTDOWN, ECOMM];
+    let connection = [ECONNABORTED, ECONNRESET, ECONNREFUSED, EPIPE, EINTR];
+    let file = [EIO, EREMOTEIO, ESTALE, EBADFD];
+    [&network[..], &connection, &file].concat().contains(&errno.raw_os_error())
+}
+
+/// Tries again for as long as the error may pass by itself. The error is a reason to halt, for the user.
+fn patiently(mut attempt: impl FnMut(Duration) -> Result<()>) -> std::result::Result<(), String> {
+    let now = || Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    let (mut began, mut waited) = (None, Duration::ZERO);
+    loop {
+        let Err(errno) = attempt(waited) else { return Ok(()) };
+        waited = now().saturating_sub(*began.get_or_insert_with(now));
+        // The keeper's thread cannot start while the user is at the limit on processes.
+        if waited > LONGEST_OUTAGE || !is_outage(errno) && errno != Errno::AGAIN {
+            return Err(complaint(errno));
+        }
+        let pause = waited.clamp(Duration::from_millis(10), Duration::from_secs(1));
+        let _ = rustix::thread::nanosleep(&pause.try_into().expect("it is short"));
+    }
 }
 
 fn complaint(errno: Errno) -> String {
+    let advice = match errno {
+        Errno::NOSPC | Errno::DQUOT => "Make room there",
+        Errno::ACCESS | Errno::PERM | Errno::ROFS => "Make it writable",
+        Errno::FBIG => "Raise `ulimit -f`",
+        Errno::AGAIN => "Raise `ulimit -u`",
+        Errno::BADMSG | Errno::NOENT => "Bring back JOB/undo",
+        _ if is_outage(errno) => "Restore its server",
+        _ => "Check that machine",
+    };
     format!(
         "what a file held at the latest archive cannot be kept in the job directory: {errno}. The file was not \
-         changed, so the archive is still good. Make room there, and resume"
+         changed, so the archive is still good. {advice}, and resume"
     )
 }
 
-/// Whether `regrow resume` put the file at `path` there, as a copy of the one that was there at the archive.
+/// Whether `regrow resume` put the file at `path`, which has this inode number, in the place of the archive's.
 pub fn was_remade(path: &[u8], inode: u64) -> bool {
-    Board::inherited().is_some_and(|board| regrow_undo::was_remade(&board.undo(), path, inode))
+    let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let (Some(board), Ok(now)) = (Board::inherited(), file.and_then(|it| FileId::of(it.as_fd()))) else {
+        return false;
+    };
+    now.inode == inode && regrow_undo::predecessors(&board.undo(), now).next().is_some()
 }
 
 impl Session<'_> {
@@ -47,23 +100,27 @@ impl Session<'_> {
 
     /// The same for writing `range` of a file. An append has an empty one.
     pub(crate) fn await_lease_to_write(&mut self, fd: RawFd, range: Range<u64>) {
-        self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range));
-    }
-
-    /// The same for a file that is about to become scratch.
-    pub(crate) fn await_lease_to_lose_sight(&mut self, fd: RawFd) {
-        self.await_lease_keeping(|keeper| keeper.before_losing_sight(borrow(fd)));
+        self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range.clone()));
     }
 
     /// No cut can pass meanwhile, since that needs a capture of this rank.
-    fn await_lease_keeping(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) {
+    fn await_lease_keeping(&mut self, keep: impl Fn(&mut Keeper) -> Result<()>) {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
-        if let Err(errno) = with_keeper(&mut self.outside.keeper, &Board(borrow(fd::BOARD)), cut, keep) {
-            self.recorder.halt(complaint(errno));
+        let kept = patiently(|waited| {
+            if waited > Duration::from_secs(5) {
+                self.warn_once("outage", || {
+                    "cannot reach the file server, and will wait for it for up to five minutes".into()
+                });
+            }
+            let kept = with_keeper(&mut self.outside.keeper, &Board(borrow(fd::BOARD)), cut, &keep);
+            // Copying a large file, or waiting for the server, may have used the lease up.
+            self.recorder.await_lease();
+            kept
+        });
+        if let Err(complaint) = kept {
+            self.recorder.halt(complaint);
         }
-        // Copying a large file may have used the lease up.
-        self.recorder.await_lease();
     }
 
     /// Waits for a lease, after which another program is let loose on the files.
@@ -74,9 +131,10 @@ impl Session<'_> {
         }
     }
 
-    /// The same for a child. It keeps its own records if it starts while the result is held.
+    /// The same for a child. It is watched if it starts while the result is held, even if there is no archive, so that
+    /// it meets the same descriptors either way.
     pub(crate) fn await_lease_for_child(&mut self) -> Option<others::Loan> {
         self.await_lease_for_others();
-        (self.recorder.cut() > 0 || crate::files::writing_through::is_needed_here()).then(others::Loan::begin)
+        Some(others::Loan::begin())
     }
 }

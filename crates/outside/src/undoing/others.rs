@@ -1,7 +1,7 @@
-//! Children and scripts keep their own records, as a rank does. The rank tells them the cut, on the board.
-//! No cut passes while one of them runs, since an archive could not bring it back.
+//! Children and scripts keep their own records, as a rank does. They read the cut from the board.
+//! No cut passes while a rank waits for one of them, since an archive could not bring it back.
 
-use super::{calls, complaint, with_keeper};
+use super::{calls, patiently, with_keeper};
 use crate::files::writing_through;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
@@ -9,10 +9,12 @@ use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// Whether this process has [`fd::LENT_BOARD`].
 static HAS_LOAN: AtomicBool = AtomicBool::new(false);
+/// The cut that the job had passed when this child started.
+static FIRST_CUT: AtomicU64 = AtomicU64::new(0);
 static KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
 
 /// While this lives, a child inherits the board. It has a number of its own there, so as not to be taken for a script.
@@ -22,7 +24,7 @@ impl Loan {
     pub(super) fn begin() -> Loan {
         Syscall { number: SYS_dup2, args: [fd::BOARD as usize, fd::LENT_BOARD as usize, 0, 0, 0, 0] }
             .execute();
-        HAS_LOAN.store(true, Relaxed);
+        watch();
         Loan(())
     }
 }
@@ -36,10 +38,13 @@ impl Drop for Loan {
 
 /// Call as a program starts.
 pub fn watch() {
-    HAS_LOAN.fetch_or(Board::lent().is_some(), Relaxed);
+    if let Some(board) = Board::lent() {
+        FIRST_CUT.store(board.cut(), Relaxed);
+        HAS_LOAN.store(true, Relaxed);
+    }
 }
 
-/// Whether this process descends from a rank that had passed a cut, or works on FUSE.
+/// Whether this process descends from a rank.
 pub fn is_child() -> bool {
     HAS_LOAN.load(Relaxed) && !crate::threads::is_rank()
 }
@@ -57,21 +62,40 @@ pub fn route(call: Syscall) -> Option<Returned> {
 /// Comes before a call by a child or a script. The result is the call's, if it must not be made.
 pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let cut @ 1.. = board.cut() else { return None };
-    // These could reach files behind our back. Their callers have other ways, for older kernels.
-    if matches!(call.number, SYS_openat2 | SYS_io_setup | SYS_io_uring_setup) {
-        return Some(failure(ENOSYS));
-    }
-    let keep = |keeper: &mut Keeper| match call.number {
-        SYS_execve if crate::script::cannot_be_watched(call) => {
-            let program = String::from_utf8_lossy(call.path(0));
-            keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
+    let name = || rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned();
+    let keep = |keeper: &mut Keeper| {
+        match call.number {
+            SYS_execve if crate::script::cannot_be_watched(call) || acts_elsewhere(call.path(0)) => {
+                let program = String::from_utf8_lossy(call.path(0));
+                keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
+            }
+            SYS_io_setup | SYS_io_uring_setup => keeper.before_unseen(format!(
+                "`{}` used asynchronous I/O, whose changes to files cannot be seen",
+                name()
+            )),
+            _ => calls::keep_for(keeper, call),
+        }?;
+        // Nothing would do its work again after a resume.
+        let is_left_running = is_child() && FIRST_CUT.load(Relaxed) != cut;
+        if is_left_running && (keeper.has_met_change() || call.number == SYS_execve) {
+            keeper.before_unseen(format!(
+                "`{}` went on working, which had been left in the background",
+                name()
+            ))?;
         }
-        _ => calls::keep_for(keeper, call),
+        Ok(())
     };
     // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.
-    let kept = match KEEPER.try_lock() {
-        Ok(mut slot) => with_keeper(&mut slot, board, cut, keep),
-        Err(_) => with_keeper(&mut None, board, cut, keep),
-    };
-    kept.err().map(|errno| crate::script::halt_by(board, &complaint(errno)))
+    let kept = patiently(|_| match KEEPER.try_lock() {
+        Ok(mut slot) => with_keeper(&mut slot, board, cut, &keep),
+        Err(_) => with_keeper(&mut None, board, cut, &keep),
+    });
+    kept.err().map(|complaint| crate::script::halt_by(board, &complaint))
+}
+
+/// Whether this is one of the usual ways to run a command on another computer. A shell tries paths that do not exist.
+fn acts_elsewhere(program: &[u8]) -> bool {
+    let name = program.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    ["ssh", "rsh", "srun", "sbatch", "qsub", "bsub"].iter().any(|it| it.as_bytes() == name)
+        && rustix::fs::stat(program).is_ok()
 }

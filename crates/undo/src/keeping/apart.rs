@@ -1,87 +1,82 @@
-//! Reads a file that the program has open, without disturbing it.
+//! Runs the keeper where the program cannot notice it: in a short-lived thread with descriptors and a umask of its own.
 //!
-//! The program's descriptor may be for writing only, or may see a stale cache, so the file is opened anew. But closing
-//! any descriptor of a file drops the process's locks on it. So that is done by a short-lived process which shares this
-//! one's memory, and has descriptors of its own.
+//! Among the program's descriptors it would take numbers that other threads were to get, or find none left. And closing
+//! any descriptor of a file drops the locks that were taken through the same table.
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::Mode;
 use rustix::io::{Errno, Result};
-use rustix::process::{Pid, WaitOptions};
 use std::arch::asm;
-use std::os::fd::{AsRawFd, BorrowedFd};
 
-const STACK: usize = 64 << 10;
-
-struct Errand<'a> {
-    path: String,
-    buffer: &'a mut [u8],
-    start: u64,
-    result: Result<()>,
-}
-
-/// Fills `buffer` from `start`, as far as the file goes.
-pub fn read(file: BorrowedFd, buffer: &mut [u8], start: u64) -> Result<()> {
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let mut errand = Errand { path, buffer, start, result: Err(Errno::INTR) };
-    let mut stack = Vec::<u128>::with_capacity(STACK / size_of::<u128>());
-    // No signal of the program's may be handled there, on that stack.
+/// In `work` the program's descriptors are reached through `/proc/self/fd`, and its own through `/proc/thread-self/fd`.
+pub fn run(work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (mut work, mut result) = (Some(work), Err(Errno::INTR));
+    let mut errand: &mut dyn FnMut() =
+        &mut || result = leave_descriptors().and_then(|()| work.take().map_or(Ok(()), |work| work()));
+    // No signal of the program's may be handled there.
     let before = mask_signals(u64::MAX);
-    let child: i64;
-    // SAFETY: the child runs on a stack of its own, which is aligned, and never leaves this block. This thread is
-    // suspended until it has exited, so it alone uses the errand. It sends no signal as it ends, so the program's own
-    // waits do not see it.
+    let shared = libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
+    let thread: i64;
+    // SAFETY: this thread is suspended until the other has exited. So that one may use the errand, the thread-local
+    // storage, and the stack below this frame, which is aligned for a call. It never leaves this block.
     unsafe {
         asm!(
             "syscall",
             "test rax, rax",
             "jnz 2f",
             "mov rdi, rdx",
-            "call {run}",
+            "call {enter}",
             "mov eax, {exit}",
             "xor edi, edi",
             "syscall",
             "2:",
-            run = sym run,
+            enter = sym enter,
             exit = const libc::SYS_exit,
-            inlateout("rax") libc::SYS_clone => child,
-            in("rdi") i64::from(libc::CLONE_VM | libc::CLONE_VFORK),
-            in("rsi") stack.spare_capacity_mut().as_mut_ptr_range().end,
-            in("rdx") &raw mut errand,
+            inlateout("rax") libc::SYS_clone => thread,
+            in("rdi") i64::from(shared | libc::CLONE_VFORK), in("rsi") 0, in("rdx") &raw mut errand,
             lateout("rcx") _, lateout("r11") _,
         );
     }
-    if let Some(child) = Pid::from_raw(child.max(0) as i32) {
-        let _ = rustix::process::waitpid(Some(child), WaitOptions::from_bits_retain(libc::__WCLONE as u32));
+    // It is listed among the process's threads for a moment longer.
+    let process = rustix::process::getpid().as_raw_pid() as u64;
+    while thread > 0 && system_call(libc::SYS_tgkill, [process, thread as u64, 0, 0]) == 0 {
+        rustix::thread::sched_yield();
     }
     mask_signals(before);
-    if child < 0 { Err(Errno::from_raw_os_error(-child as i32)) } else { errand.result }
+    if thread < 0 { Err(Errno::from_raw_os_error(-thread as i32)) } else { result }
 }
 
-extern "C" fn run(errand: &mut Errand) {
-    errand.result = rustix::fs::open(&errand.path, OFlags::CLOEXEC, Mode::empty()).and_then(|file| {
-        let mut done = 0;
-        while let len @ 1.. =
-            rustix::io::pread(&file, &mut errand.buffer[done..], errand.start + done as u64)?
-        {
-            done += len;
-        }
-        Ok(())
-    });
+extern "C" fn enter(errand: &mut &mut dyn FnMut()) {
+    errand();
+}
+
+/// Begins an empty table. Before Linux 5.9 it begins as a copy.
+fn leave_descriptors() -> Result<()> {
+    rustix::process::umask(Mode::empty());
+    let all = [0, u32::MAX.into(), libc::CLOSE_RANGE_UNSHARE.into(), 0];
+    let is_done = system_call(libc::SYS_close_range, all) == 0
+        || system_call(libc::SYS_unshare, [libc::CLONE_FILES as u64, 0, 0, 0]) == 0;
+    if is_done { Ok(()) } else { Err(Errno::NOSYS) }
 }
 
 /// Returns the mask that there was.
 fn mask_signals(mask: u64) -> u64 {
-    let mut before = 0;
-    // SAFETY: the kernel reads one mask and writes the other, and both are ours.
+    let mut before = 0u64;
+    let (new, old) = (&raw const mask as u64, &raw mut before as u64);
+    system_call(libc::SYS_rt_sigprocmask, [libc::SIG_SETMASK as u64, new, old, size_of::<u64>() as u64]);
+    before
+}
+
+fn system_call(number: i64, [a, b, c, d]: [u64; 4]) -> i64 {
+    let result;
+    // SAFETY: the only memory that the callers above hand over is two masks of their own.
     unsafe {
         asm!(
             "syscall",
-            inlateout("rax") libc::SYS_rt_sigprocmask => _,
-            in("rdi") i64::from(libc::SIG_SETMASK), in("rsi") &raw const mask, in("rdx") &raw mut before,
-            in("r10") size_of::<u64>(),
+            inlateout("rax") number => result,
+            in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d,
             lateout("rcx") _, lateout("r11") _,
             options(nostack),
         );
     }
-    before
+    result
 }

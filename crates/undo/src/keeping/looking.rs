@@ -1,87 +1,120 @@
 //! What a path or a descriptor is, in terms that every machine shares.
 
 use super::Keeper;
-use crate::is_on_own_disk;
-use crate::record::{FileId, Time, ancestors};
+use crate::as_path;
+use crate::directory::list;
+use crate::identity::{FileId, is_on_own_disk};
+use crate::record::{Id, ancestors, parent};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
-/// As many symbolic links as the kernel follows.
-const MOST_LINKS: usize = 40;
-
-/// A path as a program gave it, with the directory that it is relative to.
+/// A path as a program gave it, with the directory that it is relative to. An empty one means that descriptor itself.
 #[derive(Clone, Copy)]
 pub struct At<'a>(pub BorrowedFd<'a>, pub &'a [u8]);
 
 impl At<'_> {
-    /// A descriptor that gives no access, so that closing it drops no lock.
-    pub(super) fn open(self) -> Option<OwnedFd> {
-        fs::openat(self.0, self.1, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
+    /// What it leads to, if the file server says that there is anything. This needs no descriptor.
+    pub(super) fn kind(self) -> Option<FileType> {
+        let status =
+            fs::statx(self.0, self.1, AtFlags::STATX_FORCE_SYNC, StatxFlags::TYPE | StatxFlags::NLINK);
+        status.ok().map(|it| FileType::from_raw_mode(it.stx_mode.into()))
     }
 
-    /// Absolute, and without symbolic links before its last part. `None` if no name can be changed there.
-    pub(super) fn resolve(self) -> Option<Vec<u8>> {
-        let path = &self.1[..=self.1.iter().rposition(|&byte| byte != b'/')?];
-        let (directory, last) =
-            path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
-        let prefix = path_of(At(self.0, &[directory, b"."].concat()).open()?.as_fd());
-        let path = [prefix.strip_suffix(b"/").unwrap_or(&prefix), b"/", last].concat();
-        (!matches!(last, b"." | b"..")).then_some(path)
-    }
-
-    /// The same for the name that creating a file here would make, at the end of any dangling links.
-    pub(super) fn follow(self) -> Option<Vec<u8>> {
-        let mut path = self.resolve()?;
-        for _ in 0..MOST_LINKS {
-            let Ok(target) = fs::readlink(&path[..], Vec::new()) else { return Some(path) };
-            let directory = At(CWD, parent(&path)).open()?;
-            path = At(directory.as_fd(), target.as_bytes()).resolve()?;
+    /// What leads to the same place from the keeper's thread.
+    pub(super) fn path(self) -> Vec<u8> {
+        let directory = format!("/proc/self/fd/{}", self.0.as_raw_fd()).into_bytes();
+        match (self.1, self.1.strip_prefix(b"/proc/thread-self/")) {
+            (_, Some(rest)) => [b"/proc/self/", rest].concat(),
+            ([b'/', ..], _) => self.1.to_vec(),
+            _ if self.0.as_raw_fd() == libc::AT_FDCWD => [b"./", self.1].concat(),
+            ([], _) => directory,
+            _ => [&directory, &b"/"[..], self.1].concat(),
         }
-        None
     }
 }
 
-pub fn parent(path: &[u8]) -> &[u8] {
-    ancestors(path).last().unwrap_or(b"/")
+/// `None` for an error that the program's own call will meet too. Any other may have passed by then, as when a file
+/// server comes back, and must not be taken for there being nothing to keep.
+pub fn found<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(
+            Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::LOOP | Errno::NAMETOOLONG | Errno::STALE,
+        ) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
-pub fn path_of(file: BorrowedFd) -> Vec<u8> {
-    fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new()).unwrap_or_default().into_bytes()
+/// An NFS client believes what it last saw of a name until it has asked about the directory.
+pub fn refresh(path: &Path) -> Result<()> {
+    found(fs::statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::NLINK)).map(drop)
 }
 
-/// Asks the file server, and follows no symbolic link. An empty path means the directory itself.
-pub fn examine(at: At) -> Result<Statx> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
-    fs::statx(at.0, at.1, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)
+/// A path to this thread's descriptor.
+pub fn through(file: BorrowedFd) -> PathBuf {
+    format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
 }
 
-/// Only the kind, the device and the inode, which never change. Asking for more would make NFS flush the file.
-pub fn glance(at: At) -> Result<Statx> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    fs::statx(at.0, at.1, flags, StatxFlags::TYPE | StatxFlags::INO)
+/// Only the kind and the device, which never change. Asking for more would make NFS flush the file.
+pub fn glance(file: BorrowedFd) -> Result<(FileType, u64)> {
+    let status = fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
+    Ok((
+        FileType::from_raw_mode(status.stx_mode.into()),
+        fs::makedev(status.stx_dev_major, status.stx_dev_minor),
+    ))
 }
 
-pub fn kind_of(status: &Statx) -> FileType {
-    FileType::from_raw_mode(status.stx_mode.into())
+/// Something that has been looked up, held by a descriptor that gives no access.
+pub struct Seen {
+    pub file: OwnedFd,
+    pub kind: FileType,
+    device: u64,
 }
 
-pub fn birth_of(status: &Statx) -> Option<Time> {
-    (status.stx_mask & StatxFlags::BTIME.bits() != 0)
-        .then_some((status.stx_btime.tv_sec, status.stx_btime.tv_nsec))
+/// What `path` itself is.
+pub fn look(path: &[u8]) -> Result<Option<Seen>> {
+    refresh(as_path(parent(path)))?;
+    open(path, OFlags::NOFOLLOW)
 }
 
-fn device_of(status: &Statx) -> u64 {
-    fs::makedev(status.stx_dev_major, status.stx_dev_minor)
+/// What `path` leads to.
+pub fn follow(path: &[u8]) -> Result<Option<Seen>> {
+    // If the name is remembered for a file that is gone, this makes the kernel look it up again.
+    refresh(as_path(path))?;
+    open(path, OFlags::empty())
 }
 
-/// Whether `file` is on a file system whose machines remember what a name stood for, and are not told when that changes.
-pub(super) fn caches_names(file: BorrowedFd) -> bool {
-    const CIFS: i64 = 0xff53_4d42;
-    const SMB2: i64 = 0xfe53_4d42;
-    const BEEGFS: i64 = 0x1983_0326;
-    let caching = [libc::NFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC, CIFS, SMB2, BEEGFS];
-    fs::fstatfs(file).is_ok_and(|system| caching.contains(&system.f_type))
+fn open(path: &[u8], flags: OFlags) -> Result<Option<Seen>> {
+    let opened = found(fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))?;
+    opened.map(|file| glance(file.as_fd()).map(|(kind, device)| Seen { file, kind, device })).transpose()
+}
+
+impl Seen {
+    /// Asks the file server. `None` if that no longer has it.
+    pub fn status(&self) -> Result<Option<Statx>> {
+        found(fs::statx(
+            &self.file,
+            c"",
+            AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC,
+            StatxFlags::BASIC_STATS,
+        ))
+    }
+
+    /// Where this machine believes it to be. That is out of date if another has renamed it, or a directory above it.
+    pub fn path(&self) -> Vec<u8> {
+        fs::readlink(through(self.file.as_fd()), Vec::new()).unwrap_or_default().into_bytes()
+    }
+
+    /// While it is held, no other file can have its inode number.
+    pub fn is_at(&self, path: &[u8]) -> Result<bool> {
+        let inode = |it: &Seen| {
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            fs::statx(&it.file, c"", flags, StatxFlags::INO).map(|status| (it.device, status.stx_ino))
+        };
+        look(path)?.map_or(Ok(false), |there| Ok(inode(&there)? == inode(self)?))
+    }
 }
 
 /// Whether a roll-back could get at a file system.
@@ -90,7 +123,7 @@ pub enum Reach {
     Within,
     /// It is one machine's own, in a job of several.
     Beyond,
-    /// It is the kernel's, and holds no files.
+    /// It is the kernel's, or in memory, and holds no files.
     Needless,
 }
 
@@ -98,51 +131,93 @@ pub enum Reach {
 #[derive(Clone, Copy)]
 pub struct Volume {
     id: u64,
+    kind: i64,
     pub reach: Reach,
-    /// An overlay gives a file a new one when it is first written.
-    pub keeps_births: bool,
-}
-
-impl Keeper {
-    /// The file system of what `status` describes, which is or was at `path`. `None` for a file in memory.
-    pub(super) fn volume(
-        &mut self,
-        status: &Statx,
-        path: impl FnOnce() -> Vec<u8>,
-    ) -> Result<Option<Volume>> {
-        let device = device_of(status);
-        if let Some(&volume) = self.volumes.get(&device) {
-            return Ok(Some(volume));
-        }
-        let is_on_device = |path: &[u8]| glance(At(CWD, path)).is_ok_and(|it| device_of(&it) == device);
-        let path = path();
-        let top =
-            [&b"/"[..]].into_iter().chain(ancestors(&path)).chain([&path[..]]).find(|it| is_on_device(it));
-        // What is under no directory is a file in memory.
-        let Some((top, opened)) = top.and_then(|top| Some((top, At(CWD, top).open()?))) else {
-            return Ok(None);
-        };
-        let kind = fs::fstatfs(&opened)?.f_type;
-        let is_with_job = is_on_device(&self.directory);
-        let is_elsewhere = self.spans_hosts && !is_with_job && is_on_own_disk(opened.as_fd());
-        let is_kernel =
-            [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC].contains(&kind);
-        let volume = Volume {
-            id: if is_with_job { 0 } else { xxhash_rust::xxh3::xxh3_64(top) },
-            reach: match (is_elsewhere, is_kernel) {
-                (true, _) => Reach::Beyond,
-                (_, true) => Reach::Needless,
-                _ => Reach::Within,
-            },
-            keeps_births: kind != libc::OVERLAYFS_SUPER_MAGIC,
-        };
-        self.volumes.insert(device, volume);
-        Ok(Some(volume))
-    }
 }
 
 impl Volume {
-    pub fn identify(self, status: &Statx) -> FileId {
-        FileId { volume: self.id, inode: status.stx_ino }
+    pub fn identify(self, file: BorrowedFd) -> Result<Id> {
+        Ok(Id { volume: self.id, file: FileId::on(self.kind, file)? })
+    }
+}
+
+impl Keeper {
+    /// Absolute, and without symbolic links before its last part. `None` if no name can be changed there.
+    pub(super) fn resolve(&mut self, path: &[u8]) -> Result<Option<Vec<u8>>> {
+        let Some(end) = path.iter().rposition(|&byte| byte != b'/') else { return Ok(None) };
+        let (directory, last) =
+            path[..=end].split_at(path[..end].iter().rposition(|&it| it == b'/').map_or(0, |at| at + 1));
+        let prefix = match follow(directory)? {
+            _ if matches!(last, b"." | b"..") => None,
+            Some(directory) => self.locate(&directory)?,
+            // Another process may be about to move a directory there.
+            None => self.resolve(directory)?,
+        };
+        Ok(prefix.map(|prefix| [prefix.strip_suffix(b"/").unwrap_or(&prefix), b"/", last].concat()))
+    }
+
+    /// The true path of a directory, a link or the like. `None` if it has none.
+    pub(super) fn locate(&mut self, seen: &Seen) -> Result<Option<Vec<u8>>> {
+        if self.volume(seen)?.reach == Reach::Needless {
+            return Ok(None);
+        }
+        for above in [0, 0, 0, 1, 2, 3, 0] {
+            let path = seen.path();
+            if seen.is_at(&path)? {
+                return Ok(Some(path));
+            }
+            if seen.status()?.is_none_or(|status| status.stx_nlink == 0) {
+                return Ok(None);
+            }
+            // The kernel learns of a rename on another machine when it comes across the new name.
+            let Some(directory) = as_path(&path).ancestors().nth(above).filter(|_| above > 0) else {
+                continue;
+            };
+            for name in found(list(directory))?.unwrap_or_default() {
+                refresh(&directory.join(as_path(&name)))?;
+            }
+        }
+        let path = seen.path();
+        self.note_unseen(format!(
+            "the job changed a directory that cannot be found at {}",
+            as_path(&path).display()
+        ))?;
+        Ok(None)
+    }
+
+    pub(super) fn volume(&mut self, seen: &Seen) -> Result<Volume> {
+        if let Some(&volume) = self.volumes.get(&seen.device) {
+            return Ok(volume);
+        }
+        let is_on_device = |path: &[u8]| Ok(follow(path)?.is_some_and(|it| it.device == seen.device));
+        let (path, kind) = (seen.path(), fs::fstatfs(&seen.file)?.f_type);
+        let mut top = None;
+        for above in [&b"/"[..]].into_iter().chain(ancestors(&path)).chain([&path[..]]) {
+            if top.is_none() && is_on_device(above)? {
+                top = Some(above);
+            }
+        }
+        let is_with_job = is_on_device(self.shelf.path.as_os_str().as_bytes())?;
+        let is_kernel =
+            [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC].contains(&kind);
+        let reach = match is_kernel
+            || top.is_none() && !matches!(seen.kind, FileType::RegularFile | FileType::Directory)
+        {
+            true => Reach::Needless,
+            _ if self.spans_hosts && !is_with_job && is_on_own_disk(seen.file.as_fd()) => Reach::Beyond,
+            _ => Reach::Within,
+        };
+        let id = if is_with_job { 0 } else { xxhash_rust::xxh3::xxh3_64(top.unwrap_or_default()) };
+        self.volumes.insert(seen.device, Volume { id, kind, reach });
+        Ok(Volume { id, kind, reach })
+    }
+
+    /// That of the nearest directory above `path` that exists.
+    pub(super) fn reach_of(&mut self, path: &[u8]) -> Result<Reach> {
+        match open(parent(path), OFlags::empty())? {
+            Some(directory) => Ok(self.volume(&directory)?.reach),
+            None if path == b"/" => Ok(Reach::Needless),
+            None => self.reach_of(parent(path)),
+        }
     }
 }

@@ -3,19 +3,21 @@
 //! Each is made by looking, and then putting what was seen on the shelf. If another process has changed the thing
 //! in between, or long before, then its record was there first, and stands. So a record is always of the cut.
 //!
-//! This runs in the middle of a program's system call. It goes nowhere near the C library's files or `errno`.
+//! The keeper only reads the program's files, so nothing about them shows that there is an archive. What would be lost
+//! is copied. It runs in the middle of a program's system call, and goes nowhere near the C library's files or `errno`.
 
 mod apart;
 mod contents;
 mod looking;
 mod meeting;
 mod names;
-mod own_disk;
 
+pub(crate) use contents::cut_short;
 pub use looking::At;
-pub(crate) use looking::{birth_of, examine};
+pub(crate) use looking::{Seen, look, refresh, through};
+pub use names::Move;
 
-use crate::record::{FileId, Key, Original, Record, Subject, Was};
+use crate::record::{Id, Key, Record, Was};
 use crate::shelf::Shelf;
 use rustix::io::{Errno, Result};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,27 +26,27 @@ use std::collections::{BTreeMap, BTreeSet};
 const MOST_REMEMBERED: usize = 1 << 14;
 
 /// One process's part in keeping the records of one cut. It holds no descriptor, and only remembers what is on the
-/// shelf. So it may be checkpointed, forked or dropped at any time. After an error it must be dropped.
+/// shelf. So it may be forked or dropped at any time. After an error, or on another machine, it must be dropped.
 pub struct Keeper {
-    directory: Vec<u8>,
     shelf: Shelf,
     spans_hosts: bool,
     has_created_shelf: bool,
     /// Whether the change in hand depends on a record that may not last yet.
     owes_sync: bool,
     untallied: Vec<Key>,
+    /// By their device numbers.
     volumes: BTreeMap<u64, looking::Volume>,
     names: BTreeMap<Vec<u8>, Was>,
-    /// `None` for a file that has been made since the cut.
-    files: BTreeMap<FileId, Option<Original>>,
+    /// The length that each had at the cut. `None` for one that needs no records.
+    files: BTreeMap<Id, Option<u64>>,
     /// Records whose presence is all that matters.
     present: BTreeSet<Key>,
     /// The names on which each thread has left its mark.
     marked: BTreeSet<(Key, i32)>,
     /// Tells its marks from those of others. Zero until it is needed.
     identity: Key,
-    /// The temporary files that it has made on this machine's own disk.
-    temporary: BTreeSet<Vec<u8>>,
+    /// The thread that is about to make the change. A forked child has its parent's keeper, and threads may share one.
+    thread: i32,
     has_noted_own_disk: bool,
 }
 
@@ -53,8 +55,7 @@ impl Keeper {
     /// a roll-back could not reach.
     pub fn new(directory: &[u8], cut: u64, spans_hosts: bool) -> Keeper {
         Keeper {
-            directory: directory.to_vec(),
-            shelf: Shelf::new(directory, cut),
+            shelf: Shelf::new(crate::as_path(directory), cut),
             spans_hosts,
             has_created_shelf: false,
             owes_sync: false,
@@ -65,7 +66,7 @@ impl Keeper {
             present: BTreeSet::new(),
             marked: BTreeSet::new(),
             identity: 0,
-            temporary: BTreeSet::new(),
+            thread: 0,
             has_noted_own_disk: false,
         }
     }
@@ -74,29 +75,34 @@ impl Keeper {
         self.shelf.cut
     }
 
+    /// Whether it has been told of anything that changes a file.
+    pub fn has_met_change(&self) -> bool {
+        self.has_created_shelf
+    }
+
     /// Something is about to be done that cannot be taken back. `what` continues "after the archive".
     pub fn before_unseen(&mut self, what: String) -> Result<()> {
         self.durably(|keeper| keeper.note_unseen(what))
     }
 
     fn note_unseen(&mut self, what: String) -> Result<()> {
-        if self.has(Subject::Unseen(&what)) { Ok(()) } else { self.put(&Record::Unseen(what), &[]).map(drop) }
+        self.note(&Record::Unseen(what))
     }
 
-    /// Runs `keep`, and makes sure that all the records which it made or relied on will last.
+    /// Runs `keep` apart from the program, and makes sure that all the records which it made or relied on will last.
     fn durably(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
         if self.names.len() + self.files.len() + self.present.len() + self.marked.len() > MOST_REMEMBERED {
             (self.names, self.files, self.present, self.marked) = Default::default();
         }
-        if self.temporary.len() > MOST_REMEMBERED {
-            self.temporary.retain(|path| examine(At(rustix::fs::CWD, path)).is_ok());
-        }
-        if !self.has_created_shelf {
-            self.shelf.create()?;
-            self.has_created_shelf = true;
-        }
-        keep(self)?;
-        self.sync()
+        self.thread = rustix::thread::gettid().as_raw_pid();
+        apart::run(|| {
+            if !self.has_created_shelf {
+                self.shelf.create()?;
+                self.has_created_shelf = true;
+            }
+            keep(self)?;
+            self.sync()
+        })
     }
 
     fn sync(&mut self) -> Result<()> {
@@ -106,30 +112,37 @@ impl Keeper {
         Ok(())
     }
 
-    fn has(&mut self, subject: Subject) -> bool {
-        let key = subject.key();
-        if !self.present.contains(&key) && self.shelf.has(key) {
+    fn has(&mut self, record: &Record) -> Result<bool> {
+        let key = record.key();
+        if !self.present.contains(&key) && self.shelf.has(key)? {
             self.present.insert(key);
             self.owes_sync = true;
         }
-        self.present.contains(&key)
+        Ok(self.present.contains(&key))
     }
 
-    fn get(&mut self, subject: Subject) -> Result<Option<Record>> {
-        let found = self.shelf.get(subject.key())?;
+    fn get(&mut self, key: Key) -> Result<Option<Record>> {
+        let found = self.shelf.open(key)?;
         self.owes_sync |= found.is_some();
-        Ok(found.map(|(record, _)| record))
+        found.map(|stored| stored.verify()).transpose()
+    }
+
+    /// Says whether this record is the one that stands.
+    fn put(&mut self, record: &Record, blocks: impl IntoIterator<Item = Result<Vec<u8>>>) -> Result<bool> {
+        let stands = self.shelf.put(record, blocks)?;
+        self.owes_sync = true;
+        self.present.insert(record.key());
+        self.untallied.extend(stands.then(|| record.key()));
+        Ok(stands)
+    }
+
+    /// For a record that says the same whoever makes it.
+    fn note(&mut self, record: &Record) -> Result<()> {
+        if self.has(record)? { Ok(()) } else { self.put(record, []).map(drop) }
     }
 
     /// Returns the record that stands.
-    fn put(&mut self, record: &Record, bytes: &[u8]) -> Result<Record> {
-        let key = record.subject().key();
-        self.owes_sync = true;
-        self.present.insert(key);
-        if !self.shelf.put(record, bytes)? {
-            return self.get(record.subject())?.ok_or(Errno::STALE);
-        }
-        self.untallied.push(key);
-        Ok(record.clone())
+    fn propose(&mut self, record: Record) -> Result<Record> {
+        if self.put(&record, [])? { Ok(record) } else { self.get(record.key())?.ok_or(Errno::STALE) }
     }
 }

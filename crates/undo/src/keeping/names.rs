@@ -4,169 +4,258 @@
 //! found by its path alone, with no history of renames to put in order.
 
 use super::Keeper;
-use super::looking::{At, Reach, examine, glance, kind_of, parent};
-use crate::record::{Record, Subject, Was, ancestors};
-use crate::shelf::list;
-use rustix::fs::{self, Access, CWD, FileType, Mode, OFlags, Statx};
+use super::contents::ALL;
+use super::looking::{At, Reach, follow, found, look};
+use crate::as_path;
+use crate::attributes::Attributes;
+use crate::directory::{list, open_unnoticed};
+use crate::record::{Record, Was, ancestors, key_of_name, parent};
+use rustix::fs::{self, Access, FileType};
 use rustix::io::{Errno, Result};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
+
+/// As many symbolic links as the kernel follows.
+const MOST_LINKS: usize = 40;
+
+/// What a rename does to a file that has the new name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Move {
+    Replacing,
+    NotReplacing,
+    Exchanging,
+}
+
+/// What is about to become of a name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Made,
+    Changed,
+    Removed,
+}
+
+type Resolve = fn(&mut Keeper, &[u8]) -> Result<Option<Vec<u8>>>;
 
 /// A name that the job tries for in vain may be somebody else's by the time of a roll-back.
 fn may_change(path: &[u8]) -> bool {
     !matches!(fs::access(parent(path), Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
 }
 
-/// What `path` itself is, with a descriptor that gives no access.
-pub(super) fn look(path: &[u8]) -> Result<(FileType, Statx, OwnedFd)> {
-    // An NFS client believes what it last saw of a name until it has asked about the directory.
-    let _ = examine(At(CWD, parent(path)));
-    let file = fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
-    let status = examine(At(file.as_fd(), b""))?;
-    Ok((kind_of(&status), status, file))
-}
-
 impl Keeper {
     /// A name is about to be made, unless it exists.
     pub fn before_making(&mut self, at: At) -> Result<()> {
-        self.before_making_at(at.resolve())
+        self.durably(|keeper| {
+            keeper.at_names([at], Keeper::resolve, |keeper, [path]| keeper.keep_making(path))
+        })
     }
 
     /// The same for `open`, which follows symbolic links.
     pub fn before_creating(&mut self, at: At) -> Result<()> {
-        self.before_making_at(at.follow())
+        if at.kind().is_some() {
+            return Ok(());
+        }
+        self.durably(|keeper| {
+            keeper.at_names([at], Keeper::follow_links, |keeper, [path]| keeper.keep_making(path))
+        })
     }
 
-    fn before_making_at(&mut self, path: Option<Vec<u8>>) -> Result<()> {
-        match path.filter(|path| look(path).is_err() && may_change(path)) {
-            Some(path) => self.durably(|keeper| keeper.keep_name(&path)),
-            None => Ok(()),
-        }
+    /// A file is about to be given a second name, under which it must not be taken for a new one.
+    pub fn before_linking(&mut self, from: At, to: At) -> Result<()> {
+        self.durably(|keeper| {
+            keeper.at_names([to], Keeper::resolve, |keeper, [to]| {
+                if let Some(seen) = follow(&from.path())?
+                    && keeper.reach_of(to)? == Reach::Within
+                    && keeper.volume(&seen)?.reach == Reach::Within
+                    && let Some(id) = keeper.keep_range(&seen, 0..0)?
+                {
+                    keeper.note(&Record::Moved(id, to.to_vec()))?;
+                }
+                keeper.keep_making(to)
+            })
+        })
     }
 
     pub fn before_removing(&mut self, at: At) -> Result<()> {
-        match at.resolve().filter(|path| may_change(path)) {
-            Some(path) => self.durably(|keeper| {
-                keeper.meet_at(&path)?;
-                if look(&path).is_ok() { keeper.keep_loss(&path) } else { Ok(()) }
-            }),
-            None => Ok(()),
+        self.durably(|keeper| {
+            keeper.at_names([at], Keeper::resolve, |keeper, [path]| {
+                keeper.meet_at(path)?;
+                let Some(seen) = look(path)?.filter(|_| may_change(path)) else { return Ok(()) };
+                keeper.keep_range(&seen, ALL)?;
+                keeper.keep_name(path, Fate::Removed)
+            })
+        })
+    }
+
+    pub fn before_moving(&mut self, from: At, to: At, how: Move) -> Result<()> {
+        self.durably(|keeper| {
+            keeper.at_names([from, to], Keeper::resolve, |keeper, [from, to]| {
+                // Between file systems it will fail.
+                if keeper.reach_of(from)? != keeper.reach_of(to)? || !may_change(to) {
+                    return Ok(());
+                }
+                keeper.keep_move(from, to, how)?;
+                if how == Move::Exchanging { keeper.keep_move(to, from, how) } else { Ok(()) }
+            })
+        })
+    }
+
+    /// Runs `keep` with the true paths of these names, and again if a directory above one has been moved meanwhile.
+    pub(super) fn at_names<const N: usize>(
+        &mut self,
+        names: [At; N],
+        resolve: Resolve,
+        mut keep: impl FnMut(&mut Keeper, [&[u8]; N]) -> Result<()>,
+    ) -> Result<()> {
+        let mut kept = Vec::new();
+        loop {
+            let paths: Result<Option<Vec<_>>> = names.iter().map(|at| resolve(self, &at.path())).collect();
+            let Some(paths) = paths?.filter(|paths| *paths != kept) else { return Ok(()) };
+            keep(self, std::array::from_fn(|index| &paths[index][..]))?;
+            kept = paths;
         }
     }
 
-    pub fn before_moving(&mut self, from: At, to: At) -> Result<()> {
-        match from.resolve().zip(to.resolve()) {
-            Some((from, to)) => self.durably(|keeper| keeper.keep_move(from, to)),
-            None => Ok(()),
+    /// The name that opening `path` would find or make, at the end of any symbolic links.
+    pub(super) fn follow_links(&mut self, path: &[u8]) -> Result<Option<Vec<u8>>> {
+        let mut path = path.to_vec();
+        for _ in 0..MOST_LINKS {
+            let Some(name) = self.resolve(&path)? else { break };
+            path = match fs::readlink(&name[..], Vec::new()) {
+                Ok(target) if target.as_bytes().starts_with(b"/") => target.into_bytes(),
+                Ok(target) => [parent(&name), b"/", target.as_bytes()].concat(),
+                Err(Errno::INVAL) => return Ok(Some(name)),
+                failed => return found(failed).map(|_| Some(name)),
+            };
         }
+        Ok(None)
     }
 
-    fn keep_loss(&mut self, path: &[u8]) -> Result<()> {
-        if let Ok((FileType::RegularFile, _, file)) = look(path) {
-            self.keep_whole(file.as_fd())?;
-        }
-        self.keep_name(path)
+    fn keep_making(&mut self, path: &[u8]) -> Result<()> {
+        if look(path)?.is_none() && may_change(path) { self.keep_name(path, Fate::Made) } else { Ok(()) }
     }
 
-    /// There is nothing to move there, unless another process supplies it at the last moment.
-    fn keep_in_case(&mut self, to: &[u8]) -> Result<()> {
-        if !may_change(to) || self.reach_of(to)? != Reach::Within {
+    fn keep_move(&mut self, from: &[u8], to: &[u8], how: Move) -> Result<()> {
+        self.meet_at(from)?;
+        self.meet_at(to)?;
+        // Even with nothing to move, another process may supply it at the last moment.
+        let source = look(from)?;
+        if source.is_none() && self.reach_of(to)? != Reach::Within {
             return Ok(());
         }
-        if let Ok((FileType::RegularFile, _, file)) = look(to) {
-            self.keep_unnoticed(file.as_fd())?;
+        if let Some(replaced) = look(to)?.filter(|_| how == Move::Replacing) {
+            self.keep_range(&replaced, ALL)?;
         }
-        self.keep_name(to)
-    }
-
-    fn keep_move(&mut self, from: Vec<u8>, to: Vec<u8>) -> Result<()> {
-        let mut moves = vec![(from, to)];
-        while let Some((from, to)) = moves.pop() {
-            self.meet_at(&from)?;
-            self.meet_at(&to)?;
-            let source = look(&from);
-            if source.is_err() {
-                self.keep_in_case(&to)?;
-                continue;
+        self.keep_name(to, Fate::Made)?;
+        let Some(source) = source else { return Ok(()) };
+        if let Some(id) = self.keep_range(&source, 0..0)? {
+            self.note(&Record::Moved(id, to.to_vec()))?;
+            self.announce(&source, from, to)?;
+        }
+        self.keep_name(from, if how == Move::Exchanging { Fate::Changed } else { Fate::Removed })?;
+        if source.kind.is_dir() && self.reach_of(from)? == Reach::Within {
+            let names = match list(&super::through(source.file.as_fd())) {
+                Err(Errno::ACCESS) => {
+                    let from = as_path(from).display();
+                    return self.note_unseen(format!("the job moved {from}, which it could not list"));
+                }
+                names => names?,
+            };
+            for name in names {
+                let [from, to] = [from, to].map(|directory| [directory, b"/", &name].concat());
+                self.keep_move(&from, &to, Move::NotReplacing)?;
             }
-            self.keep_loss(&to)?;
-            let under =
-                |name: Vec<u8>| ([&from, &b"/"[..], &name].concat(), [&to, &b"/"[..], &name].concat());
-            match source {
-                Ok((FileType::RegularFile, _, file)) => self.keep_track(file.as_fd(), &from, &to)?,
-                Ok((FileType::Directory, ..)) => match list(&from) {
-                    Ok(names) => moves.extend(names.into_iter().map(under)),
-                    Err(_) => {
-                        let from = String::from_utf8_lossy(&from);
-                        self.note_unseen(format!("the job moved {from}, which it could not list"))?;
-                    }
-                },
-                _ => {}
+            if self.was_at(from)?.is_some_and(|was| was.is_directory()) {
+                self.sync()?;
+                self.note(&Record::Listed(from.to_vec()))?;
             }
-            self.keep_name(&from)?;
         }
         Ok(())
     }
 
     /// What the records say that `path` named at the cut. `None` if it has not been changed.
     pub(super) fn was_at(&mut self, path: &[u8]) -> Result<Option<Was>> {
-        for ancestor in ancestors(path) {
-            if self.recorded(ancestor)?.is_some_and(|was| !was.is_directory()) {
+        let (mut was, mut above) = (None, &b"/"[..]);
+        for name in ancestors(path).chain([path]) {
+            // In a directory that has been listed, a name without a record is new.
+            let is_listed = was.is_some() && self.has(&Record::Listed(above.to_vec()))?;
+            (was, above) = (self.recorded(name)?.or(is_listed.then_some(Was::Nothing)), name);
+            if name != path && was.as_ref().is_some_and(|was| !was.is_directory()) {
                 return Ok(Some(Was::Nothing));
             }
         }
-        self.recorded(path)
+        Ok(was)
     }
 
     fn recorded(&mut self, path: &[u8]) -> Result<Option<Was>> {
         if !self.names.contains_key(path)
-            && let Some(Record::Name { was, .. }) = self.get(Subject::Name(path))?
+            && let Some(Record::Name(_, was)) = self.get(key_of_name(path))?
         {
             self.names.insert(path.to_vec(), was);
         }
         Ok(self.names.get(path).cloned())
     }
 
-    pub(super) fn keep_name(&mut self, path: &[u8]) -> Result<()> {
-        if self.was_at(path)?.is_some() {
-            return Ok(());
+    pub(super) fn keep_name(&mut self, path: &[u8], fate: Fate) -> Result<()> {
+        let seen = look(path)?;
+        match self.reach_of(path)? {
+            Reach::Within if self.was_at(path)?.is_none() => {}
+            Reach::Beyond => return self.note_on_own_disk(path, seen.is_some(), fate),
+            _ => return Ok(()),
         }
-        // What is moved with a directory has no directory to go to yet.
-        let directory = ancestors(path).filter_map(|it| Some((glance(At(CWD, it)).ok()?, it))).last();
-        let (status, directory) =
-            directory.map_or_else(|| glance(At(CWD, parent(path))).map(|it| (it, path)), Ok)?;
-        let volume = self.volume(&status, || directory.to_vec())?;
-        if self.admit(volume, || path.to_vec())?.is_none() {
-            return Ok(());
-        }
-        let Some(was) = self.look_and_keep(path)? else { return Ok(()) };
-        let Record::Name { was, .. } = self.put(&Record::Name { path: path.to_vec(), was }, &[])? else {
+        let was = match (&seen, seen.as_ref().map(|it| it.status()).transpose()?.flatten()) {
+            (Some(seen), Some(status)) => {
+                let (file, volume) = (seen.file.as_fd(), self.volume(seen)?);
+                match seen.kind {
+                    FileType::RegularFile => {
+                        self.keep_range(seen, 0..0)?;
+                        // The name's record makes no sense without the file's.
+                        self.sync()?;
+                        Was::File(volume.identify(file)?)
+                    }
+                    FileType::Directory => {
+                        Was::Directory(volume.identify(file)?.file, Attributes::of(file, &status)?)
+                    }
+                    FileType::Symlink => Was::Other(
+                        fs::readlinkat(file, c"", Vec::new())?.into_bytes(),
+                        Attributes::of(file, &status)?,
+                    ),
+                    _ => Was::Other(Vec::new(), Attributes::of(file, &status)?),
+                }
+            }
+            // The call will fail, unless its directory is made first. That then has a record.
+            _ if follow(parent(path))?.is_none() && self.was_at(parent(path))?.is_none() => return Ok(()),
+            _ => Was::Nothing,
+        };
+        let Record::Name(path, was) = self.propose(Record::Name(path.to_vec(), was))? else {
             return Err(Errno::BADMSG);
         };
-        self.names.insert(path.to_vec(), was);
+        self.names.insert(path, was);
         Ok(())
     }
 
-    /// `None` if the program will not be able to change it either.
-    fn look_and_keep(&mut self, path: &[u8]) -> Result<Option<Was>> {
-        let (kind, status, file) = match look(path) {
-            Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => return Ok(Some(Was::Nothing)),
-            Err(Errno::ACCESS | Errno::NAMETOOLONG | Errno::LOOP) => return Ok(None),
-            found => found?,
-        };
-        let mode = u32::from(status.stx_mode);
-        Ok(match kind {
-            FileType::RegularFile => {
-                self.keep_range(file.as_fd(), 0..0)?;
-                // The name's record makes no sense without the file's.
-                self.sync()?;
-                let volume = self.volume(&status, || path.to_vec())?;
-                self.admit(volume, || path.to_vec())?.map(|volume| Was::File(volume.identify(&status)))
+    /// A roll-back cannot reach a machine's own disk, and a rank that is resumed on that machine would meet what was
+    /// done there. Only what the job has made and removed again does no harm.
+    pub(super) fn note_on_own_disk(&mut self, path: &[u8], exists: bool, fate: Fate) -> Result<()> {
+        // One such file is enough for a refusal.
+        if self.has_noted_own_disk {
+            return Ok(());
+        }
+        let computer =
+            crate::shelf::read_at(open_unnoticed("/proc/sys/kernel/random/boot_id".as_ref())?, 0, 36)?;
+        let stray = Record::Stray(path.to_vec(), computer);
+        match (self.shelf.has(stray.key())?, exists, fate) {
+            (true, _, Fate::Removed) => found(fs::unlink(self.shelf.path_of(stray.key()))).map(drop),
+            (false, true, _) => {
+                self.has_noted_own_disk = true;
+                self.note_unseen(format!(
+                    "the job changed {} on a machine's own disk",
+                    as_path(path).display()
+                ))
             }
-            FileType::Directory => Some(Was::Directory { mode: mode & 0o7777 }),
-            FileType::Symlink => {
-                Some(Was::Link { target: fs::readlinkat(&file, c"", Vec::new())?.into_bytes() })
+            (false, false, Fate::Made) => {
+                self.owes_sync = true;
+                self.shelf.put(&stray, []).map(drop)
             }
-            _ => Some(Was::Special { mode }),
-        })
+            _ => Ok(()),
+        }
     }
 }

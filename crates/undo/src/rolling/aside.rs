@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+pub const TOP: &str = "set-aside";
 const LIST: &str = "where-from.txt";
 
 pub struct Aside {
@@ -22,21 +23,11 @@ pub struct Aside {
 
 impl Aside {
     pub fn new(job: &Path) -> Aside {
-        Aside { top: job.join("set-aside"), opened: None, names: BTreeMap::new() }
+        Aside { top: job.join(TOP), opened: None, names: BTreeMap::new() }
     }
 
     pub fn take(&mut self, path: &Path) -> Result<(), Error> {
-        let taken = self.place_for(path).and_then(|place| {
-            // Moving a directory changes its `..`.
-            if fs::symlink_metadata(path)?.is_dir() {
-                unprotect(path)?;
-            }
-            match fs::rename(path, &place) {
-                Err(error) if error.kind() == ErrorKind::CrossesDevices => move_by_copying(path, &place),
-                renamed => renamed,
-            }
-        });
-        taken.map_err(Error::io("set aside", path))
+        self.place_for(path).and_then(|place| carry(path, &place)).map_err(Error::io("set aside", path))
     }
 
     pub fn copy(&mut self, path: &Path) -> Result<(), Error> {
@@ -88,31 +79,35 @@ fn open(top: &Path) -> io::Result<(PathBuf, File)> {
     Ok((directory, list))
 }
 
-fn unprotect(directory: &Path) -> io::Result<()> {
+pub fn unprotect(directory: &Path) -> io::Result<()> {
     match fs::metadata(directory)?.permissions().mode() {
         mode if mode & 0o700 == 0o700 => Ok(()),
         mode => fs::set_permissions(directory, Permissions::from_mode(mode | 0o700)),
     }
 }
 
-/// Each file is removed only once its copy will last.
-fn move_by_copying(from: &Path, to: &Path) -> io::Result<()> {
+/// A directory is made anew, or a resumed rank that looks for its own by its id could find it here. What has to be
+/// copied is removed only once the copy will last.
+fn carry(from: &Path, to: &Path) -> io::Result<()> {
     let kind = fs::symlink_metadata(from)?.file_type();
+    step()?;
     if kind.is_dir() {
         unprotect(from)?;
         fs::create_dir(to)?;
-    } else if kind.is_symlink() {
+        sync(to.parent().unwrap_or(to))?;
+        for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+            carry(&entry.path(), &to.join(entry.file_name()))?;
+        }
+        return sync(to).and_then(|()| fs::remove_dir(from));
+    }
+    match fs::rename(from, to) {
+        Err(error) if error.kind() == ErrorKind::CrossesDevices => {}
+        renamed => return renamed,
+    }
+    if kind.is_symlink() {
         symlink(fs::read_link(from)?, to)?;
     } else if kind.is_file() {
         fs::copy(from, to).and_then(|_| sync(to))?;
     }
-    sync(to.parent().unwrap_or(to))?;
-    step()?;
-    if !kind.is_dir() {
-        return fs::remove_file(from);
-    }
-    for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
-        move_by_copying(&entry.path(), &to.join(entry.file_name()))?;
-    }
-    fs::remove_dir(from)
+    sync(to.parent().unwrap_or(to)).and_then(|()| fs::remove_file(from))
 }

@@ -1,11 +1,9 @@
 //! What a roll-back would leave otherwise than at the cut, found before anything is touched.
 
-use super::past::{File, Past};
-use crate::Error;
-use crate::record::{FileId, Names, Was};
-use crate::shelf::as_path;
-use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::ffi::OsStrExt;
+use super::past::{Past, identify};
+use crate::record::{Was, parent};
+use crate::{Error, as_path};
+use std::collections::BTreeSet;
 
 /// What to do about changes that cannot be taken back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,59 +14,52 @@ pub enum OnDoubt {
 }
 
 impl Past {
-    pub fn check_doubts(&self, on_doubt: OnDoubt) -> Result<(), Error> {
-        let doubts = self.doubts();
-        if doubts.is_empty() || on_doubt == OnDoubt::GoOn { Ok(()) } else { Err(Error::Doubtful(doubts)) }
-    }
-
-    /// Each continues "after the archive".
-    pub fn doubts(&self) -> BTreeSet<String> {
-        let mut doubts = self.unseen.clone();
-        let mut gone = BTreeSet::new();
-        let mut displaced = BTreeMap::<FileId, u32>::new();
-        for (path, name) in self.names.iter().filter(|(_, name)| name.was != Was::Nothing) {
-            if !self.will_have_directory(path) {
+    /// Returns the doubts that the user has accepted. Each continues "after the archive".
+    pub fn check(&self, on_doubt: OnDoubt) -> Result<BTreeSet<String>, Error> {
+        let (mut doubts, mut gone, mut claimed) = (self.unseen.clone(), BTreeSet::new(), BTreeSet::new());
+        for (path, _) in self.names.iter().filter(|(_, name)| name.was != Was::Nothing) {
+            if !self.names.contains_key(parent(path)) && !as_path(parent(path)).is_dir() {
                 gone.insert(path);
             }
-            if let Was::File(id) = name.was
-                && !self.stays(&self.files[&id], path)
-            {
-                *displaced.entry(id).or_default() += 1;
-                if !self.files[&id].is_kept() && self.files[&id].find().is_none() {
-                    gone.insert(path);
+        }
+        for file in self.files.values() {
+            for path in &file.names {
+                if !claimed.insert(path) {
+                    return Err(Error::Ambiguous(as_path(path).into()));
+                }
+                let is_lost = !file.places.contains(path) && self.is_untouched(path);
+                if is_lost && identify(path)?.is_some() {
+                    return Err(Error::Tampered(as_path(path).into(), "replaced"));
+                }
+                gone.extend((is_lost || file.places.is_empty() && file.whole.is_none()).then_some(path));
+            }
+            let path = as_path(file.names.first().expect("it was there at the cut"));
+            if let Some(place) = file.places.first().map(|it| as_path(it)) {
+                let len = place.metadata().map_err(Error::io("look at", place))?.len();
+                if !file.can_grow_from(len) {
+                    return Err(Error::Tampered(path.into(), "cut short"));
                 }
             }
-        }
-        for (id, file) in &self.files {
-            let (home, path) = (&file.original.path, as_path(&file.original.path).display());
-            if file.is_old && !self.names.contains_key(home) && file.at(home).is_none() {
-                gone.insert(home);
-            }
-            match (file.original.names, displaced.get(id)) {
-                (Names::Unknown, _) => doubts.insert(format!(
-                    "the job changed a file that had been moved from {path} while it was open"
-                )),
-                (Names::Several(all), Some(&some)) if some < all && comes_back_as_copy(file) => doubts
-                    .insert(format!(
-                        "the job parted {path} from its other hard links, which cannot be found"
-                    )),
-                _ => false,
+            // Only on the job directory's file system can a link hold it while it has none of its names.
+            let is_copied = match file.places.is_empty() {
+                true => file.whole.is_some(),
+                false => self.anchor(file).is_none() && file.original.id.volume != 0,
             };
+            let (path, user) = (path.display(), rustix::process::geteuid());
+            if is_copied && file.has_other_names() {
+                doubts.insert(format!(
+                    "the job parted {path} from its other hard links, which cannot be found"
+                ));
+            }
+            if is_copied && !user.is_root() && file.original.attributes.owner.0 != user.as_raw() {
+                doubts.insert(format!(
+                    "the job removed {path}, which was another user's, and would come back as yours"
+                ));
+            }
         }
         doubts.extend(gone.into_iter().map(|path| {
             format!("the job changed {}, which has since been moved or deleted", as_path(path).display())
         }));
-        doubts
+        if doubts.is_empty() || on_doubt == OnDoubt::GoOn { Ok(doubts) } else { Err(Error::Doubtful(doubts)) }
     }
-
-    fn will_have_directory(&self, path: &[u8]) -> bool {
-        as_path(path)
-            .parent()
-            .is_none_or(|it| self.names.contains_key(it.as_os_str().as_bytes()) || it.is_dir())
-    }
-}
-
-/// Only on the job directory's file system can a link hold it meanwhile.
-fn comes_back_as_copy(file: &File) -> bool {
-    file.sibling.is_none() && (file.is_copied || file.original.id.volume != 0)
 }

@@ -1,28 +1,29 @@
 //! Makes each path name what it named at the cut.
 
 use super::Rolling;
-use super::past::Name;
-use crate::record::{FileId, Was};
-use crate::shelf::as_path;
-use crate::{Error, step};
+use super::past::{Name, identify};
+use crate::identity::FileId;
+use crate::record::{Id, Was};
+use crate::{Error, as_path, step};
 use rustix::fs::{CWD, FileType, Mode};
 use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
-impl<'a> Rolling<'a> {
-    /// These would otherwise be set aside, and stay there as second names of files that the job goes on using.
+impl Rolling<'_> {
+    /// These would otherwise be set aside, and stay there as further names of files that the job goes on using.
     pub(super) fn remove_later_names(&mut self) -> Result<(), Error> {
-        for file in self.past.files.values().filter(|it| it.is_old && !it.is_copied && it.is_kept()) {
-            for place in &file.places {
-                let was_its =
-                    self.past.names.get(place).is_some_and(|it| it.was == Was::File(file.original.id));
+        for (&id, file) in &self.past.files {
+            for place in file.places.iter().filter(|it| !self.past.stays(file, it)) {
                 let path = as_path(place);
                 // Through a new symbolic link it might be a name that the file has always had.
-                if !was_its && file.at(place).is_some() && path.canonicalize().is_ok_and(|it| it == path) {
+                if path != self.undo.held(id)
+                    && !self.past.is_untouched(place)
+                    && path.canonicalize().is_ok_and(|it| it == path)
+                {
                     step().map_err(Error::io("remove", path))?;
                     // In a protected directory it is merely set aside with that.
                     let _ = fs::remove_file(path);
@@ -37,101 +38,87 @@ impl<'a> Rolling<'a> {
     pub(super) fn restore_names(&mut self) -> Result<(), Error> {
         let mut remade = BTreeMap::new();
         for (bytes, name) in &self.past.names {
-            let path = as_path(bytes);
+            let (path, found) = (as_path(bytes), identify(bytes)?.map(|(kind, _)| kind));
             // Even if it is in place: an earlier roll-back may have put it there, and been cut short.
             self.unsynced.extend(path.parent().map(Into::into));
             self.unsynced.extend(name.was.is_directory().then(|| path.into()));
-            let found = match fs::symlink_metadata(path) {
-                Err(error)
-                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
-                {
-                    None
+            if self.is_in_place(bytes, name, found) {
+                let _ = name.was.is_directory().then(|| super::aside::unprotect(path));
+            } else if path.parent().is_some_and(Path::is_dir) {
+                step().map_err(Error::io("put back", path))?;
+                if found.is_some() {
+                    self.aside.take(path)?;
+                    self.report.set_aside.insert(path.into());
                 }
-                found => Some(found.map_err(Error::io("look at", path))?),
-            };
-            if self.is_in_place(bytes, name, found.as_ref()) {
-                if let Some(found) = found.filter(|found| found.is_dir() && found.mode() & 0o700 != 0o700) {
-                    let _ = fs::set_permissions(path, Permissions::from_mode(found.mode() | 0o700));
+                if self.make(path, &name.was, &mut remade).map_err(Error::io("put back", path))? {
+                    self.report.put_back.insert(path.into());
                 }
-                continue;
-            }
-            if !path.parent().is_some_and(Path::is_dir) {
-                continue;
-            }
-            step().map_err(Error::io("put back", path))?;
-            if found.is_some() {
-                self.aside.take(path)?;
-                self.report.set_aside.insert(path.into());
-            }
-            let is_lost = matches!(name.was, Was::File(id) if !self.past.files[&id].is_kept());
-            if name.was != Was::Nothing && !is_lost {
-                self.make(path, &name.was, &mut remade).map_err(Error::io("put back", path))?;
-                self.report.put_back.insert(path.into());
             }
         }
         Ok(())
     }
 
-    fn is_in_place(&self, path: &[u8], name: &Name, found: Option<&fs::Metadata>) -> bool {
-        let Some(found) = found else { return name.was == Was::Nothing };
+    fn is_in_place(&self, path: &[u8], name: &Name, found: Option<FileType>) -> bool {
         match &name.was {
-            Was::Nothing => false,
-            Was::File(id) => self.past.files[id].at(path).is_some(),
-            Was::Directory { .. } => found.is_dir() && !name.was_vacated,
-            Was::Link { target } => fs::read_link(as_path(path)).is_ok_and(|it| it == as_path(target)),
-            Was::Special { mode } => found.mode() == *mode,
+            Was::Nothing => found.is_none(),
+            Was::File(id) => self.past.stays(&self.past.files[id], path) && found.is_some(),
+            Was::Directory(..) => found == Some(FileType::Directory) && !name.is_cleared,
+            Was::Other(target, attributes) => {
+                found == Some(attributes.kind())
+                    && fs::read_link(as_path(path)).unwrap_or_default().as_os_str().as_bytes() == target
+            }
         }
     }
 
-    /// `remade` has the copies that have been made so far.
-    fn make(&mut self, path: &'a Path, was: &Was, remade: &mut BTreeMap<FileId, &'a Path>) -> io::Result<()> {
+    /// Says whether there was anything to make. `remade` has the copies that have been made so far.
+    fn make<'a>(&self, path: &'a Path, was: &Was, remade: &mut BTreeMap<Id, &'a Path>) -> io::Result<bool> {
         step()?;
         match was {
-            Was::Nothing => Ok(()),
-            Was::Link { target } => symlink(as_path(target), path),
-            &Was::Special { mode } => {
-                rustix::fs::mknodat(CWD, path, FileType::from_raw_mode(mode), Mode::empty(), 0)?;
-                fs::set_permissions(path, Permissions::from_mode(mode & 0o7777))
-            }
-            Was::Directory { .. } => fs::create_dir(path).and_then(|()| self.mark_as_remade(path)),
+            Was::Nothing => return Ok(false),
+            Was::Directory(..) => fs::create_dir(path)?,
+            Was::Other(target, _) if !target.is_empty() => symlink(as_path(target), path)?,
+            Was::Other(_, attributes) => rustix::fs::mknodat(CWD, path, attributes.kind(), Mode::empty(), 0)?,
             Was::File(id) => {
-                let file = &self.past.files[id];
-                if let Some(sibling) = &file.sibling {
-                    return fs::hard_link(as_path(sibling), path);
-                }
-                match (remade.get(id), file.links.first()) {
-                    (Some(copy), _) => fs::hard_link(copy, path)?,
-                    (None, Some(link)) => return fs::hard_link(as_path(link), path),
-                    (None, _) => {
-                        self.remake(file, path)?;
+                let (file, held) = (&self.past.files[id], self.undo.held(*id));
+                let held = Some(&*held).filter(|_| !file.places.is_empty());
+                match self.past.anchor(file).map(as_path).or(held).or(remade.get(id).copied()) {
+                    Some(itself) => fs::hard_link(itself, path)?,
+                    None if file.whole.is_none() => return Ok(false),
+                    None => {
+                        self.fill(file, &fs::File::create_new(path)?)?;
                         remade.insert(*id, path);
                     }
                 }
-                self.mark_as_remade(path)
             }
         }
+        Ok(true)
     }
 
-    /// A rank that had the old one open would otherwise take this for a stranger's.
-    fn mark_as_remade(&mut self, path: &Path) -> io::Result<()> {
-        let (directory, inode) =
-            (self.undo.directory.as_os_str().as_bytes(), fs::symlink_metadata(path)?.ino());
-        let mark = crate::remade_mark(directory, path.as_os_str().as_bytes(), inode);
-        let marks = as_path(&mark).parent().expect("a mark is in a directory");
-        fs::create_dir_all(marks)?;
-        self.unsynced.insert(marks.into());
-        fs::write(as_path(&mark), [])
-    }
-
-    /// Last, since one may have been protected against writing.
-    pub(super) fn restore_modes_of_directories(&mut self) -> Result<(), Error> {
+    /// Last and from the bottom up, since a directory may have been protected against writing.
+    pub(super) fn finish_names(&mut self) -> Result<(), Error> {
         for (path, name) in self.past.names.iter().rev() {
-            let (path, &Was::Directory { mode }) = (as_path(path), &name.was) else { continue };
-            if fs::symlink_metadata(path).is_ok_and(|found| found.mode() & 0o7777 != mode) {
-                fs::set_permissions(path, Permissions::from_mode(mode))
-                    .map_err(Error::io("put back", path))?;
+            let Some((_, now)) = identify(path)? else { continue };
+            let path = as_path(path);
+            match name.was {
+                Was::File(Id { file: then, .. }) | Was::Directory(then, _) if then != now => {
+                    self.mark_as_remade(then, now).map_err(Error::io("put back", path))?;
+                }
+                _ => {}
+            }
+            if let Was::Directory(_, attributes) | Was::Other(_, attributes) = &name.was {
+                attributes.restore(path).map_err(Error::io("put back", path))?;
             }
         }
         Ok(())
+    }
+
+    /// A rank that had the old one open would otherwise take this for a stranger's.
+    fn mark_as_remade(&mut self, then: FileId, now: FileId) -> io::Result<()> {
+        let mark = crate::remade_mark(&self.undo.directory, now);
+        let marks = mark.parent().expect("a mark is in a directory");
+        fs::create_dir_all(marks)?;
+        self.unsynced.extend([marks.into(), self.undo.directory.clone()]);
+        fs::write(&mark, postcard::to_stdvec(&then).expect("a Vec has room"))?;
+        crate::sync(&mark)
     }
 }

@@ -1,6 +1,6 @@
 //! What records cost, and what a roll-back does about damage, and about changes that were not the job's.
 
-use super::Change::*;
+use super::Change::{Move, *};
 use super::*;
 
 #[test]
@@ -16,13 +16,48 @@ fn an_append_or_a_new_file_needs_one_record_and_a_new_directory_one_for_all_in_i
 }
 
 #[test]
-fn a_file_comes_back_with_its_inode_and_its_time() {
+fn a_file_comes_back_itself_or_as_a_copy_that_says_which_it_was() {
     let (mut world, _) = model(false);
-    let identity = |world: &World| fs::metadata(world.path("a")).map(|it| (it.ino(), it.modified().unwrap()));
-    let before = identity(&world).unwrap();
-    world.run(&[Append("a", 10), Remove("a"), Write("a", 0, 10)]);
-    world.roll_back(1).unwrap();
-    assert_eq!(identity(&world).unwrap(), before);
+    let ids = |world: &World| ["a", "b", "d"].map(|name| identity::id_of(&world.path(name)));
+    let (before, undo) = (ids(&world), world.undo());
+    for cut in [2, 3] {
+        world.pass_cut();
+        world.run(&[Move("a", "c"), Remove("b"), Write("b", 0, 10), Move("d", "e"), MakeDirectory("d")]);
+        world.roll_back(cut).unwrap();
+    }
+    let first = |now| crate::predecessors(undo.directory().as_os_str().as_bytes(), now).last();
+    assert_eq!(ids(&world).map(first), [None, Some(before[1]), Some(before[2])]);
+    assert_eq!(ids(&world)[0], before[0]);
+}
+
+#[test]
+fn keeping_changes_nothing_that_a_program_could_see() {
+    let (mut world, _) = model(false);
+    world.run(&[HardLink("a", "c")]);
+    world.pass_cut();
+    let paths = ["a", "b", "c", "d", "d/a", "d/e", "d/e/a", ""].map(|name| world.path(name));
+    // Only a time of access that is not the latest of the three is brought up to date.
+    let times = fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
+    paths.iter().for_each(|path| File::open(path).unwrap().set_times(times).unwrap());
+    let seen = || paths.each_ref().map(|path| format!("{:?}", rustix::fs::lstat(path).unwrap()));
+    let (before, mut keeper) = (seen(), world.keeper());
+    keeper.before_removing(at(&paths[0])).unwrap();
+    keeper.before_writing_at(at(&paths[1]), 0..10).unwrap();
+    keeper.before_moving(at(&paths[6]), at(&paths[1]), crate::Move::Replacing).unwrap();
+    keeper.before_moving(at(&paths[3]), at(&world.path("e")), crate::Move::Replacing).unwrap();
+    assert_eq!(seen(), before);
+}
+
+#[test]
+fn a_hard_link_that_the_job_never_used_is_found_in_another_directory() {
+    for is_apart in [false, true] {
+        let (mut world, _) = model(is_apart);
+        world.run(&[HardLink("a", "d/e/b"), Hold("b"), HardLink("b", "d/b"), Remove("b")]);
+        let listing = world.pass_cut();
+        world.run(&[Append("a", 10), Remove("a"), WriteHeld(0, 10)]);
+        world.roll_back(2).unwrap();
+        assert_eq!(world.listing(), listing);
+    }
 }
 
 #[test]
@@ -64,16 +99,6 @@ fn a_rotated_file_that_was_moved_away_is_refused() {
     fs::rename(world.path("c"), world.path("saved")).unwrap();
     assert_refused_unless_accepted(&mut world, "/a, which has since been moved or deleted");
     assert!(!world.path("a").exists() && world.path("saved").exists());
-}
-
-#[test]
-fn a_file_that_comes_back_as_a_copy_is_marked() {
-    let (mut world, _) = model(false);
-    world.run(&[UseAsScratch("a")]);
-    world.roll_back(1).unwrap();
-    let (undo, path) = (world.undo(), world.path("a"));
-    let inode = fs::metadata(&path).unwrap().ino();
-    assert!(crate::was_remade(undo.directory().as_os_str().as_bytes(), path.as_os_str().as_bytes(), inode));
 }
 
 #[test]
@@ -133,7 +158,7 @@ fn assert_refused_unless_accepted(world: &mut World, naming: &str) {
 }
 
 #[test]
-fn a_change_on_a_machines_own_disk_is_refused_unless_the_file_is_temporary() {
+fn a_change_on_a_machines_own_disk_is_refused_unless_it_leaves_nothing() {
     let (mut world, _) = model(true);
     let files = File::open(world.files.path()).unwrap();
     let is_apart = files.metadata().unwrap().dev() != fs::metadata(world.job.path()).unwrap().dev();
@@ -141,8 +166,9 @@ fn a_change_on_a_machines_own_disk_is_refused_unless_the_file_is_temporary() {
         return eprintln!("skipped: this computer has no second file system of its own");
     }
     let mut keeper = Keeper::new(world.undo().directory().as_os_str().as_bytes(), 1, true);
-    keeper.before_creating_temporary(at(&world.path("c"))).unwrap();
-    for change in [Write("c", 0, 10), Resize("c", 5), UseAsScratch("c"), Remove("absent")] {
+    world.make(&mut keeper, &Write("c", 0, 10)).unwrap();
+    assert_refused(&mut world, "/c on a machine's own disk");
+    for change in [Resize("c", 5), Move("c", "e"), UseAsScratch("e"), Remove("absent")] {
         world.make(&mut keeper, &change).unwrap();
     }
     world.roll_back(1).unwrap();
@@ -159,12 +185,27 @@ fn a_deleted_file_whose_directory_was_taken_away_is_refused() {
 }
 
 #[test]
-fn a_deleted_file_that_is_damaged_on_the_shelf_is_refused() {
+fn damage_to_any_block_of_a_large_deleted_file_is_refused() {
     let (mut world, _) = model(false);
-    let file = OpenOptions::new().write(true).open(world.path("b")).unwrap();
+    world.run(&[Write("b", 130 * BLOCK, 10)]);
+    world.pass_cut();
     world.run(&[Remove("b")]);
-    file.write_all_at(b"damage", BLOCK + 7).unwrap();
-    assert_refused(&mut world, "/b cannot be put back");
+    let largest = world.records(2).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    OpenOptions::new().write(true).open(largest).unwrap().write_all_at(b"damage", 100 * BLOCK + 999).unwrap();
+    let error = world.undo().check(2, OnDoubt::GoOn).unwrap_err().to_string();
+    assert!(error.contains("/b cannot be put back"), "{error}");
+}
+
+#[test]
+fn a_replacement_with_the_same_inode_number_is_refused() {
+    let (mut world, _) = model(true);
+    world.run(&[Append("a", 10)]);
+    if !identity::id_of(&world.path("a")).is_proof() {
+        return eprintln!("skipped: this file system has no file handles");
+    }
+    fs::remove_file(world.path("a")).unwrap();
+    fs::write(world.path("a"), [7; 200]).unwrap();
+    assert_refused(&mut world, "has since been replaced");
 }
 
 #[test]
@@ -205,16 +246,6 @@ fn so_is_the_loss_of_them_all() {
     world.run(&[Append("a", 10)]);
     fs::remove_dir_all(world.undo().directory()).unwrap();
     assert_refused(&mut world, "/undo is missing");
-}
-
-#[test]
-fn a_deleted_file_whose_link_is_lost_is_refused_by_name() {
-    let (mut world, _) = model(false);
-    let inode = fs::metadata(world.path("a")).unwrap().ino();
-    world.run(&[Remove("a")]);
-    fs::remove_file(as_path(&world.undo().shelf(1).link_to(crate::record::FileId { volume: 0, inode })))
-        .unwrap();
-    assert_refused(&mut world, "/a cannot be put back");
 }
 
 #[test]

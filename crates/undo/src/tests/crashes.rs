@@ -1,6 +1,6 @@
 //! Whatever is changed, by however many ranks, and wherever they or the roll-back crash, the files come back.
 
-use super::Change::*;
+use super::Change::{Move, *};
 use super::*;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -25,6 +25,9 @@ fn change() -> impl Strategy<Value = Change> {
         1 => (name(), select(&[0o700, 0o750][..])).prop_map(|(name, mode)| Protect(name, mode)),
         3 => name().prop_map(Remove),
         8 => (name(), name()).prop_map(|(from, to)| Move(from, to)),
+        2 => (name(), name()).prop_map(|(one, other)| Exchange(one, other)),
+        1 => (name(), 1..3u8).prop_map(|(name, label)| Label(name, label)),
+        1 => name().prop_map(LinkHeld),
         2 => name().prop_map(MakeDirectory),
         1 => (name(), name()).prop_map(|(from, to)| HardLink(from, to)),
         1 => (name(), name()).prop_map(|(target, name)| SoftLink(target, name)),
@@ -49,13 +52,12 @@ fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     let (mut world, first) = model(is_apart);
     let mut archives = vec![(1, first)];
     let mut ranks: [Option<Keeper>; 3] = Default::default();
-    let has_links = events.iter().any(|event| matches!(event, Event::Change(_, HardLink(..), _)));
+    let has_links =
+        events.iter().any(|event| matches!(event, Event::Change(_, HardLink(..) | LinkHeld(_), _)));
     let resume = |world: &mut World, (cut, listing): &(u64, Listing), crashes: &[u32]| {
-        // A file's other names cannot be found from a copy of it, or from a descriptor.
+        // A descriptor does not show what became of a file whose other name was removed too.
         if let Err(Error::Doubtful(doubts)) = world.undo().check(*cut, OnDoubt::Refuse) {
-            let is_fair =
-                |it: &String| is_apart && it.contains("other hard links") || it.contains("while it was open");
-            assert!(has_links && doubts.iter().all(is_fair), "{doubts:?}");
+            assert!(has_links && doubts.iter().all(|it| it.contains("while it was open")), "{doubts:?}");
             let before = world.listing();
             assert!(matches!(world.roll_back(*cut), Err(Error::Doubtful(_))));
             assert_eq!(world.listing(), before);
@@ -204,7 +206,7 @@ fn ranks_may_race_for_the_same_bytes_and_names() {
                     keeper.before_writing(file.as_fd(), 0..10).unwrap();
                     file.write_all_at(&[rank; 10], 0).unwrap();
                     for (from, to) in [(&a, &c), (&b, &a), (&c, &b)] {
-                        keeper.before_moving(at(from), at(to)).unwrap();
+                        keeper.before_moving(at(from), at(to), crate::Move::Replacing).unwrap();
                         let _ = fs::rename(from, to);
                     }
                     keeper.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
@@ -231,7 +233,7 @@ fn ranks_may_race_to_take_and_to_delete_a_file() {
                     start.wait();
                     keeper.before_writing(file.as_fd(), 0..10).unwrap();
                     file.write_all_at(&[rank; 10], 0).unwrap();
-                    keeper.before_moving(at(&b), at(&own)).unwrap();
+                    keeper.before_moving(at(&b), at(&own), crate::Move::Replacing).unwrap();
                     let _ = fs::rename(&b, &own);
                     keeper.before_removing(at(&a)).unwrap();
                     let _ = fs::remove_file(&a);
@@ -275,7 +277,7 @@ proptest! {
                 Some(Call::Remove(name)) => drop(fs::remove_file(path(name))),
                 Some(Call::Rewrite(name)) => fs::write(path(name), world.bytes(200)).unwrap(),
                 None => match *pending.insert(next) {
-                    Call::Move(from, to) => keeper.before_moving(at(&path(from)), at(&path(to))),
+                    Call::Move(from, to) => keeper.before_moving(at(&path(from)), at(&path(to)), crate::Move::Replacing),
                     Call::Remove(name) => keeper.before_removing(at(&path(name))),
                     Call::Rewrite(name) => keeper
                         .before_creating(at(&path(name)))
@@ -287,4 +289,54 @@ proptest! {
         world.roll_back(1).unwrap();
         assert_eq!(world.listing(), listing);
     }
+}
+
+proptest! {
+    /// The same while directories change places, with paths that begin in one of them.
+    #[test]
+    fn a_directory_may_move_between_any_look_and_its_call(
+        turns in prop::collection::vec((0..3usize, 0..6, call_among_directories()), 0..24)
+    ) {
+        let (mut world, _) = model(false);
+        world.run(&[MakeDirectory("e"), Append("e/a", 30), Append("e/b", 40), Append("d/a", 50)]);
+        let listing = world.pass_cut();
+        let directories = ["", "d", "e"].map(|name| File::open(world.path(name)).unwrap());
+        let mut ranks = [(); 3].map(|()| (world.keeper(), None));
+        for (rank, base, next) in turns {
+            let (keeper, pending) = &mut ranks[rank];
+            let (is_looking, (base, call)) = (pending.is_none(), pending.take().unwrap_or((base, next)));
+            let base_of = |name: Name| if name.starts_with("./") { 1 + base as usize % 2 } else { 0 };
+            let at = |name: Name| At(directories[base_of(name)].as_fd(), name.as_bytes());
+            let path = |name: Name| crate::keeping::through(at(name).0).join(name);
+            match (is_looking, call.clone()) {
+                (false, Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
+                (false, Call::Remove(name)) => drop(fs::remove_file(path(name))),
+                (false, Call::Rewrite(name)) => {
+                    world.write(keeper, File::create(path(name)).ok().as_ref(), 0, 200).unwrap()
+                }
+                (true, Call::Move(from, to)) => keeper.before_moving(at(from), at(to), crate::Move::Replacing).unwrap(),
+                (true, Call::Remove(name)) => keeper.before_removing(at(name)).unwrap(),
+                (true, Call::Rewrite(name)) => {
+                    keeper.before_creating(at(name)).and_then(|()| keeper.before_writing_at(at(name), 0..u64::MAX)).unwrap()
+                }
+            }
+            *pending = is_looking.then_some((base, call));
+        }
+        // A file may be lost between three processes, but not unnoticed.
+        match world.roll_back(2) {
+            Err(Error::Doubtful(_) | Error::Tampered(..)) => eprintln!("REFUSED"),
+            rolled => assert_eq!(rolled.map(|_| world.listing()).unwrap(), listing),
+        }
+    }
+}
+
+fn call_among_directories() -> impl Strategy<Value = Call> {
+    let directory = || select(&["d", "e", "f"][..]);
+    let name = || select(&["a", "d/a", "d/b", "e/a", "e/b", "f/a", "f/b", "./a", "./b"][..]);
+    prop_oneof![
+        4 => (directory(), directory()).prop_map(|(from, to)| Call::Move(from, to)),
+        2 => (name(), name()).prop_map(|(from, to)| Call::Move(from, to)),
+        1 => name().prop_map(Call::Remove),
+        2 => name().prop_map(Call::Rewrite),
+    ]
 }

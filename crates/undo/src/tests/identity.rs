@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use tempfile::TempDir;
 
-fn id_of(path: &Path) -> FileId {
+pub fn id_of(path: &Path) -> FileId {
     FileId::of(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty()).unwrap().as_fd())
         .unwrap()
 }

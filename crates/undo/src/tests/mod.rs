@@ -6,9 +6,8 @@ mod identity;
 pub mod power;
 
 use crate::record::BLOCK;
-use crate::shelf::as_path;
-use crate::{At, Error, Keeper, OnDoubt, Report, Undo};
-use rustix::fs::CWD;
+use crate::{At, Error, Keeper, Move, OnDoubt, Report, Undo};
+use rustix::fs::{CWD, RenameFlags, XattrFlags};
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -51,6 +50,9 @@ enum Change {
     Protect(Name, u32),
     Remove(Name),
     Move(Name, Name),
+    Exchange(Name, Name),
+    /// Sets an extended attribute, and as root the owner too.
+    Label(Name, u8),
     MakeDirectory(Name),
     HardLink(Name, Name),
     SoftLink(Name, Name),
@@ -59,13 +61,16 @@ enum Change {
     /// Opens it for `WriteHeld`, which follows it wherever it goes.
     Hold(Name),
     WriteHeld(u64, usize),
+    LinkHeld(Name),
 }
 
 #[derive(Debug, PartialEq, Eq)]
-enum Entry {
-    File { len: u64, digest: u64, mode: u32 },
-    Directory { mode: u32 },
-    Link(PathBuf),
+struct Entry {
+    mode: u32,
+    owner: u32,
+    label: Option<u8>,
+    /// A file's digest, time and number of links, or a link's target.
+    contents: String,
 }
 
 type Listing = BTreeMap<PathBuf, Entry>;
@@ -160,16 +165,31 @@ impl World {
                 let _ = fs::remove_file(self.path(name)).or_else(|_| fs::remove_dir(self.path(name)));
             }
             Change::Move(from, to) => {
-                keeper.before_moving(at(&self.path(from)), at(&self.path(to)))?;
+                keeper.before_moving(at(&self.path(from)), at(&self.path(to)), Move::Replacing)?;
                 let _ = fs::rename(self.path(from), self.path(to));
+            }
+            Change::Exchange(one, other) => {
+                let [one, other] = [one, other].map(|name| self.path(name));
+                keeper.before_moving(at(&one), at(&other), Move::Exchanging)?;
+                let _ = rustix::fs::renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE);
+            }
+            Change::Label(name, label) => {
+                keeper.before_touching(at(&self.path(name)))?;
+                let _ = rustix::fs::lsetxattr(self.path(name), "user.label", &[label], XattrFlags::empty());
+                let _ = std::os::unix::fs::lchown(self.path(name), Some(label.into()), None);
+            }
+            Change::LinkHeld(name) => {
+                let (Some(file), to) = (&self.held, self.path(name)) else { return Ok(()) };
+                keeper.before_linking(At(file.as_fd(), b""), at(&to))?;
+                let from = crate::keeping::through(file.as_fd());
+                let _ = rustix::fs::linkat(CWD, from, CWD, to, rustix::fs::AtFlags::SYMLINK_FOLLOW);
             }
             Change::MakeDirectory(name) => {
                 keeper.before_making(at(&self.path(name)))?;
                 let _ = fs::create_dir(self.path(name));
             }
             Change::HardLink(from, to) => {
-                keeper.before_linking(at(&self.path(from)))?;
-                keeper.before_making(at(&self.path(to)))?;
+                keeper.before_linking(at(&self.path(from)), at(&self.path(to)))?;
                 let _ = fs::hard_link(self.path(from), self.path(to));
             }
             Change::SoftLink(target, name) => {
@@ -178,7 +198,6 @@ impl World {
             }
             Change::UseAsScratch(name) => {
                 let Some(file) = self.open(keeper, name, false)? else { return Ok(()) };
-                keeper.before_losing_sight(file.as_fd())?;
                 self.make(keeper, &Change::Remove(name))?;
                 if file.metadata().unwrap().nlink() == 0 {
                     file.write_all_at(&self.bytes(10), 0).unwrap();
@@ -193,16 +212,16 @@ impl World {
         while let Some(directory) = directories.pop() {
             for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
                 let found = fs::symlink_metadata(&path).unwrap();
-                let mode = found.mode() & 0o7777;
-                let entry = if found.is_dir() {
-                    directories.push(path.clone());
-                    Entry::Directory { mode }
-                } else if found.is_symlink() {
-                    Entry::Link(fs::read_link(&path).unwrap())
-                } else {
+                let contents = if found.is_file() {
                     let digest = xxhash_rust::xxh3::xxh3_64(&fs::read(&path).unwrap());
-                    Entry::File { len: found.len(), digest, mode }
+                    format!("{digest} {:?} {}", found.modified().unwrap(), found.nlink())
+                } else {
+                    directories.extend(found.is_dir().then(|| path.clone()));
+                    format!("{:?}", fs::read_link(&path).ok())
                 };
+                let mut label = [0];
+                let label = rustix::fs::lgetxattr(&path, "user.label", &mut label).ok().map(|_| label[0]);
+                let entry = Entry { mode: found.mode(), owner: found.uid(), label, contents };
                 listing.insert(path.strip_prefix(self.path("")).unwrap().into(), entry);
             }
         }
@@ -211,7 +230,7 @@ impl World {
 
     fn records(&self, cut: u64) -> Vec<PathBuf> {
         let shelf = self.undo().shelf(cut);
-        shelf.keys().unwrap().into_iter().map(|key| as_path(&shelf.path_of(key)).into()).collect()
+        shelf.keys().unwrap().into_iter().map(|key| shelf.path_of(key)).collect()
     }
 }
 

@@ -1,0 +1,67 @@
+//! Looks for the files that no record leads to: those with a hard link that the job has not used, or whose path was
+//! out of date. It goes outwards from where each was last seen, and believes nothing but a file's id.
+
+use super::past::{File, Past};
+use crate::identity::Generation;
+use crate::record::Id;
+use crate::{Error, Undo, as_path};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::PathBuf;
+
+/// After so many entries it begins no further directory. What it has not found by then is refused.
+const MOST_ENTRIES: usize = 200_000;
+
+impl Past {
+    pub fn search(&self, undo: &Undo, files: &mut BTreeMap<Id, File>) -> Result<(), Error> {
+        let is_wanted = |file: &File| match file.places.is_empty() {
+            // If it had a name that the job has not touched, somebody else has moved it.
+            _ if file.names.iter().any(|path| self.is_untouched(path)) => false,
+            _ if file.names.is_empty() => true,
+            true => file.whole.is_none() || file.has_other_names(),
+            false => file.has_other_names() && file.original.id.volume != 0 && self.anchor(file).is_none(),
+        };
+        // An inode number alone may be a stranger's by now.
+        let can_be_known = |file: &File| file.original.id.file.generation != Generation::Unknown;
+        let wanted = files.values_mut().filter(|file| is_wanted(file) && can_be_known(file));
+        let mut by_inode = BTreeMap::<u64, Vec<&mut File>>::new();
+        let (mut queue, mut devices) = (VecDeque::<PathBuf>::new(), BTreeSet::new());
+        for file in wanted {
+            let start =
+                as_path(&file.original.path).ancestors().skip(1).find_map(|it| it.canonicalize().ok());
+            devices.extend(start.iter().filter_map(|it| Some(it.metadata().ok()?.dev())));
+            queue.extend(start);
+            by_inode.entry(file.original.id.file.inode).or_default().push(file);
+        }
+        // What Regrow itself has put away is no name of the program's.
+        let own = [undo.directory.clone(), undo.job.join(super::aside::TOP)];
+        let (mut visited, mut entries) =
+            (BTreeSet::from_iter(own.iter().flat_map(|it| it.canonicalize())), 0);
+        while let Some(directory) =
+            queue.pop_front().filter(|_| entries < MOST_ENTRIES && !by_inode.is_empty())
+        {
+            if !visited.insert(directory.clone())
+                || !directory.metadata().is_ok_and(|it| devices.contains(&it.dev()))
+            {
+                continue;
+            }
+            for entry in directory.read_dir().into_iter().flatten().flatten() {
+                entries += 1;
+                queue.extend(entry.file_type().is_ok_and(|it| it.is_dir()).then(|| entry.path()));
+                for file in by_inode.get_mut(&entry.ino()).into_iter().flatten() {
+                    let path = entry.path().into_os_string().into_vec();
+                    // With no name to spare at the cut, an untouched one is where somebody else has put it.
+                    let is_old_name = self.is_untouched(&path);
+                    if (!is_old_name || file.has_other_names()) && file.is_at(&path)? {
+                        file.names.extend(is_old_name.then(|| path.clone()));
+                        file.places.insert(path);
+                    }
+                }
+            }
+            queue.extend(directory.parent().map(Into::into));
+            by_inode.retain(|_, files| files.iter().any(|file| is_wanted(file)));
+        }
+        Ok(())
+    }
+}
