@@ -20,6 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
 | [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |
+| [Absent ranks](absent-ranks.md) | a cut passes a rank that is computing, which is isolated until it captures; vaults keep long tails once |
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
 | [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |

@@ -16,7 +16,7 @@ Only the last was built. The others were rejected by argument, and not measured.
 
 Everything that leaves a rank already waits in one queue for its receipts, changes to files included. The cut is one more entry in that
 queue, which consensus releases. So the cut is a real instant, and the rank itself never waits unless it needs what another has sent since.
-A stop is the same cut, never released.
+A stop is the same cut, never released. A rank that is computing [is not waited for](absent-ranks.md).
 
 **An archive holds no receipts.** Nothing that a rank did after its capture has reached anyone before the cut. So the archive is the state
 of a job in which every rank crashed just after a checkpoint, with no later receipt saved, and ordinary recovery handles that: a

@@ -43,6 +43,7 @@ it, or if a quarter of its interval has passed. So whoever pauses, pauses at the
 **Falling back** stores the same capture again with its whole tails: at once if the round is given up, and otherwise after 10 s and four times
 the rank's own deposit. If a sender's log is full, it is 1 s and twice the deposit. The rank is not paused again, but its image is sent again.
 Sending only the missing tails would make one checkpoint two files, for repair and recovery too. That was not built.
+Vaults have since learnt to [share long tails](absent-ranks.md#tails) between copies, but not images.
 
 ## The race
 

@@ -271,6 +271,14 @@ impl World for Surroundings<'_> {
         }
     }
 
+    fn isolate(&mut self, rank: Rank) -> bool {
+        let is_isolated = self.tenant(rank).is_some_and(|tenant| tenant.link.isolate());
+        if is_isolated {
+            tracing::debug!("archive: rank {rank} is isolated until it captures");
+        }
+        is_isolated
+    }
+
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         tracing::debug!(
             "captured {id:?}: {} bytes of image, {} in all",

@@ -62,6 +62,8 @@ pub struct Outside {
     /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on
     /// the machine's own disk.
     pub has_had_helpers: bool,
+    /// Whether the rank may have a file mapped that it can write to. A capture shows when it has none.
+    pub has_writable_mapping: bool,
     /// What the user has been told already.
     warned: Vec<&'static str>,
 }
@@ -77,6 +79,7 @@ impl Outside {
             keeper: None,
             logs: Vec::new(),
             has_had_helpers: false,
+            has_writable_mapping: false,
             warned: Vec::new(),
         }
     }
@@ -85,6 +88,12 @@ impl Outside {
     #[inline]
     pub fn needs_attention(&self) -> bool {
         self.files.needs_attention()
+    }
+
+    /// Whether a file may be changed for the rank between sessions, and so without a lease.
+    #[inline]
+    pub fn may_change_unasked(&self) -> bool {
+        self.has_writable_mapping || self.children.may_be_running()
     }
 
     /// The descriptors that a checkpoint must not open again, because replay decides what they name.

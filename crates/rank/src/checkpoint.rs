@@ -39,6 +39,11 @@ impl Checkpointer {
         daemon.is_capture_wanted() && clock() >= self.not_before
     }
 
+    /// Whether the latest attempt found nothing that cannot be restored.
+    pub fn is_sound(&self) -> bool {
+        self.failures == 0 && self.reported.is_empty()
+    }
+
     pub fn take(
         &mut self,
         daemon: &mut RankEnd,

@@ -107,7 +107,8 @@ fn entrance(patience: Patience, action: &mut dyn FnMut(&mut Session)) {
     try_with(patience, |runtime| {
         if runtime.has_joined || runtime.link.daemon().is_some_and(|it| it.is_vacant_or_held_by(runtime.pid))
         {
-            runtime.look_outside(action);
+            // A call that might have gone unrecorded reads no file.
+            runtime.look_outside(patience == Patience::Endless, action);
         } else {
             runtime.session(|session| session.stop_intercepting());
         }
@@ -168,6 +169,7 @@ impl Runtime {
         daemon.tell(&Record::Initialized { pid: self.pid });
         regrow_snapshot::launcher_gave(fd::OUTPUTS);
         self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
+        self.note_outside_use(false);
     }
 
     pub fn reach(&mut self, milestone: Record) {
@@ -221,19 +223,31 @@ impl Runtime {
 
     /// `MPI_Wtime`.
     pub fn time(&mut self) -> Duration {
-        self.look_outside(|session| session.job_time())
+        self.look_outside(false, |session| session.job_time())
     }
 
     /// A checkpoint can be taken before a session, and never inside one.
-    fn look_outside<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+    fn look_outside<T>(&mut self, may_use_files: bool, action: impl FnOnce(&mut Session) -> T) -> T {
         self.checkpoint_if_due();
+        if may_use_files {
+            self.note_outside_use(true);
+        }
         self.session(action)
     }
 
     pub fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
         let mut recorder =
             Recorder { engine: &mut self.engine, link: &mut self.link, has_joined: self.has_joined };
-        action(&mut Session { outside: &mut self.outside, recorder: &mut recorder })
+        let result = action(&mut Session { outside: &mut self.outside, recorder: &mut recorder });
+        self.note_outside_use(false);
+        result
+    }
+
+    fn note_outside_use(&mut self, is_in_call: bool) {
+        let is_using = is_in_call || !self.has_joined || self.outside.may_change_unasked();
+        if let Some(daemon) = self.link.daemon() {
+            daemon.note_outside_use(is_using);
+        }
     }
 
     /// Makes one of the engine's numbered calls.
@@ -282,11 +296,13 @@ impl Runtime {
         let returned =
             returned.unwrap_or_else(|error| self.link.halt(format!("it cannot be checkpointed: {error}")));
         let is_restored = matches!(returned, Returned::Restored);
+        self.outside.has_writable_mapping &= !self.checkpointer.is_sound();
+        // The link's memory did not come back, and every session uses it.
+        if is_restored && let Link::Daemon(stale) = std::mem::replace(&mut self.link, Link::open()) {
+            stale.discard_after_restore();
+        }
         self.session(|session| session.after_capture(is_restored));
         if is_restored {
-            if let Link::Daemon(stale) = std::mem::replace(&mut self.link, Link::open()) {
-                stale.discard_after_restore();
-            }
             self.begin_incarnation();
             self.session(|session| session.lose_script());
             self.join();
@@ -312,7 +328,7 @@ impl Runtime {
     #[inline]
     fn prepare_to_communicate(&mut self) {
         if self.outside.needs_attention() {
-            self.session(|session| session.prepare_to_communicate());
+            self.look_outside(true, |session| session.prepare_to_communicate());
         }
         self.progress += 1;
         if let Some(daemon) = self.link.daemon() {

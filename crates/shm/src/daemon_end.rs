@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 pub struct DaemonEnd {
@@ -23,6 +23,8 @@ pub struct DaemonEnd {
     /// Whether anything has been published that the rank may be waiting for.
     has_news: bool,
     pages: Pages,
+    /// The rank's count of its uses of files, when it was isolated.
+    isolated_at: Option<u64>,
 }
 
 /// Reads the sender log, from any thread.
@@ -81,6 +83,7 @@ impl DaemonEnd {
             inbox: inbox.writer(),
             outbox: outbox.reader(),
             has_news: false,
+            isolated_at: None,
             pages: Pages { mapping, size: setup.page_size },
         };
         Ok((end, file))
@@ -157,6 +160,19 @@ impl DaemonEnd {
         self.header().from_daemon.lease.store(until.as_nanos() as u64, Relaxed);
         self.header().from_daemon.effects_permitted.fetch_add(1, Release);
         self.has_news = true;
+    }
+
+    /// Ends the rank's lease, and says whether it is sure to change no file until it is given another.
+    pub fn isolate(&mut self) -> bool {
+        self.header().from_daemon.lease.store(0, Relaxed);
+        crate::sync::fence(SeqCst);
+        self.isolated_at = Some(self.header().from_rank.outside.load(Acquire)).filter(|count| count % 2 == 1);
+        self.isolated_at.is_some()
+    }
+
+    /// Call while the rank is paused. Says whether it was isolated, and has used a file since.
+    pub fn end_isolation(&mut self) -> bool {
+        self.isolated_at.take().is_some_and(|count| count != self.header().from_rank.outside.load(Acquire))
     }
 
     /// The latest poll that missed, or zero. Every receipt before it is in the outbox.

@@ -34,7 +34,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow10");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow11");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +86,8 @@ pub struct FromRank {
     /// The [`Legacy`](crate::Legacy) of the last such process. No call is numbered zero.
     pub call: AtomicU64,
     pub unreplayed: AtomicU64,
+    /// Odd while neither the rank nor a program that it has started can be using a file. It only ever grows.
+    pub outside: AtomicU64,
 }
 
 #[repr(C)]

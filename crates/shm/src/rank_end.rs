@@ -193,9 +193,21 @@ impl RankEnd {
         self.runs.fill(Run::default());
     }
 
+    /// Says whether it may be using files. See [`DaemonEnd::isolate`](crate::DaemonEnd::isolate).
+    pub fn note_outside_use(&self, is_using: bool) {
+        let word = &self.header().from_rank.outside;
+        let count = word.load(Relaxed);
+        if count.is_multiple_of(2) != is_using {
+            word.store(count + 1, Release);
+        }
+    }
+
     /// Waits until every receipt so far is saved, and this incarnation is sure to be the only one
     /// that changes files for at least `slack`.
     pub fn await_lease(&mut self, slack: Duration) {
+        self.note_outside_use(true);
+        // Either a daemon that ends the lease sees that, or we see that it has.
+        sync::fence(SeqCst);
         while self.has_unsaved
             || crate::clock() + slack >= Duration::from_nanos(self.header().from_daemon.lease.load(Relaxed))
         {

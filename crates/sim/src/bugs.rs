@@ -60,6 +60,10 @@ pub enum Bug {
     NeverPassOn,
     /// The ranks are let past an archive's cut as soon as one machine's have captured.
     CutEarly,
+    /// A cut passes a rank that is running a child.
+    IsolateChild,
+    /// The others are held at a cut for as long as a rank cannot be captured.
+    HoldForLaggard,
     /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
     SkipFence,
 }
@@ -85,8 +89,9 @@ impl Bug {
             Bug::PrintRepeats => Promise::OutputOnce,
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
-            Bug::CutEarly => Promise::OneCut,
             Bug::NeverSettle | Bug::NeverScrub => Promise::RedundancyReturns,
+            Bug::CutEarly | Bug::IsolateChild => Promise::OneCut,
+            Bug::HoldForLaggard => Promise::CutsAreBrief,
         }
     }
 

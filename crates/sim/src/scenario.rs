@@ -96,7 +96,7 @@ pub struct Focus {
     /// Order machines drained before some of the faults, and aim those at the drain
     #[arg(long, conflicts_with = "forecasts")]
     pub drains: bool,
-    /// Write archives in every run, stop some, and go on from an archive in a second run
+    /// Write archives in every run, with ranks that are away for seconds. Stop some, and go on from an archive in a second run
     #[arg(long)]
     pub archives: bool,
 }
@@ -150,9 +150,15 @@ impl Scenario {
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let dice = &mut Dice::new(seed);
         if focus.archives {
-            let scenario = Scenario::draw_with(seed, Focus { archives: false, ..focus });
+            let mut scenario = Scenario::draw_with(seed, Focus { archives: false, ..focus });
             let dice = &mut Dice::new(seed.rotate_left(32));
             let (every, stop_after) = (dice.millis(20, 5000), dice.one_in(3).then(|| dice.millis(10, 5000)));
+            for _ in 0..dice.pick(&[0, 0, 1, 3, 8]) {
+                let rank = dice.below(scenario.workload.ops.len());
+                let (at, time) = (dice.below(scenario.workload.ops[rank].len() - 1), dice.millis(200, 8000));
+                let absence = if dice.one_in(4) { Op::Child(time) } else { Op::Compute(time) };
+                scenario.workload.insert(rank as u32, at, absence);
+            }
             return Scenario { archive_every: scenario.protected.then_some(every), stop_after, ..scenario };
         } else if focus.forecasts {
             return Scenario::draw_for_forecasts(seed, dice, focus);

@@ -5,8 +5,8 @@ use regrow_sim::{Bug, Focus, Promise, Scenario, Sim};
 use std::collections::BTreeSet;
 
 fn assert_caught(bug: Bug) {
-    let focus =
-        Focus { forecasts: bug == Bug::NeverPassOn, archives: bug == Bug::CutEarly, ..Focus::default() };
+    let archives = [Promise::OneCut, Promise::CutsAreBrief].contains(&bug.breaks());
+    let focus = Focus { forecasts: bug == Bug::NeverPassOn, archives, ..Focus::default() };
     let is_caught = |seed| {
         let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
@@ -59,4 +59,6 @@ caught! {
     a_verdict_without_asking_is_caught: VerdictUnasked,
     a_cycle_that_is_never_found_is_caught: NeverPassOn,
     letting_ranks_past_a_cut_early_is_caught: CutEarly,
+    isolating_a_rank_that_runs_a_child_is_caught: IsolateChild,
+    holding_the_others_for_a_laggard_is_caught: HoldForLaggard,
 }

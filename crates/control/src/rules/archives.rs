@@ -54,7 +54,7 @@ impl Ledger {
         match *step {
             Step::Stop { .. } => {
                 let archives = &mut self.revise().archives;
-                archives.is_stopping = true;
+                (archives.is_stopping, archives.failures) = (true, 0);
                 // After its cut the ranks have gone on. It is finished all the same, in case time runs out for the next.
                 archives.attempt.iter_mut().for_each(|it| it.is_last = it.phase <= Phase::Cutting);
                 self.record(What::Stopping);
@@ -106,6 +106,7 @@ impl Ledger {
             Phase::Preparing => {
                 // The cut needs a round that no rank has been in or stayed out of.
                 roster.round += 1;
+                roster.archives.round = roster.round;
                 Phase::Cutting
             }
             Phase::Cutting => {

@@ -125,7 +125,10 @@ impl Tenant {
                 news.events.push(RankEvent::Report(report));
             }
             Record::Stamp(written) => self.unsaved.stamp(written),
-            Record::Paused => (self.flaw, self.rooted) = (None, None),
+            Record::Paused => {
+                (self.flaw, self.rooted) = (None, None);
+                news.events.extend(self.link.end_isolation().then_some(RankEvent::UsedOutside));
+            }
             Record::LeftUnsynced => self.has_left_unsynced = true,
             Record::Flawed(flaw) => self.flaw = Some(flaw),
             Record::Rooted(reason) => {

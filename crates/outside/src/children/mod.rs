@@ -37,6 +37,8 @@ pub struct Children {
     unreaped: BTreeMap<i32, Child>,
     starting: ([Option<Diverted>; 2], Lent),
     loan: Option<Loan>,
+    /// The rank has exited or called `exec`, so its script or another program may run in its place.
+    has_left: bool,
 }
 
 struct Child {
@@ -46,6 +48,11 @@ struct Child {
 }
 
 impl Children {
+    #[inline]
+    pub fn may_be_running(&self) -> bool {
+        !self.unreaped.is_empty() || is_starting_child() || self.has_left
+    }
+
     fn has_replayed(&self) -> bool {
         self.unreaped.values().any(|child| child.printed.is_none())
     }
@@ -110,6 +117,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         session.settle();
         session.recorder.bequeath(call.number == SYS_exit_group);
         session.leave_files();
+        session.outside.children.has_left = session.recorder.has_joined();
         if call.number != SYS_exit_group && session.recorder.has_joined() {
             session.become_another_program();
         } else {

@@ -36,6 +36,7 @@ impl Session<'_> {
                     )
                 });
                 self.await_lease_for(call);
+                self.outside.has_writable_mapping = true;
             }
             return call.execute();
         }

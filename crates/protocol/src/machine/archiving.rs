@@ -14,10 +14,12 @@ use crate::{CheckpointId, Life, MachineId, Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Ranks are held at a cut for at most this fraction of the interval, and at least this long.
+/// Ranks get this fraction of the interval to prepare, and at least this long. Nothing is held meanwhile.
 const PATIENCE: (u32, Duration) = (32, Duration::from_secs(5));
-/// It is doubled after each failure, up to this many times, or a program with long steps would never be archived.
+/// It is doubled after each failure, up to this many times, or a job with slow disks would never be archived.
 const DOUBLINGS: u32 = 4;
+/// Ranks are held at a cut, so each machine gives up sooner on its own. This is for one that is silent.
+const CUT_PATIENCE: Duration = Duration::from_secs(5);
 /// A stop waits for `wait_for_machines`, and at least this long.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 /// A job directory that takes longer than this to write to is taken to be stuck.
@@ -111,7 +113,14 @@ impl Archiving {
         let mut laggard = None;
         for (&rank, (_, tenant)) in tenants {
             let excuse = match tenant {
-                Tenant::Hosted(host) => (!host.advance_archive(phase, cx)).then(|| host.excuse()),
+                Tenant::Hosted(host) => {
+                    let is_done = host.advance_archive(phase, cx);
+                    if let Some(obstacle) = host.obstacle(cx) {
+                        self.has_given_up = true;
+                        return give_up(number, format!("rank {rank} {obstacle}"), false, cx);
+                    }
+                    (!is_done).then(|| host.excuse())
+                }
                 Tenant::Recovering(_) | Tenant::Abandoned => Some("is still being restored"),
             };
             laggard = laggard.or(excuse.map(|excuse| (rank, excuse)));
@@ -152,6 +161,8 @@ fn patience(attempt: Attempt, cx: &Context<impl World>) -> Duration {
         WRITE_PATIENCE
     } else if attempt.is_last {
         cx.config.wait_for_machines.max(STOP_PATIENCE)
+    } else if attempt.phase == Phase::Cutting {
+        CUT_PATIENCE
     } else {
         let first = PATIENCE.1.max(cx.config.archive_every.unwrap_or_default() / PATIENCE.0);
         first * (1 << cx.roster.archives.failures.min(DOUBLINGS))

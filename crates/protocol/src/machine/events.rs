@@ -19,6 +19,8 @@ pub enum RankEvent {
     },
     /// It is about to affect the world outside, and waits for [`World::permit_effect`].
     Effect,
+    /// Comes before a capture, if the rank has used a file or a child since [`World::isolate`].
+    UsedOutside,
     /// Comes just before a capture that could not be restored on another machine, and says why.
     Rooted(String),
     /// It answered [`World::request_capture`].

@@ -44,6 +44,8 @@ pub struct Incoming {
     reviewed: Time,
     /// The rank has exited, and whatever arrives is dropped.
     closed: bool,
+    /// Whatever arrives waits, as if the inbox were full.
+    is_withheld: bool,
 }
 
 impl Incoming {
@@ -55,6 +57,7 @@ impl Incoming {
             busy: Vec::new(),
             reviewed: Time::ZERO,
             closed: false,
+            is_withheld: false,
         };
         for &(source, mark) in taken {
             incoming.streams.insert(source, Stream::new(mark, cx));
@@ -96,7 +99,8 @@ impl Incoming {
         let Some(fresh) = body.get(repeated as usize..).filter(|fresh| !fresh.is_empty()) else { return };
         stream.received = stream.received.after(fresh);
         let end = stream.received;
-        if self.closed || self.waiting.is_empty() && cx.world.deliver(self.life.rank, from.rank, fresh, end) {
+        let is_next = self.waiting.is_empty() && !self.is_withheld;
+        if self.closed || is_next && cx.world.deliver(self.life.rank, from.rank, fresh, end) {
             self.delivered(from.rank, end, cx);
         } else {
             self.waiting.push_back((from.rank, fresh.to_vec(), end));
@@ -151,11 +155,17 @@ impl Incoming {
 
     pub fn handle_inbox_room(&mut self, cx: &mut Context<impl World>) {
         while let Some(&(source, ref bytes, end)) = self.waiting.front() {
-            if !self.closed && !cx.world.deliver(self.life.rank, source, bytes, end) {
+            if !self.closed && (self.is_withheld || !cx.world.deliver(self.life.rank, source, bytes, end)) {
                 break;
             }
             self.waiting.pop_front();
             self.delivered(source, end, cx);
+        }
+    }
+
+    pub fn withhold(&mut self, is_withheld: bool, cx: &mut Context<impl World>) {
+        if std::mem::replace(&mut self.is_withheld, is_withheld) {
+            self.handle_inbox_room(cx);
         }
     }
 

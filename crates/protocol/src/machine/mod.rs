@@ -277,6 +277,10 @@ impl Machine {
     /// Starts the checkpoints that are needed, in a round where that can be done, and reports on the round.
     fn advance_round(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
+        if cx.roster.prepares_for(cx.config.me).is_some() {
+            let is_any_away = hosts_mut(&mut self.tenants).any(|host| host.is_away(cx));
+            hosts_mut(&mut self.tenants).for_each(|host| host.begin_moving(is_any_away, cx));
+        }
         let is_needed = hosts_mut(&mut self.tenants).any(|host| host.is_in_need(cx));
         if is_needed && self.rounds.opening(cx) == Opening::Uncalled {
             self.rounds.hear_call(cx.roster.round);

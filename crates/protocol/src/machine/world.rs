@@ -56,6 +56,12 @@ pub trait World {
     /// Asks a rank to capture itself. Answered by `RankEvent::Captured`.
     fn request_capture(&mut self, rank: Rank);
 
+    /// Ends a rank's lease. Says whether it is sure to change no file without another, which it is not in the middle
+    /// of a call or while a child runs. If so, report `RankEvent::UsedOutside` if it reads one before it next captures.
+    fn isolate(&mut self, _rank: Rank) -> bool {
+        false
+    }
+
     /// Keeps the latest capture, and the tails that `manifest` names, even if they are freed.
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest);
 

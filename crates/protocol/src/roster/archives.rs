@@ -3,8 +3,9 @@
 //! An archive is one durable checkpoint of every rank, all from one *cut*, copied to the job directory.
 //! What a rank does after its capture is held until every rank has captured. So the cut is a real
 //! instant: no checkpoint depends on what followed another, and the program's files have one state at it.
+//! A rank that is computing at that instant is isolated from the job instead, until it captures.
 
-use crate::MachineId;
+use crate::{MachineId, Round};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,6 +14,8 @@ pub struct Archives {
     pub attempt: Option<Attempt>,
     /// The number of the latest attempt.
     pub begun: u64,
+    /// The round in which ranks capture for the latest cut that was begun.
+    pub round: Round,
     /// The number of the latest cut that every rank has passed, or 0, and when that was decided.
     pub cut: u64,
     pub cut_unix_ms: u64,
@@ -20,7 +23,7 @@ pub struct Archives {
     pub kept: Vec<Archived>,
     /// Whether the job went on from an archive. That is where a rank without a checkpoint starts.
     pub is_resumed: bool,
-    /// How many attempts in a row have been given up.
+    /// How many attempts in a row have been given up, since the latest order to stop.
     pub failures: u32,
     /// The user has asked for the job to stop.
     pub is_stopping: bool,
@@ -40,9 +43,9 @@ pub struct Attempt {
 pub enum Phase {
     /// Ranks finish their replays and checkpoints, so that all can capture at the same moment.
     Preparing,
-    /// Ranks capture, and are held.
+    /// Ranks capture, and are held. Those that are late are isolated.
     Cutting,
-    /// Their checkpoints become durable, and are copied.
+    /// Their checkpoints become durable, and are copied. This waits for isolated ranks to capture.
     Writing,
     /// This machine checks that all are there, and makes the archive valid.
     Publishing(MachineId),

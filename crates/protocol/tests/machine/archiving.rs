@@ -81,18 +81,60 @@ fn one_that_was_given_up_is_deleted_and_tried_again_after_a_rest_that_grows() {
 }
 
 #[test]
-fn a_rank_that_does_not_reach_the_cut_holds_up_the_others_briefly_and_longer_after_each_failure() {
-    let stop = WAIT_FOR_MACHINES.as_secs();
-    for (failures, is_stopping, seconds) in [(0, false, 5), (1, false, 10), (2, false, 20), (0, true, stop)] {
+fn a_rank_that_can_be_neither_captured_nor_isolated_holds_up_the_others_briefly_and_only_once() {
+    let reason =
+        "rank 0 cannot be captured now, and is starting, ending, using a file or running another program";
+    for failures in 0..6 {
         let mut lone = leaf();
-        lone.decide(|roster| {
-            (roster.archives.failures, roster.archives.is_stopping) = (failures, is_stopping)
-        });
+        lone.decide(|roster| roster.archives.failures = failures);
         enter(&mut lone, 1, Phase::Preparing);
         enter(&mut lone, 1, Phase::Cutting);
-        let reason = format!(
-            "after {seconds} s, rank 0 has not called MPI, or used a file or a clock, and only there can it be captured"
-        );
+        assert_eq!(after(2 * SECOND, &mut lone), [give_up(reason, false)]);
+
+        fail(&mut lone);
+        enter(&mut lone, 2, Phase::Preparing);
+        let at_once = Step::GiveUp { number: 2, reason: reason.into(), is_lasting: false };
+        assert_eq!(proposed(&enter(&mut lone, 2, Phase::Cutting)), [Proposal::Archive(at_once)]);
+    }
+}
+
+#[test]
+fn a_stop_lets_the_others_go_on_while_it_waits_for_a_rank_and_is_refused_in_the_end() {
+    let mut lone = leaf();
+    lone.is_computing = true;
+    lone.decide(|roster| roster.archives.is_stopping = true);
+    enter(&mut lone, 1, Phase::Preparing);
+    enter(&mut lone, 1, Phase::Cutting);
+    let reason = "rank 0 is computing, and the others go on until it can be captured";
+    assert_eq!(after(2 * SECOND, &mut lone), [give_up(reason, false)]);
+
+    fail(&mut lone);
+    assert_eq!(proposed(&enter(&mut lone, 2, Phase::Preparing)), []);
+    let reason =
+        "after 30 s, rank 0 has not called MPI, or used a file or a clock, and only there can it be captured";
+    let refusal = Step::GiveUp { number: 2, reason: reason.into(), is_lasting: true };
+    assert_eq!(after(WAIT_FOR_MACHINES, &mut lone), [Proposal::Archive(refusal)]);
+}
+
+#[test]
+fn a_stop_that_has_been_put_off_once_waits_at_its_cut() {
+    let mut lone = leaf();
+    lone.decide(|roster| (roster.archives.failures, roster.archives.is_stopping) = (1, true));
+    enter(&mut lone, 1, Phase::Preparing);
+    enter(&mut lone, 1, Phase::Cutting);
+    let reason =
+        "after 30 s, rank 0 has not called MPI, or used a file or a clock, and only there can it be captured";
+    assert_eq!(after(WAIT_FOR_MACHINES, &mut lone), [give_up(reason, true)]);
+}
+
+#[test]
+fn ranks_get_longer_to_prepare_after_each_failure() {
+    for (failures, seconds) in [(0, 5), (1, 10), (2, 20)] {
+        let mut lone = leaf();
+        lone.decide(|roster| roster.archives.failures = failures);
+        capture(&mut lone, 0);
+        enter(&mut lone, 1, Phase::Preparing);
+        let reason = format!("after {seconds} s, rank 0 is still storing an earlier checkpoint");
         assert_eq!(after(Duration::from_secs(seconds), &mut lone), [give_up(&reason, true)]);
     }
 }

@@ -6,6 +6,7 @@ use regrow_protocol::machine::{Exit, RankEvent, Task};
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Phase, Proposal, Step};
+use std::time::Duration;
 
 const ASKED: Act = Act::RequestCapture(0);
 
@@ -91,4 +92,72 @@ fn a_rank_that_has_exited_reaches_the_cut_too() {
     store(&mut lone, 1);
     enter(&mut lone, 1, Phase::Preparing);
     assert_eq!(proposed(&enter(&mut lone, 1, Phase::Cutting)), [done(1, Phase::Cutting)]);
+}
+
+/// The cut of archive 1 has passed while rank 0 computes. It had sent 10 bytes before.
+fn isolated() -> Lone {
+    let mut lone = running(config());
+    lone.is_computing = true;
+    append(&mut lone, NEIGHBOUR, 10);
+    lone.hear(B, want(life(0), NEIGHBOUR, 0, 0), &[]);
+    enter(&mut lone, 1, Phase::Preparing);
+    enter(&mut lone, 1, Phase::Cutting);
+    assert_eq!(proposed(&lone.wait(Duration::from_millis(100))), [done(1, Phase::Cutting)]);
+    enter(&mut lone, 1, Phase::Writing);
+    lone
+}
+
+fn delivers(acts: &[Act]) -> bool {
+    acts.iter().any(|act| matches!(act, Act::Deliver { .. }))
+}
+
+fn gives_up(acts: &[Act]) -> bool {
+    proposed(acts).iter().any(|it| matches!(it, Proposal::Archive(Step::GiveUp { is_lasting: false, .. })))
+}
+
+#[test]
+fn an_isolated_rank_is_given_nothing_and_frees_nothing_until_it_captures() {
+    let mut lone = isolated();
+    receive(&mut lone, 10);
+    let acts = [lone.hear(B, want(life(0), NEIGHBOUR, 10, 10), &[]), lone.wait(60 * SECOND)].concat();
+    assert!(!delivers(&acts) && proposed(&acts).is_empty());
+
+    let acts = capture(&mut lone, 0);
+    assert!(delivers(&acts));
+    assert!(acts.iter().any(|act| matches!(act, Act::Pin(_, manifest) if manifest.tails[0].bytes() == 10)));
+    let copy = Task::Copy { archive: 1, id: checkpoint(0, 1), from: ME };
+    assert!(store(&mut lone, 1).contains(&Act::Archive(copy)));
+}
+
+#[test]
+fn it_is_given_its_messages_if_the_archive_is_given_up() {
+    let mut lone = isolated();
+    receive(&mut lone, 10);
+    assert!(delivers(&lone.decide(|roster| roster.archives.attempt = None)));
+}
+
+#[test]
+fn the_archive_is_given_up_if_it_uses_a_file_or_ends_first_or_would_keep_a_stop_waiting() {
+    for event in [RankEvent::UsedOutside, RankEvent::Effect, RankEvent::Exited(Exit::Orderly(0))] {
+        assert!(gives_up(&isolated().rank(0, event)));
+    }
+    assert!(gives_up(&isolated().decide(|roster| roster.archives.is_stopping = true)));
+}
+
+#[test]
+fn a_capture_from_after_the_cut_is_not_announced_in_the_round_of_the_cut() {
+    let mut lone = running(config());
+    enter(&mut lone, 1, Phase::Preparing);
+    // Its capture for the cut answers a request from before that round.
+    receive(&mut lone, 10);
+    lone.hear(B, Message::Offer(offer(10, Pressure::Full)), &[]);
+    enter(&mut lone, 1, Phase::Cutting);
+    capture(&mut lone, 0);
+    enter(&mut lone, 1, Phase::Writing);
+    store(&mut lone, 1);
+    copied(&mut lone, 1, false);
+
+    assert!(lone.hear(B, Message::Offer(offer(10, Pressure::Full)), &[]).contains(&ASKED));
+    let acts = capture(&mut lone, 10);
+    assert!(!sent_to(B, &acts).iter().any(|message| matches!(message, Message::Taken { .. })));
 }

@@ -102,7 +102,10 @@ pub fn enter(lone: &mut Lone, number: u64, phase: Phase) -> Vec<Act> {
     lone.decide(|roster| {
         roster.archives.attempt = Some(Attempt { number, phase, is_last: roster.archives.is_stopping });
         roster.archives.begun = number;
-        roster.round += u64::from(phase == Phase::Cutting);
+        if phase == Phase::Cutting {
+            roster.round += 1;
+            roster.archives.round = roster.round;
+        }
     })
 }
 

@@ -48,6 +48,8 @@ pub struct Lone {
     pub now: Time,
     /// How many more payloads its links take.
     pub room: u64,
+    /// Whether its ranks can be isolated.
+    pub is_computing: bool,
 }
 
 /// With k = 2, and no checkpoint that a test does not ask for.
@@ -90,7 +92,12 @@ impl Lone {
             let (name, address) = (format!("n{}", id.0), ([127, 0, 0, 1], 0).into());
             (id, roster::Machine { rack: name.clone(), name, address, pid: 1, platform: 0, lost: false })
         });
-        let mut lone = Lone { machine: Machine::new(config), now: Duration::from_secs(100), room: u64::MAX };
+        let mut lone = Lone {
+            machine: Machine::new(config),
+            now: Duration::from_secs(100),
+            room: u64::MAX,
+            is_computing: false,
+        };
         lone.decide(|roster| roster.machines = Arc::new(machines.into()));
         lone
     }
@@ -145,7 +152,7 @@ impl Lone {
 
     /// Any call of the machine, with the flush that follows each.
     pub fn step(&mut self, happen: impl FnOnce(&mut Machine, Time, &mut Acts)) -> Vec<Act> {
-        let mut acts = Acts { done: Vec::new(), room: self.room };
+        let mut acts = Acts { done: Vec::new(), room: self.room, is_computing: self.is_computing };
         happen(&mut self.machine, self.now, &mut acts);
         self.machine.flush(self.now, &mut acts);
         self.room = acts.room;
@@ -166,6 +173,7 @@ pub fn sent_to(to: MachineId, acts: &[Act]) -> Vec<Message> {
 pub struct Acts {
     done: Vec<Act>,
     room: u64,
+    is_computing: bool,
 }
 
 impl World for Acts {
@@ -215,6 +223,10 @@ impl World for Acts {
 
     fn request_capture(&mut self, rank: Rank) {
         self.done.push(Act::RequestCapture(rank));
+    }
+
+    fn isolate(&mut self, _rank: Rank) -> bool {
+        self.is_computing
     }
 
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {

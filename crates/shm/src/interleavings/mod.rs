@@ -151,6 +151,30 @@ fn a_permit_brings_its_lease() {
 }
 
 #[test]
+fn a_rank_that_has_been_isolated_cannot_go_on_with_its_old_lease() {
+    const ENDLESS: Duration = Duration::from_nanos(u64::MAX);
+    check(
+        Some(3),
+        |daemon| {
+            daemon.permit_effect(ENDLESS, 0);
+            daemon.deliver(0, b"go", Mark::START);
+            daemon.wake_rank();
+            let is_isolated = daemon.isolate();
+            let has_asked = await_record(daemon) == Record::Effect;
+            assert!(has_asked || !is_isolated);
+            assert_eq!(daemon.end_isolation(), is_isolated, "its use of a file must be noticed");
+            daemon.permit_effect(ENDLESS, 1);
+        },
+        |rank| {
+            rank.note_outside_use(false);
+            receive(rank, b"go");
+            rank.await_lease(Duration::ZERO);
+            rank.tell(&Record::Finalized);
+        },
+    );
+}
+
+#[test]
 fn a_missed_poll_is_never_seen_before_the_receipts_that_precede_it() {
     check(
         None,

@@ -1,8 +1,10 @@
 //! An archive is a state that the whole job was in, and each change to a file knows which side of it it is on.
+//!
+//! A rank reaches the cut when it captures, or earlier if it is isolated. In between it may learn and change nothing.
 
 use super::{Common, Fact, Verdict, ensure};
 use regrow_protocol::machine::Manifest;
-use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, ORIGIN, Rank};
+use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, ORIGIN, Rank, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -13,6 +15,10 @@ pub struct Cut {
     /// Who made each change, when, and which cut it was told had been passed.
     changes: Vec<(Life, u64, u64)>,
     latest: u64,
+    /// When each rank was isolated for each archive.
+    isolations: BTreeMap<(Life, u64), u64>,
+    /// Until when each rank's latest child runs.
+    children: BTreeMap<Life, Time>,
 }
 
 impl Cut {
@@ -22,6 +28,15 @@ impl Cut {
             _ if common.scenario.archive_every.is_none() => {}
             Fact::Pinned { id, .. } => {
                 self.captures.insert((id.rank, id.incarnation, id.number), self.order);
+            }
+            Fact::RanChild { life, until } => drop(self.children.insert(life, until)),
+            Fact::Isolated { life, archive } => {
+                let has_child = self.children.get(&life).is_some_and(|&until| common.now < until);
+                ensure!(
+                    !has_child,
+                    "a child of {life:?} goes on changing files as if archive {archive} were to come"
+                );
+                self.isolations.insert((life, archive), self.order);
             }
             Fact::Leased { life, cut, .. } if common.is_current(life) => {
                 ensure!(
@@ -43,11 +58,15 @@ impl Cut {
 
     fn check_changes(&self, number: u64, parts: &[(CheckpointId, &Manifest)]) -> Verdict {
         let captured = |id: CheckpointId| self.captures[&(id.rank, id.incarnation, id.number)];
-        let last = parts.iter().map(|&(id, _)| captured(id)).max().unwrap_or(0);
+        let reached = |id: CheckpointId| {
+            let life = Life { rank: id.rank, incarnation: id.incarnation };
+            self.isolations.get(&(life, number)).copied().unwrap_or(u64::MAX).min(captured(id))
+        };
+        let last = parts.iter().map(|&(id, _)| reached(id)).max().unwrap_or(0);
         for &(life, at, cut) in &self.changes {
-            let own = captured(parts[life.rank as usize].0);
+            let own = parts[life.rank as usize].0;
             ensure!(
-                if cut < number { at < own } else { at > last },
+                if cut < number { at < reached(own) } else { at > last.max(captured(own)) },
                 "{life:?} changed a file, marked with cut {cut}, in the midst of the captures for archive {number}"
             );
         }

@@ -9,6 +9,7 @@ mod durable;
 mod ground;
 mod halting;
 mod history;
+mod hold;
 mod inherited;
 mod lease;
 mod memory;
@@ -57,6 +58,8 @@ pub enum Promise {
     RedundancyReturns,
     /// An archive is a state that the whole job was in, files included.
     OneCut,
+    /// No rank, however long it computes, keeps the others held at the cut of an archive.
+    CutsAreBrief,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -161,6 +164,16 @@ pub enum Fact<'a> {
         /// The cut that its changes are marked with.
         cut: u64,
     },
+    /// Its daemon has ended its lease, and lets the cut of this archive pass before it has captured.
+    Isolated {
+        life: Life,
+        archive: u64,
+    },
+    /// It has started a program that uses files until then.
+    RanChild {
+        life: Life,
+        until: Time,
+    },
     /// It has been made valid, with these checkpoints in order of rank.
     Archived {
         number: u64,
@@ -233,6 +246,7 @@ pub struct Checkers {
     lease: lease::Leases,
     redundancy: redundancy::Redundancy,
     cut: cut::Cut,
+    hold: hold::Hold,
 }
 
 impl Checkers {
@@ -262,6 +276,7 @@ impl Checkers {
             lease: Default::default(),
             redundancy: Default::default(),
             cut: Default::default(),
+            hold: Default::default(),
         }
     }
 
@@ -285,6 +300,7 @@ impl Checkers {
     fn check(&mut self, fact: &Fact) -> Result<(), Violation> {
         let common = &self.common;
         self.cut.observe(fact, common).map_err(Promise::OneCut.broken())?;
+        self.hold.observe(fact, common).map_err(Promise::CutsAreBrief.broken())?;
         // The others judge a rank by all that it has done since the program's start.
         if common.scenario.origin.is_some() {
             self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;

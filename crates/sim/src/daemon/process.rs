@@ -45,6 +45,8 @@ pub struct Process {
     pub link: Link,
     pub state: State,
     pub must_capture: bool,
+    /// Until when it runs a child, which changes files all the while.
+    pub child_until: Time,
     /// The daemon has left its events unread, because its loggers lag.
     pub is_held_up: bool,
     pub(super) relay: Relay,
@@ -69,6 +71,7 @@ impl Process {
             link: Link::new(scenario.inbox_size, scenario.log_size, taken, streams.collect(), env.dice.any()),
             state: State::Exited,
             must_capture: false,
+            child_until: Time::ZERO,
             is_held_up: false,
             relay: Relay::default(),
             node,
@@ -185,6 +188,11 @@ impl Process {
                     self.next_turn(State::Asleep, Duration::from_micros(20 << (2 * self.misses).min(14)), env)
                 }
                 Step::Compute(time) => self.next_turn(State::Busy, time, env),
+                Step::Child(time) => {
+                    self.child_until = env.now + time;
+                    env.observe(Fact::RanChild { life: self.life, until: self.child_until });
+                    self.next_turn(State::Busy, time, env);
+                }
                 Step::Effect => self.stop(State::AwaitingLease, RankEvent::Effect),
                 Step::Linger if env.may_finish => {
                     self.program.stop_lingering();

@@ -172,6 +172,18 @@ impl World for Surroundings<'_> {
         self.reach(Moment::Capture, rank);
     }
 
+    fn isolate(&mut self, rank: Rank) -> bool {
+        let archive = self.here.roster.archives.begun;
+        let process = hosted(self.here, rank);
+        let is_using_files = process.state == State::AwaitingLease || self.env.now < process.child_until;
+        if !process.is_alive() || is_using_files && !self.env.has(Bug::IsolateChild) {
+            return false;
+        }
+        self.env.observe(Fact::Isolated { life: process.life, archive });
+        self.env.count("isolated ranks");
+        true
+    }
+
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let Process { link, program, .. } = hosted(self.here, id.rank);
         let (mut manifest, mut tails) = (manifest.clone(), Vec::new());
@@ -277,6 +289,7 @@ impl World for Surroundings<'_> {
                     );
                 }
             }
+            Proposal::Archive(Step::GiveUp { .. }) if self.env.has(Bug::HoldForLaggard) => return,
             Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
             _ => {}
         }

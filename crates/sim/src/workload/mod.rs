@@ -91,6 +91,8 @@ pub enum Op {
     /// Changes a file, for which it needs a lease.
     Effect,
     Compute(Duration),
+    /// Waits this long for another program, which uses files. The rank cannot be captured or isolated meanwhile.
+    Child(Duration),
     /// Ends a step of the program: what has arrived now shapes what is sent.
     Fold,
     /// `MPI_Finalize`.

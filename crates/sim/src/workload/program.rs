@@ -30,6 +30,7 @@ pub enum Step {
     /// It is polling, and found nothing.
     Missed,
     Compute(Duration),
+    Child(Duration),
     Effect,
     Linger,
     Exit(Exit),
@@ -175,6 +176,7 @@ impl Program {
             Op::Print(to) => self.print(system, to),
             Op::Effect => step = Step::Effect,
             Op::Compute(time) => step = Step::Compute(time),
+            Op::Child(time) => step = Step::Child(time),
             Op::Fold => {
                 self.record.state = mix(self.record.state, std::mem::take(&mut self.arrived));
                 self.record.steps += 1;

@@ -13,6 +13,8 @@ use std::time::Duration;
 const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
 /// A rank that receives little joins at most this many rounds in one interval, whoever calls them.
 const MOST_ROUNDS_JOINED: u32 = 4;
+/// A rank that has left a request for a capture unanswered for this long is taken to be in a long computation.
+pub const AWAY_AFTER: Duration = Duration::from_secs(2);
 /// Tails are long from this fraction of the image.
 const LONG_TAILS: u64 = 32;
 
@@ -133,6 +135,10 @@ impl Host {
         }
     }
 
+    pub fn is_away(&self, cx: &Context<impl World>) -> bool {
+        self.schedule.is_capturing && cx.now >= self.schedule.asked + AWAY_AFTER
+    }
+
     /// Whether it needs a checkpoint, and could start one.
     pub fn is_in_need(&self, cx: &Context<impl World>) -> bool {
         self.schedule.need > Pressure::None && self.stage == Stage::Running && self.is_free(cx)
@@ -206,6 +212,6 @@ impl Host {
         let id = self.storing.next_id();
         cx.world.pin(id, &manifest);
         self.storing.hold(id, manifest);
-        self.note_pin();
+        self.note_pin(cx);
     }
 }

@@ -49,6 +49,7 @@ impl Host {
     pub(super) fn handle_exit(&mut self, exit: Exit, cx: &mut Context<impl World>) {
         if self.stage == Stage::Running {
             self.stage = Stage::Exiting(exit);
+            self.note_outside_use();
             self.schedule.is_capturing = false;
             self.incoming.close(cx);
             self.hold(Held::Exit);

@@ -14,7 +14,7 @@ use super::saving::Saving;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::storing::Storing;
 use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
-use crate::message::Message;
+use crate::message::{Message, Want};
 use crate::rank::Report;
 use crate::receipt::{Deliveries, Receipt};
 use crate::roster::Proposal;
@@ -200,7 +200,10 @@ impl Host {
                 }
             }
             (Message::Want(want), _) if want.of == self.life => {
-                let checked = self.log.handle_want(peer, want, cx);
+                // The archive's checkpoint of this receiver may need what its later ones contain.
+                let may_free = !self.is_isolated() || want.by >= Destination::Stdout;
+                let want = Want { covered: if may_free { want.covered } else { Mark::START }, ..*want };
+                let checked = self.log.handle_want(peer, &want, cx);
                 self.halt_if(checked.err(), cx);
             }
             (&Message::Awaited { first, last, of, hops }, _) if of <= self.life.incarnation => {
@@ -210,7 +213,9 @@ impl Host {
                     self.inquest.answer(first, hops, is_retracing, cx);
                 }
             }
-            (&Message::InVain(wait), _) if self.inquest.is_about(wait) && !self.on_new_ground => {
+            (&Message::InVain(wait), _)
+                if self.inquest.is_about(wait) && !self.on_new_ground && !self.is_isolated() =>
+            {
                 let received = self.incoming.received_from(wait.source);
                 if received.position == wait.taken {
                     cx.world.deliver(self.life.rank, wait.source, &[], received);
@@ -234,7 +239,11 @@ impl Host {
             RankEvent::Report(report) => self.handle_report(report, cx),
             RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
             RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
-            RankEvent::Effect => self.hold(Held::Effect),
+            RankEvent::Effect => {
+                self.note_outside_use();
+                self.hold(Held::Effect);
+            }
+            RankEvent::UsedOutside => self.note_outside_use(),
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
             RankEvent::Rooted(reason) => self.moving.note_roots(reason),
             RankEvent::WantsCheckpoint => self.checkpoint_alone(cx),

@@ -28,6 +28,8 @@ pub struct Moving {
 enum Step {
     #[default]
     Staying,
+    /// It runs on while another rank here is away, since it would be held until that has captured.
+    Waiting,
     /// A round comes first, while the rank runs on, so that its last checkpoint has short tails.
     Trimming { is_captured: bool },
     /// The next capture is the last.
@@ -63,19 +65,25 @@ impl Host {
         let order = cx.roster.prepares_for(cx.config.me).filter(|_| may_begin);
         if order != self.moving.order.map(|(order, _)| order) {
             self.moving.order = order.map(|order| (order, cx.now));
-            let first = match order {
-                None => Step::Staying,
-                Some(_) if self.has_long_tails(cx) => Step::Trimming { is_captured: false },
-                Some(_) => Step::Capturing,
-            };
-            self.take_step(first, cx);
+            self.take_step(if order.is_some() { Step::Waiting } else { Step::Staying }, cx);
         }
+    }
+
+    /// Ranks that are away go first.
+    pub fn begin_moving(&mut self, is_any_away: bool, cx: &Context<impl World>) {
+        self.moving.step = match self.moving.step {
+            Step::Waiting if self.is_away(cx) => Step::Capturing,
+            Step::Waiting if is_any_away => return,
+            Step::Waiting if self.has_long_tails(cx) => Step::Trimming { is_captured: false },
+            Step::Waiting => Step::Capturing,
+            _ => return,
+        };
     }
 
     /// Call once a capture has been pinned.
     pub(super) fn hold_if_moving(&mut self, cx: &mut Context<impl World>) {
         match (&self.moving.step, self.moving.roots.take()) {
-            (Step::Staying | Step::Held { .. }, _) => {}
+            (Step::Staying | Step::Waiting | Step::Held { .. }, _) => {}
             (_, Some(roots)) => {
                 self.refuse_to_move(format!("could not be restored elsewhere, because it {roots}"), cx)
             }
@@ -107,6 +115,7 @@ impl Host {
             }
             // A rank that has exited does nothing more, and its last checkpoint says so.
             step if has_last => *step = Step::Held { aside: Vec::new(), reported: None },
+            Step::Waiting => {}
             Step::Trimming { is_captured: false } if self.stage == Stage::Running => {
                 self.need_checkpoint(Pressure::Filling, cx);
             }

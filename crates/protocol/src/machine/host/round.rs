@@ -80,12 +80,10 @@ impl Host {
         self.part.stage == Stage::Capturing
     }
 
-    pub(super) fn is_listening(&self) -> bool {
-        matches!(self.part.stage, Stage::Listening { .. })
-    }
-
     pub fn join_round(&mut self, cx: &mut Context<impl World>) {
-        self.part.stage = Stage::Capturing;
+        if self.may_join(self.part.round, cx) {
+            self.part.stage = Stage::Capturing;
+        }
         self.request_capture(cx);
     }
 
