@@ -181,8 +181,8 @@ impl World for Alone {
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &vec![0; range.count()]);
     }
 
-    fn digest(&mut self, _: Rank, _: Destination, start: Mark, end: u64) -> Mark {
-        start.after(&vec![0; (start.position..end).count()])
+    fn digest(&mut self, _: Rank, _: Destination, start: Mark, end: u64) -> Option<Mark> {
+        Some(start.after(&vec![0; (start.position..end).count()]))
     }
 
     fn leave_output(&mut self, _: Rank, _: Destination, _: Range<u64>) -> bool {

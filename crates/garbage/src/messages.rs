@@ -75,8 +75,15 @@ pub fn client_samples() -> Vec<Vec<u8>> {
 pub fn checkpoint_samples() -> Vec<Vec<u8>> {
     let tails = vec![Tail { stream: Destination::Rank(1), base: Mark::START, end: ORIGIN + 30 }];
     let taken = vec![(1, Mark::START)];
-    let manifest =
-        encode(&Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, image_len: 70, exit: None });
+    let manifest = encode(&Manifest {
+        receipts: ORIGIN,
+        deliveries: 0,
+        taken,
+        tails,
+        printed: Mark::START,
+        image_len: 70,
+        exit: None,
+    });
     vec![[&4196u16.to_le_bytes()[..], &(manifest.len() as u64).to_le_bytes(), &manifest].concat()]
 }
 

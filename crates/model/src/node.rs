@@ -262,8 +262,8 @@ impl World for Surroundings<'_> {
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &body);
     }
 
-    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Mark {
-        start.after(&self.read(rank, stream, start.position..end))
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
+        Some(start.after(&self.read(rank, stream, start.position..end)))
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {

@@ -4,7 +4,8 @@
 //! | length of the manifest | manifest | padding to 4 KiB | process image | tails, in the manifest's order |
 //! ```
 
-use crate::log::{Extents, LargeFile, Log, Page, Place};
+use crate::blocking::Blocking;
+use crate::log::{Block, Extents, LargeFile, Log, Page, Place};
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_vault::{Source, Stretch};
@@ -12,11 +13,13 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 const ALIGNMENT: usize = 4096;
 const MAX_MANIFEST: u64 = 64 << 20;
+/// Each piece of this size of a fetched checkpoint's tails has a checksum. They may stay on the disk for hours.
+const TAIL_PAGE: u64 = 64 << 10;
 
 /// A checkpoint that is being deposited.
 pub struct Pinned {
@@ -29,6 +32,8 @@ pub struct Pinned {
     /// `None` for one that was fetched.
     capture: Option<Arc<Capture>>,
     revoked: AtomicBool,
+    /// Why its tails could not be read back from the disk, if they could not.
+    pub failure: OnceLock<String>,
 }
 
 /// A rank's image, and the whole tails that its log had then.
@@ -38,10 +43,13 @@ struct Capture {
 }
 
 /// A checkpoint that has been fetched from a vault.
+#[derive(Clone)]
 pub struct Fetched {
     pub manifest: Manifest,
     pub file: Arc<LargeFile>,
     pub image_offset: u64,
+    /// Those of all its tails, one after another.
+    pub pages: Arc<[Arc<Page>]>,
 }
 
 impl Pinned {
@@ -84,6 +92,7 @@ impl Pinned {
             tails: tails_of(manifest),
             capture: Some(capture),
             revoked: AtomicBool::new(false),
+            failure: OnceLock::new(),
         })
     }
 
@@ -99,12 +108,13 @@ impl Source for Pinned {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.bytes.read_into(offset, buffer)?;
+        #[expect(clippy::disallowed_methods, reason = "only the vault's threads read a source")]
+        let outcome = self.bytes.read_into(offset, buffer, &Blocking::outside_the_loop());
         if self.revoked.load(Ordering::SeqCst) {
-            Err(io::Error::other("it is no longer wanted"))
-        } else {
-            Ok(())
+            return Err(io::Error::other("it is no longer wanted"));
         }
+        let has_tails = offset + buffer.len() as u64 > self.bulk.1.end;
+        outcome.inspect_err(|error| _ = has_tails.then(|| self.failure.set(error.to_string())))
     }
 
     fn stretch(&self) -> Option<Stretch> {
@@ -125,7 +135,8 @@ fn tails_of(manifest: &Manifest) -> Vec<regrow_vault::Tail> {
 }
 
 impl Fetched {
-    pub fn open(file: File) -> io::Result<Fetched> {
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    pub fn open(file: File, blocking: &Blocking) -> io::Result<Fetched> {
         let malformed = || io::Error::new(io::ErrorKind::InvalidData, "the checkpoint is malformed");
         let mut len = [0; 8];
         file.read_exact_at(&mut len, 0)?;
@@ -139,18 +150,30 @@ impl Fetched {
             manifest.tails.iter().try_fold(image_offset.saturating_add(manifest.image_len), |size, tail| {
                 size.checked_add(tail.end.checked_sub(tail.base.position)?)
             });
-        if size != Some(file.metadata()?.len()) {
+        let end = file.metadata()?.len();
+        if size != Some(end) {
             return Err(malformed());
         }
-        Ok(Fetched { manifest, file: LargeFile::new(file), image_offset })
+        let file = LargeFile::new(file);
+        let page = |offset: u64| {
+            let block = Block::found_in(&file, offset, TAIL_PAGE.min(end - offset), blocking)?;
+            Ok(Page::new(Place::Disk(block)))
+        };
+        let pages = (image_offset + manifest.image_len..end).step_by(TAIL_PAGE as usize).map(page);
+        Ok(Fetched { pages: pages.collect::<io::Result<_>>()?, manifest, file, image_offset })
+    }
+
+    fn all_tails(&self) -> Extents {
+        let mut all = Extents::starting_at(0);
+        self.pages.iter().for_each(|page| all.push(page, 0, page.len_on_disk()));
+        all
     }
 
     pub fn tails(&self) -> impl Iterator<Item = (Destination, Extents)> {
-        let page = Page::new(Place::File(self.file.clone()));
-        let mut offset = self.image_offset + self.manifest.image_len;
+        let (all, mut offset) = (self.all_tails(), 0);
         self.manifest.tails.iter().map(move |tail| {
             let mut extents = Extents::starting_at(tail.base.position);
-            extents.push(&page, offset, tail.end - tail.base.position);
+            extents.extend(&all, offset..offset + tail.bytes());
             offset += extents.size();
             (tail.stream, extents)
         })
@@ -159,8 +182,13 @@ impl Fetched {
     /// The same bytes, to be stored again by the incarnation that adopts them.
     pub fn pin(&self) -> Arc<Pinned> {
         let mut bytes = Extents::starting_at(0);
-        bytes.push(&Page::new(Place::File(self.file.clone())), 0, self.image_offset + self.manifest.bytes());
-        let bulk = (self.file.clone(), 0..bytes.size());
+        bytes.push(
+            &Page::new(Place::File(self.file.clone())),
+            0,
+            self.image_offset + self.manifest.image_len,
+        );
+        let (bulk, tails) = ((self.file.clone(), 0..bytes.size()), self.all_tails());
+        bytes.extend(&tails, tails.range());
         Arc::new(Pinned {
             bytes,
             head_len: self.image_offset,
@@ -168,6 +196,7 @@ impl Fetched {
             tails: tails_of(&self.manifest),
             capture: None,
             revoked: AtomicBool::new(false),
+            failure: OnceLock::new(),
         })
     }
 }

@@ -20,7 +20,7 @@ pub fn costs(machine: &Machine, site: &Site) -> Costs {
 /// The counters of this machine's ranks.
 pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
     let report = |status: RankStatus| {
-        let tenant = site.tenants.get(&status.life.rank)?;
+        let tenant = site.tenants.get(&status.life.rank).filter(|tenant| !tenant.is_starting())?;
         let (log_bytes, spilled_bytes) = tenant.log.usage();
         Some(RankReport {
             rank: status.life.rank,

@@ -1,5 +1,6 @@
 //! Feeds arbitrary bytes to the checkpoint reader and the sender log. See `regrow-garbage`.
 
+use crate::blocking::{Blocking, Workers};
 use crate::checkpoint::Fetched;
 use crate::log::{Log, Spiller};
 use regrow_protocol::{Destination, ORIGIN, Rank, Time};
@@ -17,9 +18,12 @@ pub fn checkpoint(bytes: &[u8]) {
     let size = u16::from_le_bytes(*size);
     file.write_all_at(contents, 0).and_then(|()| file.set_len(size.into())).expect("there is memory");
 
-    let Ok(fetched) = Fetched::open(file) else { return };
+    let blocking = &Blocking::outside_the_loop();
+    let Ok(fetched) = Fetched::open(file, blocking) else { return };
     for (tail, (_, extents)) in fetched.manifest.tails.iter().zip(fetched.tails()) {
-        extents.visit(tail.base.position..tail.end, |_| {}).expect("a tail is inside the file");
+        extents
+            .read_into(tail.base.position, &mut vec![0; tail.bytes() as usize], blocking)
+            .expect("a tail is inside the file");
     }
     let pinned = fetched.pin();
     assert_eq!(pinned.len(), u64::from(size));
@@ -31,7 +35,7 @@ pub fn sender_log(mut bytes: &[u8]) {
     static SPILLER: LazyLock<Spiller> = LazyLock::new(|| Spiller::spawn(|| {}).expect("there are threads"));
     let setup = regrow_shm::fuzz::setup();
     let (mut link, _file) = DaemonEnd::create(&setup).expect("there is memory");
-    let mut log = Log::new(&setup, &link, "/nonexistent".into(), 0);
+    let mut log = Log::new(&setup, &link, "/nonexistent".into(), 0, &Workers::new(|| {}));
     let mut ends = [ORIGIN; 4];
     while let Ok(((to, span, frees), rest)) = postcard::take_from_bytes::<(u8, Span, bool)>(bytes) {
         bytes = rest;
@@ -41,7 +45,7 @@ pub fn sender_log(mut bytes: &[u8]) {
             return;
         }
         let (start, to) = (std::mem::replace(end, *end + u64::from(span.len)), Destination::Rank(to));
-        log.stream(to).expect("it was appended to").visit(start..*end, |_| {}).expect("it is in memory");
+        log.visit(to, start..*end, |_| {});
         if frees {
             log.free(to, *end);
             log.close_pages();

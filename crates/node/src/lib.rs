@@ -5,7 +5,8 @@
 //! | courier | the data path: ranks, payloads, receipts, and every decision about checkpoints |
 //! | member | gossip and consensus, apart so that a busy machine is never taken for a dead one |
 //! | listener | authenticates callers |
-//! | spiller, and the vault's | everything that waits for a disk |
+//! | spiller, and the vault's | write and read the store |
+//! | workers | whatever else the courier needs that may wait: see `blocking` |
 //! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
@@ -14,6 +15,7 @@
 #![deny(unsafe_code)]
 
 mod archivist;
+mod blocking;
 mod checkpoint;
 mod clients;
 mod clock;
@@ -21,10 +23,12 @@ mod cores;
 mod counters;
 mod courier;
 #[cfg(feature = "fuzz")]
+#[expect(clippy::disallowed_methods, reason = "has no event loop")]
 pub mod fuzz;
 mod gauges;
 #[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
+mod left_output;
 mod life;
 mod links;
 mod log;
@@ -33,15 +37,19 @@ mod loopback;
 mod member;
 mod metrics;
 mod oom;
+#[expect(clippy::disallowed_methods, reason = "runs before the daemon serves")]
 mod platform;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
 #[expect(unsafe_code, reason = "sets a kernel timer")]
 mod rehearsal;
+#[expect(unsafe_code, reason = "locks memory")]
+mod resident;
 #[expect(unsafe_code, reason = "forks, and takes inherited descriptors")]
 mod script;
 mod site;
 mod start;
+#[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
 mod tenant;
 mod time_to_saved;
@@ -49,17 +57,8 @@ mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 
-pub use life::run;
+pub use life::{return_as_spare, run};
 pub use platform::{Linkage, inspect};
 pub use process::restore;
 pub use script::finish;
 pub use start::{NodeOptions, StartError};
-
-/// Ends the name of each file of spilled sender log.
-const SPILL_SUFFIX: &str = ".spill";
-
-/// Drops something whose end takes long, such as a gigabyte of memory or a process, off the data path.
-fn drop_elsewhere(value: impl Send + 'static) {
-    // If no thread can be had, the closure is dropped here, and the value with it.
-    let _ = std::thread::Builder::new().name("dropper".into()).spawn(move || drop(value));
-}

@@ -1,6 +1,7 @@
 //! A daemon's life: it serves until the job ends, it is given up for lost or drained, or it is told to go.
 
 use crate::archivist::Fence;
+use crate::blocking::Blocking;
 use crate::counters::{costs, reports};
 use crate::courier::Courier;
 use crate::heap::Holes;
@@ -43,14 +44,16 @@ enum Parting {
     Signalled(i32),
 }
 
-/// Runs this machine's daemon, and returns the code to exit with.
-pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
+/// Runs this machine's daemon, and returns the code to exit with, or `None` if it is to [`return_as_spare`].
+pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError> {
     let signal = Arc::new(AtomicUsize::new(0));
     for number in [SIGINT, SIGTERM] {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
     crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
-    let (mut courier, serving) = start(job, &options)?;
+    #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
+    let blocking = Blocking::outside_the_loop();
+    let (mut courier, serving) = start(job, &options, &blocking)?;
     tracing::info!("machine {} is up as {:?}", options.name, courier.site.me);
 
     let parting = serve(&mut courier, &signal)?;
@@ -58,11 +61,11 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
     let code = match parting {
         Parting::Ended(end) => {
             linger(&mut courier, &end)?;
-            let code = say_farewell(&mut courier, end, true);
+            let code = say_farewell(&mut courier, end, true, &signal)?;
             relay_for_others(&mut courier, &signal)?;
             Some(code)
         }
-        Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false)),
+        Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false, &signal)?),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => {
             tell_of_signal(&mut courier, number)?;
@@ -73,7 +76,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
             Some(0)
         }
         Parting::Lost if !job.is_superseded().unwrap_or(false) => {
-            leave_contacts(&courier);
+            tracing::warn!(
+                "the others have declared this machine lost, and replaced its ranks. It returns as a spare"
+            );
+            leave_contacts(&courier, &blocking);
             None
         }
         Parting::Lost | Parting::Superseded => {
@@ -84,7 +90,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<i32, StartError> {
     courier.site.member.stop();
     courier.site.vault.close();
     drop((courier, serving));
-    code.map_or_else(return_as_spare, Ok)
+    Ok(code)
 }
 
 fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
@@ -106,7 +112,7 @@ fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
         if courier.site.fence.as_ref().is_some_and(Fence::is_superseded) {
             return Ok(Parting::Superseded);
         }
-        if let Some(end) = lookout.poll(&courier.site.job, courier.view.has_quorum) {
+        if let Some(end) = lookout.poll(&courier.site, courier.view.has_quorum) {
             return Ok(Parting::Missed(end));
         }
     }
@@ -160,11 +166,30 @@ fn relay_for_others(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<(
     Ok(())
 }
 
-fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
+/// Serves on while the job directory takes its time. After a signal, that has only as long as output has to reach a console.
+fn serve_until(
+    courier: &mut Courier,
+    deadline: Instant,
+    signal: &AtomicUsize,
+    mut is_done: impl FnMut(&mut Courier) -> bool,
+) -> io::Result<()> {
+    let (mut has_finished, least) = (is_done(courier), Instant::now() + LINGER);
+    while !has_finished && Instant::now() < if signal.load(Ordering::Relaxed) == 0 { deadline } else { least }
+    {
+        courier.run_for_a_tick_or_until(|courier| {
+            has_finished = is_done(courier);
+            has_finished
+        })?;
+    }
+    Ok(())
+}
+
+fn say_farewell(courier: &mut Courier, end: End, committed: bool, signal: &AtomicUsize) -> io::Result<i32> {
+    let description = courier.site.job.description();
+    let patience = crate::watchdog::patience(description.failure_timeout);
+    let deadline = Instant::now() + patience.max(description.wait_for_machines);
     // A console that is still there has had its chance.
-    let console = courier.site.console.take();
-    courier.leave_output();
-    courier.site.console = console;
+    serve_until(courier, deadline, signal, Courier::leave_output)?;
     let (code, site) = (end.code, &courier.site);
     if end.report.is_empty() {
         tracing::info!("the job has ended with code {code}");
@@ -175,16 +200,21 @@ fn say_farewell(courier: &mut Courier, end: End, committed: bool) -> i32 {
     let costs = [(site.name.clone(), costs(&courier.machine, site))].into();
     let farewell =
         Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, costs, end, committed };
-    if let Err(error) = site.job.say_farewell(&farewell) {
-        tracing::warn!("cannot note the job's end in {}: {error}", site.job.path().display());
+    let job = site.job.clone();
+    let writing =
+        site.workers.run("farewell", move |blocking| job.directory(blocking).say_farewell(&farewell));
+    let mut outcome = Err(io::ErrorKind::TimedOut.into());
+    serve_until(courier, deadline, signal, |_| writing.poll().map(|written| outcome = written).is_some())?;
+    if let Err(error) = outcome {
+        tracing::warn!("cannot note the job's end in {}: {error}", courier.site.job.path().display());
     }
-    courier.clients.tell_console(site, &Reply::Goodbye);
-    code
+    courier.clients.tell_console(&courier.site, &Reply::Goodbye);
+    Ok(code)
 }
 
 /// Its successor must find the job, and a copy of the job's directory names only the founders.
-fn leave_contacts(courier: &Courier) {
-    let (job, machines) = (&courier.site.job, &courier.view.roster.machines);
+fn leave_contacts(courier: &Courier, blocking: &Blocking) {
+    let (job, machines) = (courier.site.job.directory(blocking), &courier.view.roster.machines);
     let known = job.addresses();
     for machine in machines.values().filter(|machine| !machine.lost && !known.contains(&machine.address)) {
         // Any one of the addresses will do, and the founders' may yet.
@@ -193,10 +223,7 @@ fn leave_contacts(courier: &Courier) {
 }
 
 /// Starts again as a new daemon, which remembers nothing and has a new identity.
-fn return_as_spare() -> Result<i32, StartError> {
-    tracing::warn!(
-        "the others have declared this machine lost, and replaced its ranks. It returns as a spare"
-    );
+pub fn return_as_spare() -> Result<i32, StartError> {
     let mut args = std::env::args_os();
     let name = args.next().unwrap_or_default();
     Err(Command::new(std::env::current_exe()?).arg0(name).args(args).exec().into())

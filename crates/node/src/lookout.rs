@@ -1,18 +1,15 @@
 //! Looks whether the job has ended without this machine.
-//!
-//! Whatever has cut a machine off from the others may have cut it off from the file server too, and a call to that
-//! waits until it is back. So the looking has a thread of its own, and the courier goes on.
 
-use regrow_job::JobDir;
+use crate::blocking::Pending;
+use crate::site::Site;
 use regrow_protocol::roster::End;
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Lookout {
     since: Instant,
-    look: Option<JoinHandle<Option<End>>>,
+    look: Option<Pending<Option<End>>>,
 }
 
 impl Lookout {
@@ -21,16 +18,20 @@ impl Lookout {
     }
 
     /// A machine with a quorum hears of the end from the others.
-    pub fn poll(&mut self, job: &JobDir, has_quorum: bool) -> Option<End> {
+    pub fn poll(&mut self, site: &Site, has_quorum: bool) -> Option<End> {
         if has_quorum {
             self.since = Instant::now();
             return None;
         }
         if self.look.is_none() && self.since.elapsed() > LOOK_EVERY {
-            let job = job.clone();
-            self.look = thread::Builder::new().name("lookout".into()).spawn(move || job.committed_end()).ok();
+            let job = site.job.clone();
+            self.look = Some(
+                site.workers.run("lookout", move |blocking| Ok(job.directory(blocking).committed_end())),
+            );
             self.since = Instant::now();
         }
-        self.look.take_if(|look| look.is_finished())?.join().ok()?
+        let found = self.look.as_ref()?.poll()?;
+        self.look = None;
+        found.ok()?
     }
 }

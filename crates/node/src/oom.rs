@@ -8,6 +8,7 @@ pub struct OomKills(Option<u64>);
 
 impl OomKills {
     pub fn now() -> OomKills {
+        #[expect(clippy::disallowed_methods, reason = "the kernel answers this from memory")]
         let counters = std::fs::read_to_string("/proc/vmstat").unwrap_or_default();
         OomKills(counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()))
     }

@@ -1,5 +1,6 @@
 //! A rank's process: starting it, or restoring it; its pipes; and how it ended.
 
+use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -76,6 +77,7 @@ impl Launcher {
     }
 
     /// Every event of the process is reported under `token`.
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
     pub fn spawn(
         &self,
         job: &Description,
@@ -83,6 +85,7 @@ impl Launcher {
         [(stdout, to_stdout), (stderr, to_stderr)]: [(PipeReader, PipeWriter); 2],
         registry: &Registry,
         token: Token,
+        _: &Blocking,
     ) -> io::Result<Process> {
         let mut command = match files.checkpoint {
             Some(checkpoint) => {
@@ -215,12 +218,14 @@ impl Process {
     }
 
     /// Appends what is in stdout (0) or stderr (1), up to a limit. Says whether there may be more.
+    #[expect(clippy::disallowed_methods, reason = "the pipes do not block")]
     pub fn read_output(&mut self, pipe: usize, output: &mut Vec<u8>) -> bool {
         const LIMIT: u64 = 1 << 20;
         matches!((&self.pipes[pipe]).take(LIMIT).read_to_end(output), Ok(read) if read as u64 == LIMIT)
     }
 
     /// Says once how the process ended, and ends whatever it left running.
+    #[expect(clippy::disallowed_methods, reason = "it has ended already")]
     pub fn reap(&mut self) -> Option<Death> {
         self.child.as_ref()?;
         // It stays a zombie for now, so that its group's number cannot go to a stranger before the kill.
@@ -243,6 +248,7 @@ impl Process {
 }
 
 impl Drop for Process {
+    #[expect(clippy::disallowed_methods, reason = "the courier drops it elsewhere")]
     fn drop(&mut self) {
         self.kill();
         if let Some(mut child) = self.child.take() {

@@ -30,10 +30,13 @@ impl Rehearsal {
             .filter(|tenant| orders.doomed_ranks.contains(&tenant.life))
             .for_each(Tenant::kill);
         let Some(&failure) = orders.doomed_machines.get(&site.me) else { return };
-        if now < *self.doomed_since.get_or_insert(now) + LAST_WORDS {
+        let since = *self.doomed_since.get_or_insert_with(|| {
+            tracing::warn!("this machine fails now, in a rehearsal");
+            now
+        });
+        if now < since + LAST_WORDS {
             return;
         }
-        tracing::warn!("this machine fails now, in a rehearsal");
         site.tenants.values().for_each(Tenant::kill);
         if failure == Failure::Silence && kill_after(site.job.description().failure_timeout * SILENT_TIMEOUTS)
         {

@@ -1,20 +1,21 @@
 //! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
 
 use crate::archivist::{Archivist, Fence};
+use crate::blocking::{Job, Workers, drop_elsewhere};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::clients::{self, Console};
 use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::gauges::Totals;
-use crate::log::Part;
+use crate::log::{Log, Part};
 use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
 use crate::stops::StopDetector;
-use crate::tenant::{Premises, Tenant};
+use crate::tenant::{Premises, Tenant, cannot_start};
 use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
-use regrow_job::{JobDir, Reply, Sent};
+use regrow_job::{Reply, Sent};
 use regrow_protocol::machine::{Manifest, Peer, Task, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
@@ -22,7 +23,6 @@ use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Ti
 use regrow_vault::{Place, Vault};
 use regrow_wire::Mesh;
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -37,11 +37,12 @@ const SHORT_PAYLOAD: u64 = 4 << 10;
 pub struct Site {
     pub me: MachineId,
     pub name: String,
-    pub job: JobDir,
+    pub job: Job,
     pub store: PathBuf,
     pub clock: Clock,
-    pub launcher: Launcher,
-    pub registry: Registry,
+    pub launcher: Arc<Launcher>,
+    pub registry: Arc<Registry>,
+    pub workers: Workers,
     pub stops: StopDetector,
     pub member: Member,
     pub vault: Vault,
@@ -85,19 +86,11 @@ impl Site {
         }
     }
 
-    /// Reads the sender log. A failure means that this machine's disk has lost part of it.
-    fn read(
-        tenants: &BTreeMap<Rank, Tenant>,
-        rank: Rank,
-        stream: Destination,
-        range: Range<u64>,
-        visit: impl FnMut(Part),
-    ) {
-        let Some(extents) = tenants.get(&rank).and_then(|tenant| tenant.log.stream(stream)) else { return };
-        if let Err(error) = extents.visit(range, visit) {
-            // Crashing is the one failure that the other machines are certain to handle.
-            panic!("cannot read the sender log of rank {rank} back from the store: {error}");
-        }
+    pub fn is_leaving_output(&mut self) -> bool {
+        let now = self.clock.now();
+        self.tenants
+            .iter_mut()
+            .any(|(&rank, tenant)| tenant.left.values_mut().any(|left| left.is_writing(rank, now)))
     }
 }
 
@@ -106,12 +99,12 @@ impl Surroundings<'_> {
         &mut self,
         to: Peer,
         message: &Message,
-        body: impl FnOnce(&BTreeMap<Rank, Tenant>, &mut Vec<u8>),
+        body: impl FnOnce(&mut BTreeMap<Rank, Tenant>, &mut Vec<u8>),
     ) {
         let site = &mut *self.site;
         let fill = |frame: &mut Vec<u8>| {
             message.encode(frame);
-            body(&site.tenants, frame);
+            body(&mut site.tenants, frame);
         };
         match to {
             Peer::Machine(machine) => {
@@ -147,6 +140,10 @@ impl Surroundings<'_> {
     }
 }
 
+fn log_of(tenants: &mut BTreeMap<Rank, Tenant>, rank: Rank) -> &mut Log {
+    &mut tenants.get_mut(&rank).expect("the protocol reads only the logs of ranks that it has started").log
+}
+
 impl World for Surroundings<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         if to == Peer::Machine(self.site.me) {
@@ -162,25 +159,26 @@ impl World for Surroundings<'_> {
         has_room
     }
 
+    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        self.tenant(rank).is_some_and(|tenant| tenant.log.is_in_memory(stream, range))
+    }
+
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
         let mut at = range.start;
         if to == Peer::Machine(self.site.me) {
-            return Site::read(&self.site.tenants, from.rank, stream, range, |part| {
+            return log_of(&mut self.site.tenants, from.rank).visit(stream, range, |part| {
                 let message = Message::Payload { from, to: stream, at };
                 at += part.bytes().len() as u64;
                 self.site.loopback.push(message, part);
             });
         }
         self.frame(to, &Message::Payload { from, to: stream, at }, |tenants, frame| {
-            Site::read(tenants, from.rank, stream, range, |part| frame.extend_from_slice(part.bytes()));
+            log_of(tenants, from.rank).visit(stream, range, |part| frame.extend_from_slice(part.bytes()));
         });
     }
 
-    fn digest(&mut self, rank: Rank, stream: Destination, mut mark: Mark, end: u64) -> Mark {
-        Site::read(&self.site.tenants, rank, stream, mark.position..end, |part| {
-            mark = mark.after(part.bytes())
-        });
-        mark
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
+        log_of(&mut self.site.tenants, rank).digest(stream, start, end)
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
@@ -190,22 +188,21 @@ impl World for Surroundings<'_> {
     }
 
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
-        const PART: u64 = 16 << 20;
-        let now = self.site.clock.now();
-        if self.site.console.as_ref().is_some_and(|console| console.is_present(self.clients, now)) {
-            return false;
+        let (now, site) = (self.site.clock.now(), &mut *self.site);
+        let Some(tenant) = site.tenants.get_mut(&rank) else { return true };
+        let left = tenant.left.entry(stream).or_default();
+        let is_writing = left.is_writing(rank, now);
+        if left.has_reached(range.end) {
+            return true;
         }
-        let left: io::Result<()> = range.clone().step_by(PART as usize).try_for_each(|start| {
-            let mut bytes = Vec::new();
-            Site::read(&self.site.tenants, rank, stream, start..range.end.min(start + PART), |part| {
-                bytes.extend(part.bytes())
-            });
-            self.site.job.leave_output(rank, stream, start, &bytes)
-        });
-        left.inspect_err(|error| {
-            tracing::warn!("cannot keep the output of rank {rank} with the job: {error}")
-        })
-        .is_ok()
+        if !is_writing
+            && left.may_retry(now)
+            && !site.console.as_ref().is_some_and(|console| console.is_present(self.clients, now))
+        {
+            let output = tenant.log.stream(stream).expect("output is in the log").part(range);
+            left.begin(&site.job, (rank, stream), output, &site.workers);
+        }
+        false
     }
 
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
@@ -221,28 +218,26 @@ impl World for Surroundings<'_> {
         let site = &mut *self.site;
         let fetched = site.fetched.remove(&life.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
-        let (input, undo) = (site.job.input(), regrow_undo::Undo::in_job(site.job.path()));
+        let undo = regrow_undo::Undo::in_job(site.job.path());
         let premises = Premises {
-            input: &input,
-            claims: &site.job.claims(),
             undo: undo.directory(),
-            job: site.job.description(),
+            job: &site.job,
             machine: &site.name,
             store: &site.store,
             launcher: &site.launcher,
             registry: &site.registry,
+            workers: &site.workers,
             now: site.clock.now(),
         };
         match Tenant::start(&premises, life, fetched.as_ref(), receipts) {
             Ok(tenant) => {
-                tracing::debug!("started {life:?} as process {}, from {checkpoint:?}", tenant.pid());
+                tracing::debug!("starts {life:?} from {checkpoint:?}");
                 tenant.link.set_spin(site.cores.spin());
                 site.tenants.insert(life.rank, tenant);
                 true
             }
             Err(error) => {
-                let reason = format!("cannot start {}: {error}", premises.job.program.display());
-                site.member.propose(Proposal::Unfit { life, reason });
+                site.member.propose(cannot_start(life, &site.job, &error));
                 false
             }
         }
@@ -253,7 +248,7 @@ impl World for Surroundings<'_> {
         self.site.fetched.remove(&rank);
         if let Some(mut tenant) = self.site.tenants.remove(&rank) {
             tenant.evict();
-            crate::drop_elsewhere(tenant);
+            drop_elsewhere(tenant);
         }
     }
 

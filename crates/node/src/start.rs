@@ -1,6 +1,7 @@
 //! Takes the machine's port and store, and starts the daemon's threads.
 
 use crate::archivist::Archivist;
+use crate::blocking::{Blocking, Job, Workers};
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::cores::Cores;
@@ -21,7 +22,7 @@ use regrow_wire::{Connection, Credentials, Idleness, Lane, Listener, Mesh, Servi
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -49,7 +50,11 @@ pub enum StartError {
 }
 
 /// The daemon is reachable for as long as the [`Serving`] is kept.
-pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), StartError> {
+pub fn start(
+    job: &JobDir,
+    options: &NodeOptions,
+    blocking: &Blocking,
+) -> Result<(Courier, Serving), StartError> {
     let description = job.description();
     let listed = description.host(&options.name);
     let address = options.address.or(listed.map(|host| host.address)).ok_or(StartError::NoAddress)?;
@@ -60,7 +65,8 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     let me = credentials.me;
 
     crate::heap::give_back_large_buffers();
-    let launcher = Launcher::new()?;
+    crate::resident::lock_code(blocking);
+    let launcher = Arc::new(Launcher::new()?);
     let listener = Listener::bind(address)?;
     let udp = UdpSocket::bind(address).map_err(|error| StartError::Datagrams(address, error))?;
     let poll = Poll::new()?;
@@ -68,16 +74,18 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
     let (sender, notices) = mpsc::channel();
     let wake = move || drop(waker.wake());
     let spiller = Spiller::spawn(wake.clone())?;
+    let workers = Workers::new(wake.clone());
     let notify = move |notice| {
         if sender.send(notice).is_ok() {
             wake();
         }
     };
 
-    let notify_of_vault = notify.clone();
-    let vault = Vault::open(&store, credentials.clone(), move |event| notify_of_vault(Notice::Vault(event)))
-        .map_err(StartError::Store)?;
-    remove_old_spills(&store);
+    let (notify_of_vault, directory) = (notify.clone(), store.clone());
+    let vault = Vault::open(&store, credentials.clone(), move |event| {
+        notify_of_vault(Notice::of_vault(event, me, &directory))
+    })
+    .map_err(StartError::Store)?;
 
     let name = options.name.clone();
     let ingredients = crate::platform::ingredients(description, &launcher);
@@ -125,11 +133,12 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
         site: Site {
             me,
             name,
-            job: job.clone(),
+            job: Job::new(job),
             store,
             clock,
             launcher,
-            registry: poll.registry().try_clone()?,
+            registry: Arc::new(poll.registry().try_clone()?),
+            workers,
             stops: StopDetector::spawn(member.clone())?,
             member,
             vault,
@@ -164,12 +173,4 @@ pub fn start(job: &JobDir, options: &NodeOptions) -> Result<(Courier, Serving), 
 fn idleness(checkpoint_every: Duration) -> Idleness {
     let after = (2 * checkpoint_every).clamp(Duration::from_secs(10), Duration::from_secs(120));
     Idleness { after, kept: 16 }
-}
-
-fn remove_old_spills(store: &Path) {
-    for entry in std::fs::read_dir(store).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().ends_with(crate::SPILL_SUFFIX) {
-            let _ = std::fs::remove_file(entry.path());
-        }
-    }
 }

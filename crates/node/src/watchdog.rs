@@ -1,10 +1,11 @@
-//! Ends a daemon whose courier is stuck: in the kernel, as it is when it reads from a dead disk, or in a loop.
+//! Ends a daemon whose courier is stuck: in the kernel, as when it clears up a dead disk after the job, or in a loop.
 //!
 //! The member thread would go on answering for the machine, so nobody else would ever replace it. Busy
 //! is not dead, so the courier is judged by its own CPU time. It is blocked while it uses none at all, for it
 //! uses some on every tick even when idle. It spins if it uses a great deal without ending a tick. The
 //! watchdog counts its own looks, so a pause of the whole daemon is one look.
 
+use crate::blocking::Blocking;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,7 +14,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Far longer than a working disk takes over one call, and than a loaded machine leaves a thread waiting.
 const LEAST_PATIENCE: Duration = Duration::from_secs(15);
 const FAILURE_TIMEOUTS: u32 = 5;
-/// Saying why may need the same disk.
+/// For another thread to write to the log why.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 const HALTED: i32 = 70;
 
@@ -31,8 +32,13 @@ pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<()> {
         0 => {}
         code => return Err(io::Error::from_raw_os_error(code)),
     }
-    let patience = LEAST_PATIENCE.max(failure_timeout * FAILURE_TIMEOUTS);
-    std::thread::Builder::new().name("watchdog".into()).spawn(move || watch(clock, patience)).map(drop)
+    crate::blocking::spawn("watchdog", move |blocking| watch(clock, patience(failure_timeout), blocking))
+        .map(drop)
+}
+
+/// How long one call may take before it is taken to be stuck.
+pub fn patience(failure_timeout: Duration) -> Duration {
+    LEAST_PATIENCE.max(failure_timeout * FAILURE_TIMEOUTS)
 }
 
 #[derive(Default)]
@@ -59,7 +65,8 @@ impl Watch {
     }
 }
 
-fn watch(clock: libc::clockid_t, patience: Duration) {
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn watch(clock: libc::clockid_t, patience: Duration, _: &Blocking) {
     let mut watch = Watch::default();
     let how = loop {
         std::thread::sleep(LOOK_EVERY);
@@ -68,12 +75,10 @@ fn watch(clock: libc::clockid_t, patience: Duration) {
             break how;
         }
     };
-    let _ = std::thread::Builder::new().spawn(move || {
-        tracing::error!(
-            "the daemon exits, so that its ranks are restarted elsewhere. For {} s it has been stuck {how}",
-            patience.as_secs()
-        );
-    });
+    tracing::error!(
+        "the daemon exits, so that its ranks are restarted elsewhere. For {} s it has been stuck {how}",
+        patience.as_secs()
+    );
     std::thread::sleep(LAST_WORDS);
     // SAFETY: this takes no pointers. Unlike `exit`, it waits for no lock that the stuck thread may hold.
     unsafe { libc::_exit(HALTED) }

@@ -55,6 +55,7 @@ fn every_promise_holds_under_every_fault() {
         "restarts from the beginning",
         "runs with the real control plane",
         "throttles",
+        "waits for a spilled log",
         "zombies dismissed",
     ] {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");

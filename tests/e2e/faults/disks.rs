@@ -2,6 +2,9 @@
 
 use super::{SEVEN, at, go_on_to_the_end};
 use regrow_tests::{Cluster, DiskCall, Program};
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 
 /// Stops rank 2 from taking checkpoints, and returns the machines with a copy of its last, its own first.
 pub fn freeze_copies(cluster: &mut Cluster) -> Vec<String> {
@@ -74,11 +77,31 @@ fn a_disk_that_writes_faster_than_it_deletes_does_not_fill_up() {
 }
 
 #[test]
-fn a_machine_that_hangs_reading_its_spilled_log_is_replaced() {
+fn a_rank_whose_spilled_log_stays_unreadable_is_restarted_elsewhere() {
     // A log spills only while its receiver has less than the budget, so that is above any window.
     let mut cluster =
         at("transfer", &format!("{SEVEN} --log-memory 16MiB --log-spill 64MiB --checkpoint-every 1h"));
     cluster.wait_to_see("rank 0 to spill", |status| status.ranks[0].spilled_bytes > 16 << 20);
     cluster.expect_to_lose(&["m0"]).hang_disk("m0", &[DiskCall::Read]);
+    go_on_to_the_end(cluster);
+}
+
+#[test]
+fn damage_to_a_spilled_log_is_found_before_it_is_needed() {
+    let mut cluster =
+        at("transfer", &format!("{SEVEN} --log-memory 16MiB --log-spill 64MiB --checkpoint-every 1h"));
+    let status = cluster.wait_to_see("rank 0 to spill", |status| status.ranks[0].spilled_bytes > 16 << 20);
+    cluster.expect_to_lose(&["m0"]);
+    // The file has no name.
+    let open = std::fs::read_dir(format!("/proc/{}/fd", status.machine("m0").unwrap().pid.unwrap())).unwrap();
+    let is_spill = |path: &PathBuf| {
+        path.read_link().is_ok_and(|it| {
+            it.to_string_lossy().ends_with("(deleted)") && it.parent().unwrap().ends_with("store/m0")
+        })
+    };
+    let spill = open.flatten().map(|entry| entry.path()).find(is_spill).unwrap();
+    File::options().write(true).open(spill).unwrap().write_all(&vec![1; 16 << 20]).unwrap();
+    let status = cluster.wait_to_see("a restart", |status| status.ranks[0].incarnation > 0);
+    assert!(status.is_up("m0") && cluster.regrow("events job").contains("sender log"));
     go_on_to_the_end(cluster);
 }

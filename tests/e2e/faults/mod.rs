@@ -5,6 +5,7 @@
 mod copies;
 mod disks;
 mod halting;
+mod hangs;
 mod machines;
 mod moments;
 mod network;

@@ -11,9 +11,14 @@ pub enum DiskCall {
     Sync,
     Read,
     Remove,
+    /// Any call on the job directory, the writing of the daemon's log included.
+    JobDirectory,
+    /// The start of a rank's process, as when the program is on a file server that is away.
+    Start,
 }
 
 impl DiskCall {
+    /// Those on the store.
     pub const ALL: [DiskCall; 4] = [DiskCall::Write, DiskCall::Sync, DiskCall::Read, DiskCall::Remove];
 }
 
@@ -25,6 +30,16 @@ impl Cluster {
             gate.lock().unwrap();
             self.gates.push((name.into(), gate));
         }
+        self
+    }
+
+    /// Likewise, for the paths in the job directory that contain `part`.
+    pub fn hang_in_job_directory(&mut self, name: &str, part: &str) -> &mut Cluster {
+        let path = self.control(name, "JobDirectory");
+        fs::write(&path, part).unwrap();
+        let gate = File::open(path).unwrap();
+        gate.lock().unwrap();
+        self.gates.push((name.into(), gate));
         self
     }
 

@@ -45,9 +45,10 @@ fn serve(args: &NodeArgs) -> Result<i32> {
     let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,regrow=info"));
     let log = super::node_log::Log::spawn(io::stderr())
         .map_err(|cause| refusal!("it cannot start a thread: {cause}"))?;
+    let writer = log.clone();
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(move || log.clone())
+        .with_writer(move || writer.clone())
         .with_ansi(io::stderr().is_terminal())
         .init();
     if args.signals_on_stdin {
@@ -55,7 +56,10 @@ fn serve(args: &NodeArgs) -> Result<i32> {
     }
     let options =
         NodeOptions { name: args.name.clone(), address: Some(address), rack: args.rack.clone(), store };
-    regrow_node::run(&job, options).map_err(|cause| refusal!("{cause}"))
+    let code = regrow_node::run(&job, options);
+    log.drain();
+    code.and_then(|code| code.map_or_else(regrow_node::return_as_spare, Ok))
+        .map_err(|cause| refusal!("{cause}"))
 }
 
 fn choose_address(job: &JobDir, args: &NodeArgs) -> Result<SocketAddr> {

@@ -1,50 +1,43 @@
 //! A daemon's log. It is usually in the job directory, whose server may be out of reach for minutes.
 //!
-//! A line is waited for only briefly, and not at all while an earlier one is stuck. So last words are written, and no
-//! thread of the daemon ever hangs on them.
+//! So a thread of its own writes it, and no other waits for that, except briefly for the daemon's last words.
 
 use std::io::{self, Write};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(1);
 /// Lines beyond these are dropped.
 const MOST_WAITING: usize = 4096;
 
+/// The writer drops the sender that comes with a line when it has written that.
 #[derive(Clone)]
-pub struct Log {
-    /// The writer drops each sender when its line is written.
-    lines: SyncSender<(Vec<u8>, Sender<()>)>,
-    is_stuck: Arc<AtomicBool>,
-}
+pub struct Log(SyncSender<(Vec<u8>, Option<Sender<()>>)>);
 
 impl Log {
     pub fn spawn(mut file: impl Write + Send + 'static) -> io::Result<Log> {
-        let (lines, waiting) = mpsc::sync_channel(MOST_WAITING);
-        let log = Log { lines, is_stuck: Arc::default() };
-        let is_stuck = log.is_stuck.clone();
+        let (lines, waiting) = mpsc::sync_channel::<(Vec<u8>, _)>(MOST_WAITING);
         std::thread::Builder::new().name("log".into()).spawn(move || {
             for (line, _written) in waiting {
                 // The job must outlive ssh, and a full disk.
                 let _ = file.write_all(&line);
-                is_stuck.store(false, Relaxed);
             }
         })?;
-        Ok(log)
+        Ok(Log(lines))
+    }
+
+    /// Waits a little for the lines so far to be written.
+    pub fn drain(&self) {
+        let (written, wait) = mpsc::channel();
+        if self.0.try_send((Vec::new(), Some(written))).is_ok() {
+            let _ = wait.recv_timeout(PATIENCE);
+        }
     }
 }
 
 impl Write for Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let (written, wait) = mpsc::channel();
-        if self.lines.try_send((line.to_vec(), written)).is_ok()
-            && !self.is_stuck.load(Relaxed)
-            && wait.recv_timeout(PATIENCE) == Err(mpsc::RecvTimeoutError::Timeout)
-        {
-            self.is_stuck.store(true, Relaxed);
-        }
+        let _ = self.0.try_send((line.to_vec(), None));
         Ok(line.len())
     }
 

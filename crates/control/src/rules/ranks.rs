@@ -219,7 +219,7 @@ impl Ledger {
         let reason = reason.trim_end_matches('.');
         match other.filter(|_| self.protected && tried.len() < MACHINES_TRIED) {
             Some(other) => {
-                let reason = format!("it could not start on {}: {reason}", self.roster.name(home));
+                let reason = format!("it could not run on {}: {reason}", self.roster.name(home));
                 self.restart_alone(rank, other[0], reason);
             }
             None => self.halt(format!(

@@ -1,6 +1,7 @@
 //! The part of the archivist that waits for the job directory.
 
 use super::Done;
+use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use crate::member::Member;
 use regrow_job::{Index, JobDir};
@@ -17,7 +18,7 @@ use std::sync::mpsc::Receiver;
 
 /// They are done in order, so nothing is written after it has been discarded.
 pub enum Chore {
-    Write { archive: u64, id: CheckpointId, checkpoint: File },
+    Write { archive: u64, id: CheckpointId, checkpoint: Fetched },
     SyncOwnDisk { archive: u64 },
     Publish(Index),
     Discard { archive: u64, all: bool },
@@ -34,7 +35,7 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn work(&self, chores: Receiver<Chore>) {
+    pub fn work(&self, chores: Receiver<Chore>, _: &Blocking) {
         // This machine's parts of the latest archive.
         let mut parts: Vec<(u64, Rank)> = Vec::new();
         for chore in chores {
@@ -77,11 +78,15 @@ impl Desk {
         Undo::in_job(self.job.path()).forget_before(oldest).map_err(io::Error::other)
     }
 
-    pub fn load(&self, life: Life) {
+    pub fn load(&self, life: Life, blocking: &Blocking) {
         let archive = self.job.origin().expect("only a resumed job loads");
         let load_into = |mut file: File| {
             let label = archive.read_part(life.rank, &mut file)?;
-            io::Result::Ok(Done::Loaded { life, number: label.number, checkpoint: Fetched::open(file)? })
+            io::Result::Ok(Done::Loaded {
+                life,
+                number: label.number,
+                checkpoint: Fetched::open(file, blocking)?,
+            })
         };
         // It is copied, because the archive may be deleted while the rank still needs its tail.
         let loaded =
@@ -106,13 +111,10 @@ impl Desk {
         }
     }
 
-    fn write(&self, archive: u64, id: CheckpointId, checkpoint: File) {
+    fn write(&self, archive: u64, id: CheckpointId, Fetched { manifest, file, .. }: Fetched) {
         let is_wanted = || archive > self.discarded.load(Ordering::Relaxed);
-        let written = Fetched::open(checkpoint).and_then(|Fetched { manifest, file, .. }| {
-            let directory = self.job.own_archive(archive);
-            directory.write_part(id.rank, id.number, printed(&manifest), file.file(), is_wanted)
-        });
-        match written {
+        let directory = self.job.own_archive(archive);
+        match directory.write_part(id.rank, id.number, printed(&manifest), file.file(), is_wanted) {
             Ok(()) => (self.notify)(Done::Written { archive, rank: id.rank }),
             Err(cause) => {
                 self.fail(archive, format!("cannot write in {}: {cause}", self.job.path().display()))

@@ -4,7 +4,7 @@
 //! they share with the next leg is the job directory. So once there is anything to resume from, a lease also
 //! runs from the last look at that, and `regrow resume` waits for a whole lease before it touches a file.
 
-use regrow_job::JobDir;
+use crate::blocking::{self, Blocking, Job};
 use regrow_protocol::machine::LEASE;
 use std::io;
 use std::sync::Arc;
@@ -28,13 +28,14 @@ struct Sight {
 }
 
 impl Fence {
-    pub fn spawn(job: &JobDir) -> io::Result<Fence> {
+    #[expect(clippy::disallowed_methods, reason = "its thread may wait")]
+    pub fn spawn(job: &Job) -> io::Result<Fence> {
         let (job, sight) = (job.clone(), Arc::<Sight>::default());
         let seen = sight.clone();
-        let look = move || {
+        let look = move |blocking: &Blocking| {
             while Arc::strong_count(&seen) > 1 {
                 let before = regrow_shm::clock();
-                match job.is_superseded() {
+                match job.directory(blocking).is_superseded() {
                     Ok(false) => seen.was_latest.store(before.as_nanos() as u64, Relaxed),
                     Ok(true) => seen.is_superseded.store(true, Relaxed),
                     Err(cause) => {
@@ -48,7 +49,7 @@ impl Fence {
                 thread::park_timeout(IDLE_LOOK);
             }
         };
-        Ok(Fence { looker: thread::Builder::new().name("fence".into()).spawn(look)?.thread().clone(), sight })
+        Ok(Fence { looker: blocking::spawn("fence", look)?, sight })
     }
 
     /// Shortens a lease, by the machine's clock. A rank that gets too little asks again.

@@ -1,10 +1,12 @@
 //! The daemon's work on archives. The job directory may be slow or stuck, so the courier never touches it for them.
 
+#[expect(clippy::disallowed_methods, reason = "all that it offers needs a `Blocking`")]
 mod desk;
 mod fence;
 
 pub use fence::Fence;
 
+use crate::blocking;
 use crate::checkpoint::Fetched;
 use crate::member::Member;
 use desk::{Chore, Desk};
@@ -13,7 +15,6 @@ use regrow_job::{Index, Ingredients, JobDir};
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Life, Rank};
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -48,7 +49,7 @@ impl Archivist {
         let desk = Arc::new(Desk { job, store, member, notify, discarded });
         let (chores, queue) = mpsc::channel();
         let worker = desk.clone();
-        std::thread::Builder::new().name("archivist".into()).spawn(move || worker.work(queue))?;
+        blocking::spawn("archivist", move |blocking| worker.work(queue, blocking))?;
         Ok(Archivist { desk, chores, ingredients, awaited: BTreeMap::new(), synced_for: 0 })
     }
 
@@ -68,7 +69,7 @@ impl Archivist {
         self.awaited.remove(&id)
     }
 
-    pub fn write(&self, archive: u64, id: CheckpointId, checkpoint: File) {
+    pub fn write(&self, archive: u64, id: CheckpointId, checkpoint: Fetched) {
         self.assign(Chore::Write { archive, id, checkpoint });
     }
 
@@ -95,9 +96,7 @@ impl Archivist {
     /// All of a machine's ranks are read at once, since the job is waiting.
     pub fn load(&self, life: Life) {
         let desk = self.desk.clone();
-        if let Err(cause) =
-            std::thread::Builder::new().name("archive-load".into()).spawn(move || desk.load(life))
-        {
+        if let Err(cause) = blocking::spawn("archive-load", move |blocking| desk.load(life, blocking)) {
             self.desk
                 .member
                 .propose(Proposal::Unfit { life, reason: format!("cannot start a thread: {cause}") });

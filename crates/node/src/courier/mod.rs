@@ -71,6 +71,14 @@ use world;
 impl Courier {
     /// Works for one [`TICK`].
     pub fn run_for_a_tick(&mut self) -> io::Result<()> {
+        self.run_for_a_tick_or_until(|_| false)
+    }
+
+    /// `is_done` is asked before each round.
+    pub fn run_for_a_tick_or_until(
+        &mut self,
+        mut is_done: impl FnMut(&mut Courier) -> bool,
+    ) -> io::Result<()> {
         crate::watchdog::note_tick();
         let mut now = self.site.clock.now();
         let end = now + TICK;
@@ -79,8 +87,10 @@ impl Courier {
         self.clients.tick(&self.view, now);
         self.site.most_logger_bytes = self.site.most_logger_bytes.max(self.machine.logger_bytes());
         let interval = self.site.job.description().checkpoint_every;
+        let patience = crate::watchdog::patience(self.site.job.description().failure_timeout);
         for tenant in self.site.tenants.values_mut() {
             tenant.tick();
+            tenant.check_log(now, patience).into_iter().for_each(|unfit| self.site.member.propose(unfit));
             tenant.warm_staging(&self.site.vault, now, interval);
         }
         self.read_gauges(now);
@@ -88,7 +98,7 @@ impl Courier {
         if let Some(metrics) = &mut self.metrics {
             metrics.tick(&self.machine, &self.site, &self.view, now);
         }
-        while now < end {
+        while now < end && !is_done(self) {
             let has_worked = self.round(now);
             now = self.site.clock.now();
             if has_worked {
@@ -102,8 +112,12 @@ impl Courier {
         Ok(())
     }
 
-    pub fn leave_output(&mut self) {
+    /// Leaves all output with the job, even if a console is still there. Says whether there is no more to wait for.
+    pub fn leave_output(&mut self) -> bool {
+        let console = self.site.console.take();
         self.machine.leave_output(self.site.clock.now(), world!(self));
+        self.site.console = console;
+        !self.site.is_leaving_output()
     }
 
     /// Says whether any rank had news.
@@ -202,6 +216,10 @@ impl Courier {
         let mut next = 0;
         while let Some((&rank, tenant)) = self.site.tenants.range_mut(next..).next() {
             next = rank + 1;
+            if tenant.is_starting() {
+                tenant.finish_starting(&self.site.job, &mut self.news);
+                self.news.proposals.drain(..).for_each(|proposal| self.site.member.propose(proposal));
+            }
             if (tenant.has_news() || tenant.stirred) && !self.machine.is_congested(rank) {
                 tenant.attend(&mut self.news, &self.site.registry);
                 if self.site.cores == Cores::ToSpare {
@@ -237,6 +255,9 @@ impl Courier {
         let mut next = 0;
         while let Some((&rank, tenant)) = self.site.tenants.range_mut(next..).next() {
             next = rank + 1;
+            if tenant.log.is_spilling() && !self.machine.is_congested(rank) {
+                tenant.log.collect_spilled(now);
+            }
             tenant.tend_log(&self.spiller, now, || self.machine.received_backlog(rank), &mut self.news);
             self.pass_on_news(rank, now);
         }

@@ -2,17 +2,25 @@
 
 use super::{Courier, world};
 use crate::archivist::{Done, Fence};
+use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use crate::cores::Cores;
 use crate::site::Surroundings;
-use regrow_protocol::Time;
 use regrow_protocol::machine::VaultEvent;
+use regrow_protocol::{CheckpointId, MachineId, Time};
 use regrow_vault::Event;
 use regrow_wire::{Connection, Lane};
+use std::path::Path;
 
 pub enum Notice {
     Accepted(Box<Connection>),
-    Vault(Event),
+    Vault(VaultEvent),
+    /// A fetch has ended. `from` is `None` for this machine.
+    Fetch {
+        id: CheckpointId,
+        from: Option<MachineId>,
+        outcome: Result<Fetched, String>,
+    },
     ViewChanged,
     Archive(Done),
 }
@@ -22,7 +30,8 @@ impl Courier {
         match notice {
             Notice::Accepted(connection) if connection.lane() == Lane::Data => self.peers.adopt(*connection),
             Notice::Accepted(connection) => self.clients.mesh.adopt(*connection),
-            Notice::Vault(event) => self.handle_vault(event, now),
+            Notice::Vault(event) => self.machine.handle_vault(event, now, world!(self)),
+            Notice::Fetch { id, from, outcome } => self.handle_fetch(id, from, outcome, now),
             Notice::Archive(Done::Written { archive, rank }) => self.machine.handle_copy(archive, rank, true),
             Notice::Archive(Done::Loaded { life, number, checkpoint }) => {
                 if self.machine.handle_loaded(life, number, &checkpoint.manifest) {
@@ -58,49 +67,55 @@ impl Courier {
         self.clients.show(self.site.me, &self.view);
     }
 
-    fn handle_vault(&mut self, event: Event, now: Time) {
-        tracing::debug!("vault: {event:?}");
-        let me = self.site.me;
-        let archive = match event {
-            Event::Fetched { id, .. } | Event::FetchFailed { id, .. } => self.site.archivist.claim(id),
-            _ => None,
-        };
-        let event = match (event, archive) {
-            (Event::Fetched { id, file, .. }, Some(archive)) => {
+    fn handle_fetch(
+        &mut self,
+        id: CheckpointId,
+        from: Option<MachineId>,
+        outcome: Result<Fetched, String>,
+        now: Time,
+    ) {
+        match (outcome, self.site.archivist.claim(id)) {
+            (Ok(checkpoint), Some(archive)) => {
                 self.machine.handle_copy(archive, id.rank, false);
-                return self.site.archivist.write(archive, id, file);
+                self.site.archivist.write(archive, id, checkpoint);
             }
-            (Event::FetchFailed { id, reason, .. }, Some(archive)) => {
+            (Ok(checkpoint), None) => {
+                if self.machine.handle_fetched(id, &checkpoint.manifest) {
+                    self.site.fetched.insert(id.rank, checkpoint);
+                }
+            }
+            (Err(reason), Some(archive)) => {
                 let reason = format!("the checkpoint of rank {} could not be fetched: {reason}", id.rank);
-                return self.site.archivist.give_up(archive, reason, false);
+                self.site.archivist.give_up(archive, reason, false);
             }
-            (event, _) => event,
-        };
-        let event = match event {
-            Event::Arrived(id) => VaultEvent::Arrived(id),
+            (Err(reason), None) => {
+                let failure = VaultEvent::FetchFailed { id, from: from.unwrap_or(self.site.me), reason };
+                self.machine.handle_vault(failure, now, world!(self));
+            }
+        }
+    }
+}
+
+impl Notice {
+    /// Runs on the vault's thread that had the event.
+    pub fn of_vault(event: Event, me: MachineId, store: &Path) -> Notice {
+        tracing::debug!("vault: {event:?}");
+        match event {
+            Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id)),
             Event::Damaged { id, reason } => {
-                let (number, rank, store) = (id.number, id.rank, self.site.store.display());
+                let (number, rank, store) = (id.number, id.rank, store.display());
                 tracing::warn!("the copy of checkpoint {number} of rank {rank} in {store} is lost: {reason}");
-                VaultEvent::Damaged(id)
+                Notice::Vault(VaultEvent::Damaged(id))
             }
             Event::DepositFailed { id, to, reason } => {
-                VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason }
+                Notice::Vault(VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason })
             }
-            Event::FetchFailed { id, from, reason } => {
-                VaultEvent::FetchFailed { id, from: from.unwrap_or(me), reason }
+            Event::FetchFailed { id, from, reason } => Notice::Fetch { id, from, outcome: Err(reason) },
+            Event::Fetched { id, from, file } => {
+                #[expect(clippy::disallowed_methods, reason = "this is the thread that fetched it")]
+                let opened = Fetched::open(file, &Blocking::outside_the_loop());
+                Notice::Fetch { id, from, outcome: opened.map_err(|error| error.to_string()) }
             }
-            Event::Fetched { id, from, file } => match Fetched::open(file) {
-                Ok(fetched) => {
-                    if self.machine.handle_fetched(id, &fetched.manifest) {
-                        self.site.fetched.insert(id.rank, fetched);
-                    }
-                    return;
-                }
-                Err(error) => {
-                    VaultEvent::FetchFailed { id, from: from.unwrap_or(me), reason: error.to_string() }
-                }
-            },
-        };
-        self.machine.handle_vault(event, now, world!(self));
+        }
     }
 }

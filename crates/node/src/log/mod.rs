@@ -5,21 +5,27 @@
 
 mod page;
 mod prepare;
+mod reading;
+mod scrub;
 mod spill;
 mod watermark;
 
-pub use page::{Extents, LargeFile, Page, Part, Place};
+pub use page::{Block, Extents, LargeFile, Page, Part, Place};
 pub use spill::Spiller;
 
+use crate::blocking::Workers;
+use crate::checkpoint::Fetched;
 use page::{Borrowed, Pool};
 use prepare::Frontier;
+use reading::Reader;
 use regrow_protocol::message::Pressure;
-use regrow_protocol::{Destination, ORIGIN, Rank, Time};
+use regrow_protocol::{Destination, Mark, ORIGIN, Rank, Time};
 use regrow_shm::{Corrupt, Cutter, DaemonEnd, Run, Setup, Span};
+use scrub::Scrubber;
 use spill::SpillFile;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use watermark::Watermark;
@@ -59,11 +65,17 @@ pub struct Log {
     spillable: VecDeque<Weak<Page>>,
     output_spillable: VecDeque<Weak<Page>>,
     spill: Arc<SpillFile>,
+    /// Pages that the spiller has been given, and that have not been collected from it.
+    under_way: usize,
     spill_from: Time,
+    /// Until then nothing has to be looked for on disk.
+    has_used_disk: bool,
+    reader: Reader,
+    scrubber: Scrubber,
 }
 
 impl Log {
-    pub fn new(setup: &Setup, link: &DaemonEnd, spill_path: PathBuf, spill_limit: u64) -> Log {
+    pub fn new(setup: &Setup, link: &DaemonEnd, store: PathBuf, spill_limit: u64, workers: &Workers) -> Log {
         Log {
             page_size: setup.page_size,
             pages: setup.pages as usize,
@@ -79,13 +91,49 @@ impl Log {
             watermark: Watermark::new(u64::from(setup.pages) * u64::from(setup.page_size)),
             spillable: VecDeque::new(),
             output_spillable: VecDeque::new(),
-            spill: SpillFile::new(spill_path, setup.page_size.into(), spill_limit),
+            spill: SpillFile::new(store, setup.page_size.into(), spill_limit),
+            under_way: 0,
             spill_from: Time::ZERO,
+            has_used_disk: false,
+            reader: Reader::new(workers.clone()),
+            scrubber: Scrubber::new(workers.clone()),
         }
     }
 
     pub fn stream(&self, to: Destination) -> Option<&Extents> {
         self.streams.get(&to).map(|stream| &stream.extents)
+    }
+
+    /// Whether [`visit`](Self::visit) may be called. If not, the range is read in the background.
+    pub fn is_in_memory(&mut self, to: Destination, range: Range<u64>) -> bool {
+        !self.has_used_disk || {
+            let stream = &self.streams[&to].extents;
+            stream.is_in_memory(range.clone()) || self.reader.bytes(to, stream, range).is_some()
+        }
+    }
+
+    pub fn visit(&mut self, to: Destination, range: Range<u64>, mut visit: impl FnMut(Part)) {
+        let stream = &self.streams[&to].extents;
+        if self.has_used_disk && !stream.is_in_memory(range.clone()) {
+            visit(Part::Elsewhere(self.reader.bytes(to, stream, range).expect("it has been read")));
+        } else {
+            assert!(stream.visit(range, visit), "it is in memory");
+        }
+    }
+
+    /// `None` while it is worked out in the background.
+    pub fn digest(&mut self, to: Destination, start: Mark, end: u64) -> Option<Mark> {
+        let Some(stream) = self.streams.get(&to) else { return Some(start) };
+        self.reader.digest(to, &stream.extents, start, end)
+    }
+
+    /// Says why the log cannot be read back from the disk, if it cannot.
+    pub fn tick(&mut self, now: Time, patience: Duration) -> Option<&str> {
+        if let Err(error) = self.scrubber.tick(now) {
+            self.reader.failure.get_or_insert_with(|| error.to_string());
+        }
+        self.reader.tick(patience);
+        self.reader.failure.as_deref()
     }
 
     /// The bytes in memory and on disk.
@@ -94,10 +142,14 @@ impl Log {
         (in_use as u64 * u64::from(self.page_size), self.spill.bytes())
     }
 
-    /// Starts a stream with the tail from a checkpoint.
-    pub fn inherit(&mut self, to: Destination, extents: Extents) {
-        *self.total(to) += extents.size();
-        self.streams.insert(to, Stream { extents, ..Stream::new() });
+    /// Starts the streams with the tails from a checkpoint.
+    pub fn inherit(&mut self, checkpoint: &Fetched) {
+        for (to, extents) in checkpoint.tails() {
+            *self.total(to) += extents.size();
+            self.streams.insert(to, Stream { extents, ..Stream::new() });
+        }
+        checkpoint.pages.iter().for_each(|page| self.scrubber.watch(page));
+        self.has_used_disk = !checkpoint.pages.is_empty();
     }
 
     /// Takes note of what the rank has written to its pages.
@@ -167,6 +219,27 @@ impl Log {
         }
     }
 
+    pub fn is_spilling(&self) -> bool {
+        self.under_way > 0
+    }
+
+    /// Frees the memory of the pages that have been written to disk.
+    pub fn collect_spilled(&mut self, now: Time) {
+        for (weak, written) in self.spill.take_finished() {
+            self.under_way -= 1;
+            let Some(page) = weak.upgrade() else { continue };
+            if let Some(block) = written {
+                *page.0.write().unwrap() = Place::Disk(block);
+                self.scrubber.watch(&page);
+                self.has_used_disk = true;
+            } else {
+                self.spill_from = now + SPILL_RETRY;
+                let is_output = matches!(*page.0.read().unwrap(), Place::Heap(_));
+                if is_output { &mut self.output_spillable } else { &mut self.spillable }.push_front(weak);
+            }
+        }
+    }
+
     /// Keeps the rank supplied with pages, spilling if need be, and says how full the log is.
     /// `received` gives the bytes in it that only await their receivers' checkpoints.
     pub fn tend(
@@ -199,7 +272,7 @@ impl Log {
         self.has_plenty = free >= reserve.max(self.pages / 8);
         let shortage = if free < reserve && received() < budget { reserve - free } else { 0 };
         self.spill_as_needed(shortage, spiller, now);
-        if self.ready.is_empty() && self.spill.under_way.load(Relaxed) == 0 {
+        if self.ready.is_empty() && !self.is_spilling() {
             Pressure::Full
         } else if is_high || free < self.pages / 8 {
             Pressure::Filling
@@ -212,14 +285,8 @@ impl Log {
         if self.spillable.len() > 2 * self.pages {
             self.spillable.retain(|page| page.strong_count() > 0);
         }
-        for page in self.spill.take_unwritten() {
-            self.spill_from = now + SPILL_RETRY;
-            let is_output =
-                page.upgrade().is_some_and(|page| matches!(*page.0.read().unwrap(), Place::Heap(_)));
-            if is_output { &mut self.output_spillable } else { &mut self.spillable }.push_front(page);
-        }
         while now >= self.spill_from {
-            let under_way = self.spill.under_way.load(Relaxed) as usize;
+            let under_way = self.under_way;
             let queue = if under_way < shortage && !self.spillable.is_empty() {
                 &mut self.spillable
             } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < READY {
@@ -229,6 +296,7 @@ impl Log {
             };
             let Some(slot) = self.spill.reserve() else { return };
             spiller.spill(queue.pop_front().expect("it was just seen to have pages"), slot);
+            self.under_way += 1;
         }
     }
 

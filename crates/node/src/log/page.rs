@@ -4,6 +4,8 @@
 //! never takes a byte from the other, and spilling moves a page for both.
 
 use super::spill::Slot;
+use crate::blocking::{Blocking, drop_elsewhere};
+use regrow_protocol::Mark;
 use regrow_shm::{Pages, Span};
 use std::collections::VecDeque;
 use std::fs::File;
@@ -11,8 +13,6 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, RwLock};
-
-const READ_AT_ONCE: u64 = 256 << 10;
 
 /// The pages of a rank's shared memory that are neither the rank's nor in use. The warmest is last.
 pub struct Pool {
@@ -26,13 +26,25 @@ pub struct Borrowed {
     pub index: u32,
 }
 
-/// A file that may be large. Freeing one takes long, so another thread closes it.
+/// A file that may be large, or on a disk. Freeing one takes long, so another thread closes it.
 pub struct LargeFile(Option<File>);
 
+/// Bytes in a file, with their checksum, since a disk may give back something else than it was given.
+pub struct Block {
+    file: Arc<LargeFile>,
+    offset: u64,
+    len: u64,
+    checksum: u32,
+    /// If they were spilled.
+    _slot: Option<Slot>,
+}
+
+/// Only the courier changes the place of a page. So one that it finds in memory stays there until it looks again.
 pub enum Place {
     Shared(Borrowed),
     Heap(Vec<u8>),
-    Spilled(Slot),
+    Disk(Block),
+    /// A whole image, which is never part of a log.
     File(Arc<LargeFile>),
 }
 
@@ -78,7 +90,7 @@ impl LargeFile {
 
 impl Drop for LargeFile {
     fn drop(&mut self) {
-        crate::drop_elsewhere(self.0.take());
+        drop_elsewhere(self.0.take());
     }
 }
 
@@ -96,22 +108,9 @@ impl Page {
         Arc::new(Page(RwLock::new(place)))
     }
 
-    /// Passes `len` bytes from `offset` to `visit`, in one or more parts.
-    pub fn read(&self, offset: u64, len: u64, visit: &mut impl FnMut(&[u8])) -> io::Result<()> {
-        self.visit(offset, len, &mut |part| visit(part.bytes()))
-    }
-
-    fn visit(&self, offset: u64, len: u64, visit: &mut impl FnMut(Part)) -> io::Result<()> {
+    /// Passes `len` bytes from `offset` to `visit`, if they are in memory. Says whether they are.
+    fn visit(&self, offset: u64, len: u64, visit: &mut impl FnMut(Part)) -> bool {
         match &*self.0.read().unwrap() {
-            Place::Spilled(slot) => visit(Part::Elsewhere(&slot.read()?[offset as usize..][..len as usize])),
-            Place::File(file) => {
-                let mut buffer = vec![0; len.min(READ_AT_ONCE) as usize];
-                for done in (0..len).step_by(READ_AT_ONCE as usize) {
-                    let part = &mut buffer[..(len - done).min(READ_AT_ONCE) as usize];
-                    file.file().read_exact_at(part, offset + done)?;
-                    visit(Part::Elsewhere(part));
-                }
-            }
             Place::Heap(bytes) => visit(Part::Elsewhere(&bytes[offset as usize..][..len as usize])),
             Place::Shared(page) => {
                 visit(Part::Shared(
@@ -119,8 +118,59 @@ impl Page {
                     Span { page: page.index, offset: offset as u32, len: len as u32 },
                 ));
             }
+            Place::Disk(_) | Place::File(_) => return false,
+        }
+        true
+    }
+
+    pub fn len_on_disk(&self) -> u64 {
+        if let Place::Disk(block) = &*self.0.read().unwrap() { block.len } else { 0 }
+    }
+
+    /// A page on disk is checked as a whole, however little of it is wanted. Its lock is held meanwhile, which delays
+    /// nobody, since only a page in memory is ever changed.
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    pub fn read_into(&self, offset: u64, buffer: &mut [u8], blocking: &Blocking) -> io::Result<()> {
+        if !self.visit(offset, buffer.len() as u64, &mut |part| buffer.copy_from_slice(part.bytes())) {
+            match &*self.0.read().unwrap() {
+                Place::Disk(block) => {
+                    buffer.copy_from_slice(&block.read(blocking)?[offset as usize..][..buffer.len()])
+                }
+                Place::File(file) => file.file().read_exact_at(buffer, offset)?,
+                Place::Heap(_) | Place::Shared(_) => unreachable!("a page never returns to memory"),
+            }
         }
         Ok(())
+    }
+}
+
+impl Block {
+    /// Takes note of what a file holds now.
+    pub fn found_in(file: &Arc<LargeFile>, offset: u64, len: u64, blocking: &Blocking) -> io::Result<Block> {
+        let block = Block { file: file.clone(), offset, len, checksum: 0, _slot: None };
+        Ok(Block { checksum: crc32fast::hash(&block.read_unchecked(blocking)?), ..block })
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    pub fn write(file: &Arc<LargeFile>, slot: Slot, bytes: &[u8], _: &Blocking) -> io::Result<Block> {
+        let (offset, len) = (slot.offset(), bytes.len() as u64);
+        file.file().write_all_at(bytes, offset)?;
+        Ok(Block { file: file.clone(), offset, len, checksum: crc32fast::hash(bytes), _slot: Some(slot) })
+    }
+
+    fn read(&self, blocking: &Blocking) -> io::Result<Vec<u8>> {
+        let bytes = self.read_unchecked(blocking)?;
+        if crc32fast::hash(&bytes) == self.checksum {
+            Ok(bytes)
+        } else {
+            Err(io::Error::other("it is damaged"))
+        }
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    fn read_unchecked(&self, _: &Blocking) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len as usize];
+        self.file.file().read_exact_at(&mut bytes, self.offset).map(|()| bytes)
     }
 }
 
@@ -159,23 +209,37 @@ impl Extents {
         self.range.start = self.range.start.max(position);
     }
 
-    pub fn visit(&self, range: Range<u64>, mut visit: impl FnMut(Part)) -> io::Result<()> {
-        self.parts(range).try_for_each(|(page, offset, len)| page.visit(offset, len, &mut visit))
+    pub fn range(&self) -> Range<u64> {
+        self.range.clone()
     }
 
-    /// Like `visit`, without a copy on the way for what is in a file.
-    pub fn read_into(&self, position: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        for (page, offset, len) in self.parts(position..position + buffer.len() as u64) {
-            let mut part = buffer.split_off_mut(..len as usize).expect("the parts add up");
-            if let Place::File(file) = &*page.0.read().unwrap() {
-                file.file().read_exact_at(part, offset)?;
-                continue;
-            }
-            page.read(offset, len, &mut |bytes| {
-                part.split_off_mut(..bytes.len()).expect("the parts add up").copy_from_slice(bytes);
-            })?;
-        }
-        Ok(())
+    /// A range of it, which shares its pages.
+    pub fn part(&self, range: Range<u64>) -> Extents {
+        let mut part = Extents::starting_at(range.start);
+        part.extend(self, range);
+        part
+    }
+
+    /// Stops at the first byte that is not in memory. Says whether all were.
+    pub fn visit(&self, range: Range<u64>, mut visit: impl FnMut(Part)) -> bool {
+        self.parts(range).all(|(page, offset, len)| page.visit(offset, len, &mut visit))
+    }
+
+    pub fn is_in_memory(&self, range: Range<u64>) -> bool {
+        self.visit(range, |_| {})
+    }
+
+    /// The mark at `end`, if all from `start` on is in memory.
+    pub fn digest(&self, start: Mark, end: u64) -> Option<Mark> {
+        let (range, mut mark) = (start.position..end, start);
+        (self.is_in_memory(range.clone()) && self.visit(range, |part| mark = mark.after(part.bytes())))
+            .then_some(mark)
+    }
+
+    pub fn read_into(&self, position: u64, mut buffer: &mut [u8], blocking: &Blocking) -> io::Result<()> {
+        self.parts(position..position + buffer.len() as u64).try_for_each(|(page, offset, len)| {
+            page.read_into(offset, buffer.split_off_mut(..len as usize).expect("the parts add up"), blocking)
+        })
     }
 
     fn parts(&self, range: Range<u64>) -> impl Iterator<Item = (&Arc<Page>, u64, u64)> {

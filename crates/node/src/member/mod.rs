@@ -4,6 +4,7 @@
 //! that does not answer is replaced. Nothing in it blocks.
 
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "a test may wait")]
 mod tests;
 
 use mio::net::{TcpStream, UdpSocket};

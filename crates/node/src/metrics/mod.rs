@@ -4,6 +4,7 @@
 //! answers from that. So whatever strangers ask, and however often, the courier does the same.
 
 mod families;
+#[expect(clippy::disallowed_methods, reason = "it runs on the thread for metrics")]
 mod server;
 
 use crate::counters::{costs, reports};

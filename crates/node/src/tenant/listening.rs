@@ -109,6 +109,7 @@ impl Tenant {
         process.read_output(0, &mut output[0]) | process.read_output(1, &mut output[1])
     }
 
+    #[expect(clippy::disallowed_methods, reason = "these files are in memory")]
     fn handle(&mut self, record: Record, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
         let life = self.life;
         match record {
@@ -184,7 +185,7 @@ impl Tenant {
 
     fn bury(&mut self, death: Death, news: &mut News) {
         let life = self.life;
-        crate::drop_elsewhere(self.process.take().inspect(Process::kill));
+        crate::blocking::drop_elsewhere(self.process.take().inspect(Process::kill));
         let complaint = self.board.complaint();
         let exit = match (std::mem::replace(&mut self.phase, Phase::Accounted), death) {
             (Phase::Accounted, _) => return,

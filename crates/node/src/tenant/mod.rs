@@ -4,21 +4,25 @@ mod listening;
 
 pub use listening::News;
 
+use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::gauges::Gauges;
+use crate::left_output::LeftOutput;
 use crate::log::{LargeFile, Log, Spiller};
 use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
 use crate::time_to_saved::Unsaved;
 use crate::warming::Warming;
 use mio::{Registry, Token};
-use regrow_job::{Description, Pauses};
+use regrow_job::Pauses;
 use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
-use regrow_protocol::{Life, Mark, Rank, Time};
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Destination, Life, Mark, Rank, Time};
 use regrow_shm::{Board, DaemonEnd, Setup, Turn};
 use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
@@ -39,15 +43,13 @@ enum Phase {
 
 /// What all tenants of a daemon are started with.
 pub struct Premises<'a> {
-    pub job: &'a Description,
+    pub job: &'a Job,
     pub machine: &'a str,
     pub store: &'a Path,
-    /// What rank 0 reads as its stdin, if that file exists.
-    pub input: &'a Path,
-    pub claims: &'a Path,
     pub undo: &'a Path,
-    pub launcher: &'a Launcher,
-    pub registry: &'a Registry,
+    pub launcher: &'a Arc<Launcher>,
+    pub registry: &'a Arc<Registry>,
+    pub workers: &'a Workers,
     pub now: Time,
 }
 
@@ -69,6 +71,7 @@ pub struct Tenant {
     /// Why the latest capture could not be restored.
     pub flaw: Option<String>,
     pub has_left_unsynced: bool,
+    pub left: BTreeMap<Destination, LeftOutput>,
     /// Something has happened to the process or its pipes, which has not been looked at.
     pub stirred: bool,
     /// Until the first capture.
@@ -81,6 +84,9 @@ pub struct Tenant {
     /// How much they gave in this tick, and in the last.
     printed: [usize; 2],
     process: Option<Process>,
+    /// The process, until it has been started. That waits for the file systems that hold the program and its directory.
+    starting: Option<Pending<Process>>,
+    _parent: Option<Lifetime>,
     /// As they were before the process started.
     oom_kills: OomKills,
     pub board: Board<File>,
@@ -88,6 +94,7 @@ pub struct Tenant {
     ranks: u32,
     phase: Phase,
     is_exiting: bool,
+    has_lost_log: bool,
     /// Between `Paused` and `Captured`. Output from then on is not part of the capture.
     is_capturing: bool,
     /// What the rank has said so far of that capture.
@@ -103,7 +110,7 @@ impl Tenant {
         checkpoint: Option<&Fetched>,
         receipts: &[u8],
     ) -> io::Result<Tenant> {
-        let job = premises.job;
+        let job = premises.job.description();
         let (page_size, pages) = Setup::paging(job.log_memory, job.ranks);
         let outputs = [io::pipe()?, io::pipe()?];
         let setup = Setup {
@@ -118,15 +125,15 @@ impl Tenant {
             pages,
         };
         let (link, link_file) = DaemonEnd::create(&setup)?;
-        let spill = premises.store.join(format!("{}.{}{}", life.rank, life.incarnation, crate::SPILL_SUFFIX));
-        let mut log = Log::new(&setup, &link, spill, job.log_spill);
-        checkpoint.into_iter().flat_map(Fetched::tails).for_each(|(to, tail)| log.inherit(to, tail));
+        let mut log = Log::new(&setup, &link, premises.store.into(), job.log_spill, premises.workers);
+        checkpoint.into_iter().for_each(|checkpoint| log.inherit(checkpoint));
 
         let staging = LargeFile::new(private_memory("regrow-staging")?);
         let mut receipts_file = private_memory("regrow-receipts")?;
+        #[expect(clippy::disallowed_methods, reason = "the file is in memory")]
         receipts_file.write_all(receipts)?;
         let board = Board(private_memory("regrow-board")?);
-        board.set_paths(premises.claims, premises.undo, &premises.launcher.executable);
+        board.set_paths(&premises.job.claims(), premises.undo, &premises.launcher.executable);
         board.set_spans_hosts(
             job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
         );
@@ -135,21 +142,37 @@ impl Tenant {
             (_, []) => Turn::InDoubt,
             _ => Turn::Repeated,
         });
-        let input = (life.rank == 0).then(|| File::open(premises.input).ok()).flatten();
-        let inherited = Inherited {
-            link: &link_file,
-            staging: staging.file(),
-            receipts: &receipts_file,
-            board: &board.0,
-            checkpoint,
-            input: input.as_ref(),
+        let spawn = {
+            let (job, launcher, registry) =
+                (premises.job.clone(), premises.launcher.clone(), premises.registry.clone());
+            let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
+            let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
+            move |blocking: &Blocking| {
+                let input = (life.rank == 0).then(|| open_input(&job, blocking)).flatten();
+                let inherited = Inherited {
+                    link: &link_file,
+                    staging: staging.file(),
+                    receipts: &receipts,
+                    board: &board.0,
+                    checkpoint: checkpoint.as_ref(),
+                    input: input.as_ref(),
+                };
+                let process = launcher.spawn(
+                    job.description(),
+                    &inherited,
+                    outputs,
+                    &registry,
+                    token(life),
+                    blocking,
+                )?;
+                board.set_first_process(process.pid().unwrap_or(0));
+                Ok(process)
+            }
         };
         let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
         let oom_kills = OomKills::now();
-        let spawn = || premises.launcher.spawn(job, &inherited, outputs, premises.registry, token(life));
-        let process = (!has_exited).then(spawn).transpose()?;
-        let pid = process.as_ref().and_then(Process::pid).unwrap_or(0);
-        board.set_first_process(pid);
+        let (starting, _parent) =
+            (!has_exited).then(|| premises.workers.run_and_stay("parent", spawn)).unzip();
         Ok(Tenant {
             life,
             link,
@@ -165,24 +188,65 @@ impl Tenant {
             pinned: checkpoint.map(Fetched::pin),
             flaw: None,
             has_left_unsynced: false,
+            left: BTreeMap::new(),
             stirred: false,
             has_unread: false,
             printed: [0; 2],
-            pid,
+            pid: 0,
             board,
             inherited: Some(receipts_file),
             inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
-            process,
+            process: None,
+            starting,
+            _parent,
             oom_kills,
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,
+            has_lost_log: false,
             is_capturing: false,
             taken: Vec::new(),
             misses: Misses::default(),
             pressure: Pressure::None,
         })
+    }
+
+    /// Takes the process over, once it has been started.
+    pub fn finish_starting(&mut self, job: &Job, news: &mut News) {
+        let Some(outcome) = self.starting.as_ref().and_then(Pending::poll) else { return };
+        self.starting = None;
+        match outcome {
+            Ok(process) => {
+                self.pid = process.pid().unwrap_or(0);
+                tracing::debug!("started {:?} as process {}", self.life, self.pid);
+                if self.phase == Phase::Accounted {
+                    process.kill();
+                }
+                // Its events may have come first.
+                (self.process, self.stirred) = (Some(process), true);
+            }
+            Err(error) => {
+                self.phase = Phase::Accounted;
+                news.proposals.push(cannot_start(self.life, job, &error));
+            }
+        }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.starting.is_some()
+    }
+
+    /// A rank whose sender log has been lost is restarted elsewhere, which makes the log again.
+    pub fn check_log(&mut self, now: Time, patience: Duration) -> Option<Proposal> {
+        let of_tails = self.pinned.as_ref().and_then(|pinned| pinned.failure.get().map(String::as_str));
+        let failure = self.log.tick(now, patience).or(of_tails)?;
+        if std::mem::replace(&mut self.has_lost_log, true) {
+            return None;
+        }
+        let reason = format!("its sender log cannot be read back from the store: {failure}");
+        tracing::warn!("rank {} cannot stay here: {reason}", self.life.rank);
+        Some(Proposal::Unfit { life: self.life, reason })
     }
 
     pub fn pid(&self) -> u32 {
@@ -214,7 +278,7 @@ impl Tenant {
     }
 
     pub fn is_running(&self) -> bool {
-        self.process.is_some()
+        self.process.is_some() || self.is_starting()
     }
 
     /// Supplies pages, and reports a change in the log's pressure.
@@ -239,6 +303,16 @@ impl Tenant {
             vault.warm(staging, len);
         }
     }
+}
+
+pub fn cannot_start(life: Life, job: &Job, error: &io::Error) -> Proposal {
+    Proposal::Unfit { life, reason: format!("cannot start {}: {error}", job.description().program.display()) }
+}
+
+/// What rank 0 reads as its stdin, if that file exists.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn open_input(job: &Job, blocking: &Blocking) -> Option<File> {
+    File::open(job.directory(blocking).input()).ok()
 }
 
 fn token(life: Life) -> Token {

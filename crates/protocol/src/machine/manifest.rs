@@ -11,6 +11,8 @@ pub struct Manifest {
     /// How much of each source's stream the checkpoint contains.
     pub taken: Vec<(Rank, Mark)>,
     pub tails: Vec<Tail>,
+    /// The end of its stdout.
+    pub printed: Mark,
     /// The size of the process image.
     pub image_len: u64,
     /// Set if the rank had exited. There is then no image.

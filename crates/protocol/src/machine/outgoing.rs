@@ -21,6 +21,19 @@ const LAST_REMINDER: Duration = Duration::from_millis(1600);
 /// A restarted sender did not repeat what it sent the first time.
 pub struct Diverged;
 
+/// Why a check of what replay has written did not pass.
+pub enum Unchecked {
+    Diverged,
+    /// The bytes are being read from a disk, and nothing has changed.
+    OnDisk,
+}
+
+/// What keeps a stream from shipping.
+pub enum Stall {
+    Link(Peer),
+    Disk,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Outgoing {
     from: Life,
@@ -106,7 +119,7 @@ impl Outgoing {
             // The receiver captured later, and nobody knows the digest at the tail's end. Reading a
             // whole log for it would hold up the daemon.
             Some(rest) if rest <= cx.config.limits.windows => {
-                cx.world.digest(self.from.rank, self.to, start, tail.end)
+                cx.world.digest(self.from.rank, self.to, start, tail.end).unwrap_or(landmark)
             }
             _ => landmark,
         };
@@ -148,12 +161,24 @@ impl Outgoing {
         if self.receiver.is_none() && self.offered.is_none() {
             self.offer(Pressure::None, cx);
         }
-        self.check_and_trim(cx)?;
-        Ok(self.written)
+        match self.check_and_trim(cx) {
+            Ok(()) => Ok(self.written),
+            Err(Unchecked::Diverged) => Err(Diverged),
+            Err(Unchecked::OnDisk) => unreachable!("all but the new bytes had been checked"),
+        }
+    }
+
+    /// Makes replay go on from the stream's `end` to `mark`.
+    pub fn expect_after(&mut self, end: Mark, mark: Mark) {
+        assert_eq!(end.position, self.written, "that is not the stream's end");
+        if mark.position > end.position {
+            self.checked = end;
+            self.expect(mark);
+        }
     }
 
     /// Makes replay reproduce the stream up to `mark`, unless it has to reach further already.
-    pub fn expect(&mut self, mark: Mark) {
+    fn expect(&mut self, mark: Mark) {
         if mark.position > self.accounted {
             self.accounted = mark.position;
             self.expected = Some(mark);
@@ -164,12 +189,22 @@ impl Outgoing {
         self.released = end;
     }
 
+    /// Nothing may be released on the strength of a want that has not been checked, so it counts wholly or not at all.
     pub fn handle_want(
         &mut self,
         peer: Peer,
         want: &Want,
         cx: &mut Context<impl World>,
-    ) -> Result<(), Diverged> {
+    ) -> Result<(), Unchecked> {
+        let before = self.clone();
+        let outcome = self.apply_want(peer, want, cx);
+        if let Err(Unchecked::OnDisk) = outcome {
+            *self = before;
+        }
+        outcome
+    }
+
+    fn apply_want(&mut self, peer: Peer, want: &Want, cx: &mut Context<impl World>) -> Result<(), Unchecked> {
         // A stream that is newer than the roster has not been told who its receiver is.
         let is_replaced = |rank| cx.roster.has_replaced(Life { rank, incarnation: want.incarnation });
         if want.incarnation < self.receiver_incarnation
@@ -219,8 +254,8 @@ impl Outgoing {
         self.offer(Pressure::None, cx);
     }
 
-    /// Transmits what has been released, as far as the receiver allows. Gives the peer whose link stopped it.
-    pub fn ship(&mut self, cx: &mut Context<impl World>) -> Option<Peer> {
+    /// Transmits what has been released, as far as the receiver allows.
+    pub fn ship(&mut self, cx: &mut Context<impl World>) -> Option<Stall> {
         let receiver = self.receiver?;
         // A line cannot be taken back, and unlike a rank, a console can wait for the check.
         if self.to == Destination::Stdout && self.is_behind() {
@@ -236,7 +271,10 @@ impl Outgoing {
         while self.sent < self.released.min(self.limit) {
             let end = self.released.min(self.limit).min(self.sent + cx.config.limits.piece);
             if !cx.world.has_room(receiver, end - self.sent) {
-                return Some(receiver);
+                return Some(Stall::Link(receiver));
+            }
+            if !cx.world.is_in_memory(self.from.rank, self.to, self.sent..end) {
+                return Some(Stall::Disk);
             }
             cx.world.ship(receiver, self.from, self.to, self.sent..end);
             self.sent = end;
@@ -280,15 +318,16 @@ impl Outgoing {
     }
 
     /// Compares what replay has written with what the receiver got, and then frees what is covered.
-    fn check_and_trim(&mut self, cx: &mut Context<impl World>) -> Result<(), Diverged> {
+    fn check_and_trim(&mut self, cx: &mut Context<impl World>) -> Result<(), Unchecked> {
         if let Some(expected) = self.expected {
             let end = expected.position.min(self.written);
-            self.checked = cx.world.digest(self.from.rank, self.to, self.checked, end);
+            self.checked =
+                cx.world.digest(self.from.rank, self.to, self.checked, end).ok_or(Unchecked::OnDisk)?;
             if end == expected.position {
                 self.expected = None;
                 // What a program says on stderr about its own crash, it will not say again.
                 if self.checked != expected && self.to != Destination::Stderr {
-                    return Err(Diverged);
+                    return Err(Unchecked::Diverged);
                 }
             }
         }
@@ -297,9 +336,10 @@ impl Outgoing {
         if self.is_behind()
             && (self.base.position + 1..=self.written).contains(&self.covered.position)
             && self.to != Destination::Stderr
-            && cx.world.digest(self.from.rank, self.to, self.base, base.position) != base
+            && cx.world.digest(self.from.rank, self.to, self.base, base.position).ok_or(Unchecked::OnDisk)?
+                != base
         {
-            return Err(Diverged);
+            return Err(Unchecked::Diverged);
         }
         if base.position > self.base.position {
             self.base = base;

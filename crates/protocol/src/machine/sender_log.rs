@@ -2,11 +2,11 @@
 //!
 //! A rank may have a stream to every other. So nothing that happens in each tick looks at them all.
 
-use super::outgoing::{Diverged, Outgoing};
+use super::outgoing::{Diverged, Outgoing, Stall, Unchecked};
 use super::{Context, Peer, Tail, World};
 use crate::message::{Pressure, Want};
 use crate::{Destination, Life, Mark, ORIGIN};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many streams get their turn for a reminder at once. When thousands are unanswered the network is
 /// overloaded, and reminding them all would make that worse.
@@ -23,6 +23,10 @@ pub struct SenderLog {
     stirred: Vec<Destination>,
     /// Streams that wait for room on a link, in the order of their turns.
     stalled: BTreeMap<Peer, VecDeque<Destination>>,
+    /// Streams whose next bytes are being read from a disk.
+    on_disk: BTreeSet<Destination>,
+    /// Wants whose check waits for the disk likewise. A later one replaces an earlier, as if that had been lost.
+    unchecked: BTreeMap<Destination, (Peer, Want)>,
     /// Streams that may need a reminder, in the order of their turns.
     watched: VecDeque<Destination>,
     totals: Totals,
@@ -64,6 +68,8 @@ impl SenderLog {
             streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(life, tail))).collect(),
             stirred: Vec::new(),
             stalled: BTreeMap::new(),
+            on_disk: BTreeSet::new(),
+            unchecked: BTreeMap::new(),
             watched: VecDeque::new(),
             totals: Totals::default(),
             pressure: Pressure::None,
@@ -76,13 +82,9 @@ impl SenderLog {
         log
     }
 
-    /// Makes replay print again what an earlier incarnation printed up to `mark`.
-    pub fn expect_printed(&mut self, mark: Mark) {
-        self.change(Destination::Stdout, |stdout| {
-            if mark.position > stdout.tail().end {
-                stdout.expect(mark);
-            }
-        });
+    /// Makes replay print again what an earlier incarnation printed from the log's `end` up to `mark`.
+    pub fn expect_printed(&mut self, end: Mark, mark: Mark) {
+        self.change(Destination::Stdout, |stdout| stdout.expect_after(end, mark));
     }
 
     pub fn tails(&self) -> Vec<Tail> {
@@ -144,12 +146,17 @@ impl SenderLog {
         if self.is_stalled() {
             self.ship_stalled(cx);
         }
+        if !self.on_disk.is_empty() {
+            self.stirred.extend(std::mem::take(&mut self.on_disk));
+        }
         for to in self.stirred.drain(..) {
             let stream = self.streams.get_mut(&to).expect("a stirred stream exists");
-            if let Some(peer) = stream.ship(cx)
-                && !std::mem::replace(&mut stream.is_stalled, true)
-            {
-                self.stalled.entry(peer).or_default().push_back(to);
+            match stream.ship(cx) {
+                Some(Stall::Link(peer)) if !std::mem::replace(&mut stream.is_stalled, true) => {
+                    self.stalled.entry(peer).or_default().push_back(to);
+                }
+                Some(Stall::Disk) => _ = self.on_disk.insert(to),
+                Some(Stall::Link(_)) | None => {}
             }
         }
     }
@@ -175,8 +182,22 @@ impl SenderLog {
         cx: &mut Context<impl World>,
     ) -> Result<(), DivergedAt> {
         self.stir(want.by);
-        self.change(want.by, |stream| stream.handle_want(peer, want, cx))
-            .map_err(|Diverged| DivergedAt(want.by))
+        match self.change(want.by, |stream| stream.handle_want(peer, want, cx)) {
+            Ok(()) => {}
+            Err(Unchecked::OnDisk) => _ = self.unchecked.insert(want.by, (peer, want.clone())),
+            Err(Unchecked::Diverged) => return Err(DivergedAt(want.by)),
+        }
+        Ok(())
+    }
+
+    /// Tries the wants again that have had to wait for the disk.
+    pub fn retry_wants(&mut self, cx: &mut Context<impl World>) -> Result<(), DivergedAt> {
+        if self.unchecked.is_empty() {
+            return Ok(());
+        }
+        std::mem::take(&mut self.unchecked)
+            .into_values()
+            .try_for_each(|(peer, want)| self.handle_want(peer, &want, cx))
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
@@ -193,6 +214,7 @@ impl SenderLog {
     }
 
     pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {
+        self.unchecked.retain(|&to, _| to < Destination::Stdout);
         for (&to, stream) in self.streams.range_mut(Destination::Stdout..) {
             stream.start_afresh(cx);
             watch(&mut self.watched, to, stream);
@@ -246,12 +268,14 @@ impl SenderLog {
         self.streams.range(Destination::Stdout..).any(|(_, stream)| !stream.released_range().is_empty())
     }
 
-    /// Leaves the released output that no console has taken over with the job. Says whether it could.
+    /// Leaves the released output that no console has taken over with the job. Says whether that is done.
     pub fn leave_output(&self, cx: &mut Context<impl World>) -> bool {
-        self.streams.range(Destination::Stdout..).all(|(&to, stream)| {
+        let mut is_done = true;
+        for (&to, stream) in self.streams.range(Destination::Stdout..) {
             let range = stream.released_range();
-            range.is_empty() || cx.world.leave_output(self.life.rank, to, range)
-        })
+            is_done &= range.is_empty() || cx.world.leave_output(self.life.rank, to, range);
+        }
+        is_done
     }
 
     fn stir(&mut self, to: Destination) {

@@ -15,6 +15,9 @@ pub enum Peer {
 }
 
 /// No method blocks, and none calls back: what takes time is answered later, by a `handle_` call.
+///
+/// The older bytes of a sender log may be on a disk. Those of a `RankEvent::Appended` stay in memory until that event
+/// has been handled, and the rank is not [congested](super::Machine::is_congested).
 pub trait World {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]);
 
@@ -24,17 +27,24 @@ pub trait World {
         true
     }
 
+    /// Whether this range of a stream in the sender log may be shipped now. If not, the driver reads it in the
+    /// background, and then calls [`flush`](super::Machine::flush).
+    fn is_in_memory(&mut self, _rank: Rank, _stream: Destination, _range: Range<u64>) -> bool {
+        true
+    }
+
     /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>);
 
-    /// The mark at `end` of a stream in the sender log, given an earlier one.
-    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Mark;
+    /// The mark at `end` of a stream in the sender log, given an earlier one. If that needs the disk, the driver works
+    /// it out in the background, calls [`flush`](super::Machine::flush), and has it when it is asked again.
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark>;
 
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
 
-    /// Keeps output of an exited rank where a later console will look for it. Says whether it did,
-    /// which it need not while a console is at work.
+    /// Keeps output of an exited rank where a later console will look for it, which need not be done while a console
+    /// is at work. Says whether it has been done, and is asked again after each flush until it has.
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool;
 
     /// Puts a piece of a stream in a rank's inbox. After a refusal, report `RankEvent::InboxHasRoom`.

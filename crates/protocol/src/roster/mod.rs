@@ -118,7 +118,8 @@ pub struct End {
 pub enum Proposal {
     /// A signal killed the rank after `progress` sends and receives. Restart it where it is.
     Crashed { life: Life, signal: i32, progress: u64, circumstance: Circumstance },
-    /// The rank cannot be started or restored on its machine. Try another, or halt.
+    /// The rank cannot be started or restored on its machine, or the store there has lost part of its sender log.
+    /// Try another, or halt.
     Unfit { life: Life, reason: String },
     /// The rank has been restored from this checkpoint (0 for the program's start), and is replaying.
     Restored { life: Life, checkpoint: u64 },

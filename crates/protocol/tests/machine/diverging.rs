@@ -25,7 +25,10 @@ fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
         lone.hear(replica, sealed, &[]);
     }
     let (taken, tails) = (Vec::new(), tails.to_vec());
-    let manifest = Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, image_len: 1, exit: None };
+    let stdout = tails.iter().find(|tail| tail.stream == regrow_protocol::Destination::Stdout);
+    let printed = stdout.map_or(Mark::START, |tail| tail.base.after(&vec![0; tail.bytes() as usize]));
+    let manifest =
+        Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, printed, image_len: 1, exit: None };
     lone.step(|machine, _, _| assert!(machine.handle_fetched(checkpoint(0, 1), &manifest)));
     lone.hear(B, Message::Excerpt { by: life(1), writer: 0, at: ORIGIN }, &log);
     assert_eq!(lone.machine.statuses().count(), 1, "it runs");

@@ -190,8 +190,8 @@ impl World for Acts {
         self.done.push(Act::Ship(to, stream, range));
     }
 
-    fn digest(&mut self, _rank: Rank, _stream: Destination, start: Mark, end: u64) -> Mark {
-        start.after(&vec![0; (end - start.position) as usize])
+    fn digest(&mut self, _rank: Rank, _stream: Destination, start: Mark, end: u64) -> Option<Mark> {
+        Some(start.after(&vec![0; (end - start.position) as usize]))
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {

@@ -38,7 +38,15 @@ fn deliveries(sources: &[u32]) -> Vec<u8> {
 }
 
 fn manifest(receipts: u64) -> Manifest {
-    Manifest { receipts, deliveries: 0, taken: Vec::new(), tails: Vec::new(), image_len: 1, exit: None }
+    Manifest {
+        receipts,
+        deliveries: 0,
+        taken: Vec::new(),
+        tails: Vec::new(),
+        printed: regrow_protocol::Mark::START,
+        image_len: 1,
+        exit: None,
+    }
 }
 
 fn fail_fetch(lone: &mut Lone, id: CheckpointId, from: MachineId) -> Vec<Act> {

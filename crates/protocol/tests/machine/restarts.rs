@@ -37,7 +37,15 @@ fn a_checkpoint_that_was_loaded_for_an_earlier_incarnation_does_not_count() {
     let acts = [B, C].map(|logger| lone.hear(logger, nothing_for(life(2)), &[])).concat();
     assert!(acts.contains(&Act::Archive(Task::Load(life(2)))));
     let (taken, tails) = (Vec::new(), Vec::new());
-    let manifest = Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, image_len: 1000, exit: None };
+    let manifest = Manifest {
+        receipts: ORIGIN,
+        deliveries: 0,
+        taken,
+        tails,
+        printed: regrow_protocol::Mark::START,
+        image_len: 1000,
+        exit: None,
+    };
     assert!(!lone.machine.handle_loaded(life(1), 1, &manifest));
     assert!(lone.machine.handle_loaded(life(2), 1, &manifest));
 }

@@ -20,6 +20,8 @@ pub struct Stream {
     pub freed: u64,
     /// How far the daemon has been told of it.
     pub announced: u64,
+    /// All before this can be read only from the disk. It begins with the tail that was inherited.
+    pub on_disk: u64,
     /// The mark at `start`.
     pub base: Mark,
 }
@@ -50,7 +52,8 @@ pub struct Link {
 impl Stream {
     pub fn new(base: Mark, bytes: Vec<u8>) -> Stream {
         let start = base.position;
-        Stream { start, base, freed: start, announced: start + bytes.len() as u64, bytes }
+        let end = start + bytes.len() as u64;
+        Stream { start, base, freed: start, announced: end, on_disk: end, bytes }
     }
 
     pub fn read(&self, range: Range<u64>) -> &[u8] {

@@ -15,7 +15,7 @@ use crate::network::Node;
 pub use archivist::Archive;
 pub use process::{Process, State};
 use regrow_protocol::machine::{Config, Machine, Peer, TICK};
-use regrow_protocol::message::Message;
+use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::roster::{self, Roster};
 use regrow_protocol::{Life, MachineId, Mark, Rank, Time};
 use std::collections::BTreeMap;
@@ -114,6 +114,7 @@ impl Daemon {
             Event::Packet(packet) => self.receive(&packet, env),
             Event::Tick => {
                 env.tell(self.here.node, TICK, Event::Tick);
+                self.spill();
                 self.drive(env, |machine, now, world| machine.tick(now, world));
                 return self.flush(env);
             }
@@ -160,6 +161,15 @@ impl Daemon {
     /// The daemon's last act, once the job has ended.
     pub fn leave(&mut self, env: &mut Env) {
         self.drive(env, |machine, now, world| machine.leave_output(now, world));
+    }
+
+    /// Moves all that the protocol lets it to the disk, for each log that is filling.
+    fn spill(&mut self) {
+        for (&rank, process) in &mut self.here.processes {
+            if process.link.pressure() > Pressure::None && !self.machine.is_congested(rank) {
+                process.link.streams.values_mut().for_each(|stream| stream.on_disk = stream.announced);
+            }
+        }
     }
 
     fn take_roster(&mut self, roster: Arc<Roster>, env: &mut Env) {

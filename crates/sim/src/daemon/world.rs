@@ -28,6 +28,17 @@ impl Surroundings<'_> {
         self.env.reach(moment, self.here.node, rank);
     }
 
+    /// Whether this read has yet to be answered by the disk.
+    fn must_wait(&mut self, rank: Rank, to: Destination, range: Range<u64>) -> bool {
+        let on_disk = hosted(self.here, rank).link.stream(to).on_disk;
+        let odds = if self.here.vault.is_slow { 16 } else { 2 };
+        let must_wait = range.start < on_disk.min(range.end) && !self.env.dice.one_in(odds);
+        if must_wait {
+            self.env.count("waits for a spilled log");
+        }
+        must_wait
+    }
+
     /// Takes bytes out of the sender log, for others to see.
     fn expose(&mut self, rank: Rank, to: Destination, range: Range<u64>) -> Vec<u8> {
         let process = hosted(self.here, rank);
@@ -60,6 +71,10 @@ impl World for Surroundings<'_> {
         !is_full
     }
 
+    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        !self.must_wait(rank, stream, range)
+    }
+
     fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
         if self.env.checkers.is_replaced(from) && matches!(stream, Destination::Rank(_)) {
             self.env.count("payloads shipped by zombies");
@@ -70,10 +85,13 @@ impl World for Surroundings<'_> {
         self.reach(Moment::Ship, from.rank);
     }
 
-    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Mark {
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
+        if self.must_wait(rank, stream, start.position..end) {
+            return None;
+        }
         let lie = self.here.overheard.iter().rfind(|mark| mark.position == end).copied();
-        lie.unwrap_or_else(|| {
-            start.after(hosted(self.here, rank).link.stream(stream).read(start.position..end))
+        lie.or_else(|| {
+            Some(start.after(hosted(self.here, rank).link.stream(stream).read(start.position..end)))
         })
     }
 

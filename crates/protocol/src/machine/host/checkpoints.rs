@@ -46,7 +46,15 @@ impl Host {
             self.schedule.capture_took = cx.now - self.schedule.asked;
         }
         self.pin(
-            Manifest { receipts, deliveries, taken, tails: self.log.tails(), image_len, exit: None },
+            Manifest {
+                receipts,
+                deliveries,
+                taken,
+                tails: self.log.tails(),
+                printed: self.printed,
+                image_len,
+                exit: None,
+            },
             cx,
         );
         self.announce(cx);
@@ -196,7 +204,18 @@ impl Host {
             Stage::Released { exit, .. } | Stage::Reported { exit, .. } => {
                 let (receipts, deliveries) = (self.saving.end(), self.deliveries);
                 let (taken, tails) = (self.incoming.received(), self.log.tails());
-                self.pin(Manifest { receipts, deliveries, taken, tails, image_len: 0, exit: Some(exit) }, cx);
+                self.pin(
+                    Manifest {
+                        receipts,
+                        deliveries,
+                        taken,
+                        tails,
+                        printed: self.printed,
+                        image_len: 0,
+                        exit: Some(exit),
+                    },
+                    cx,
+                );
                 self.hold_checkpoint();
             }
             Stage::Exiting(_) | Stage::Halted => {}

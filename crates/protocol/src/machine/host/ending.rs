@@ -61,14 +61,8 @@ impl Host {
         let life = self.life;
         match self.stage {
             Stage::Released { exit, at } => {
-                if self.has_output() {
-                    if cx.now < at + CONSOLE_PATIENCE {
-                        return;
-                    }
-                    if !self.log.leave_output(cx) {
-                        self.stage = Stage::Released { exit, at: cx.now };
-                        return;
-                    }
+                if self.has_output() && (cx.now < at + CONSOLE_PATIENCE || !self.log.leave_output(cx)) {
+                    return;
                 }
                 self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
                 cx.world.propose(match exit {

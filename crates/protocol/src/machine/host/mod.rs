@@ -81,8 +81,6 @@ impl Host {
                 _ => {}
             }
         }
-        let stdout = manifest
-            .and_then(|manifest| manifest.tails.iter().find(|tail| tail.stream == Destination::Stdout));
         let exit = manifest.and_then(|manifest| manifest.exit);
         let mut host = Host {
             life,
@@ -103,13 +101,12 @@ impl Host {
             moving: Moving::default(),
             deliveries,
             deliveries_saved: 0,
-            printed: stdout
-                .map_or(Mark::START, |tail| cx.world.digest(life.rank, tail.stream, tail.base, tail.end)),
+            printed: manifest.map_or(Mark::START, |manifest| manifest.printed),
             effect: None,
             sole_from: if life.incarnation == 0 { Time::ZERO } else { cx.now + super::LEASE * 5 / 4 },
         };
         if printed != Mark::START {
-            host.log.expect_printed(printed);
+            host.log.expect_printed(host.printed, printed);
         }
         host.handle_roster(cx);
         host.hold(Held::Deliveries(deliveries));
@@ -284,7 +281,8 @@ impl Host {
 
     fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
         if to == Destination::Stdout && cx.config.protected {
-            self.printed = cx.world.digest(self.life.rank, to, self.printed, self.printed.position + len);
+            let printed = cx.world.digest(self.life.rank, to, self.printed, self.printed.position + len);
+            self.printed = printed.expect("new bytes are in memory");
             self.saving.append(&Receipt::Printed(self.printed));
         }
         match self.log.append(to, len, cx) {
@@ -295,6 +293,8 @@ impl Host {
 
     /// Releases what has become safe, and sends what is due.
     pub fn flush(&mut self, cx: &mut Context<impl World>) {
+        let checked = self.log.retry_wants(cx);
+        self.halt_if(checked.err(), cx);
         if !matches!(self.stage, Stage::Running | Stage::Halted) {
             self.halt_if(self.log.shortfall(), cx);
         }

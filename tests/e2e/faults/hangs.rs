@@ -1,0 +1,64 @@
+//! While a store or a file server hangs, only what needs it waits. Heartbeats, messages and `status` go on.
+
+use super::{SEVEN, at, go_on_to_the_end};
+use regrow_tests::{Cluster, DiskCall, Program};
+
+/// `status` calls a machine suspect if its event loop does not answer.
+fn wait_for_answers(cluster: &mut Cluster, name: &str) {
+    for _ in 0..10 {
+        cluster.wait_to_see("the machine to answer", |status| status.is_up(name));
+    }
+}
+
+#[test]
+fn a_machine_serves_on_while_it_cannot_read_a_spilled_log() {
+    // A daemon gives up on its disk after five failure timeouts.
+    let options = "--failure-timeout 10s --checkpoint-every 1h --log-memory 16MiB --log-spill 64MiB";
+    let mut cluster = at("transfer", &format!("{SEVEN} {options}"));
+    cluster.wait_to_see("rank 0 to spill", |status| status.ranks[0].spilled_bytes > 16 << 20);
+    cluster.hang_disk("m0", &[DiskCall::Read]).tell("go");
+    wait_for_answers(cluster.wait_for_hang(&["m0"], DiskCall::Read), "m0");
+    cluster.mend_disk("m0");
+    go_on_to_the_end(cluster);
+}
+
+#[test]
+fn a_machine_serves_on_while_it_cannot_start_a_rank() {
+    let mut cluster = at("collective", "-n 14 --machines 7");
+    cluster.hang_disk("m1", &[DiskCall::Start]).kill_rank(2);
+    wait_for_answers(cluster.wait_for_hang(&["m1"], DiskCall::Start), "m1");
+    cluster.mend_disk("m1");
+    go_on_to_the_end(cluster);
+}
+
+#[test]
+fn a_machine_serves_on_while_it_cannot_leave_output_in_the_job_directory() {
+    let mut cluster = Cluster::init(SEVEN, &Program::new("moments.c", "finished"));
+    cluster.hang_in_job_directory("m0", "left-output");
+    // With no console, rank 0 has to leave its output when it exits.
+    (0..7).for_each(|number| _ = cluster.boot(&format!("m{number}")));
+    wait_for_answers(cluster.wait_for_hang(&["m0"], DiskCall::JobDirectory), "m0");
+    // Only m0 can send this rank its message again.
+    let pid = cluster.wait_to_see("rank 3", |status| status.ranks[3].pid.is_some()).ranks[3].pid.unwrap();
+    cluster.expect_to_lose(&["m3"]).shell(&format!("kill -9 {pid}"));
+    cluster.tell("go");
+    cluster.wait_to_see("rank 3 to finish", |status| status.ranks[3].exit == Some(0));
+    cluster.mend_disk("m0").attach();
+    go_on_to_the_end(cluster);
+}
+
+#[test]
+fn a_job_survives_a_loss_while_no_daemon_can_reach_the_job_directory() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    for name in cluster.names() {
+        cluster.hang_disk(&name, &[DiskCall::JobDirectory]);
+    }
+    cluster.lose(&["m1"]).wait_for_recovery();
+    cluster.kill_rank(3).wait_for_recovery();
+    cluster.wait_for_hang(&["m3"], DiskCall::JobDirectory).wait_for_progress();
+    cluster.wait_for_repair();
+    for name in cluster.names() {
+        cluster.mend_disk(&name);
+    }
+    cluster.end_orphans();
+}
