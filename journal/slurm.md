@@ -35,6 +35,8 @@ One step does as well once each of its ways of ending early is turned off (`cli/
   this variable is set, for the sake of `srun --pty`. It is not documented. Without it, `the_job_outlives_nodes_and_its_launcher...` fails.
 - A roll call: a step of `echo` goes first, and the daemons start only where it answered. Starting the daemons twice would not do, since a daemon's
   second life is a spare's. At one failure in six hours and 300 s to notice, 1.4% of starts would meet a dead node (calculated).
+  If Slurm notices the dead node between our asking for the nodes and that step, it refuses the step, and the roll is called again.
+  A test met that race once on a loaded machine, before it was handled.
   The roll call also brings each node's `SLURM_TOPOLOGY_ADDR`, which saves parsing a topology in each of its formats.
 - Daemons write their own logs. Through srun those would end with the batch host.
 - `--cpu-bind=none`, since ranks inherit from their daemon. With `TaskPlugin=task/affinity`, a plain srun bound each task to one CPU, and our ranks were not bound.

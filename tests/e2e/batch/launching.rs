@@ -78,3 +78,16 @@ fn a_node_that_died_before_the_start_is_left_out() {
     slurm.kill_and_report(&job, "n2");
     finish(&slurm, job);
 }
+
+/// Slurm takes the node out of the allocation after Regrow has asked for its nodes, and refuses any step that names it.
+#[test]
+fn so_is_one_that_slurm_gives_up_on_during_the_start() {
+    let slurm = Slurm::start(3);
+    let job = slurm.prepare(2);
+    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    let srun = "#!/bin/sh\nscontrol update NodeName=n2 State=DOWN Reason=dead\nexec /usr/bin/srun \"$@\"\n";
+    fs::write(job.path("draft"), srun).unwrap();
+    let run = "regrow run -k 1 -n 2 ./coast --tides 1 --cells 64 2>&1";
+    let said = slurm.shell(&job, &format!("install -m 755 draft srun; PATH=$PWD:$PATH salloc -k -N3 {run}"));
+    assert!(said.contains("2 ranks on 2 nodes") && said.contains("RESULT coast"), "{said}");
+}

@@ -100,6 +100,10 @@ impl Allocation {
         let racks: HashMap<_, _> =
             String::from_utf8_lossy(&output.stdout).lines().filter_map(answer).collect();
         if racks.is_empty() {
+            // Slurm may have noticed meanwhile, and refuses a step that names a node which it has taken away.
+            if Standing::of(&self.name)?.nodes.len() < nodes.len() {
+                return self.call_the_roll();
+            }
             return Err(refusal!(
                 "srun can start nothing in Slurm job {}. See that `srun hostname` works there. It said:\n{}",
                 self.name,
