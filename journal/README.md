@@ -32,7 +32,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |
 | [Relays](relays.md) | `status` and the console reach a large job through a tree of daemons, and fetch one view |
-| [End-to-end tests](end-to-end-tests.md) | faults are timed by progress, and answers come from MPICH |
+| [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
 | [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
