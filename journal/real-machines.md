@@ -102,3 +102,25 @@ On 22 virtual machines with a shared job directory, the audit cut all racks from
 exited. Having no quorum, each had looked in the job directory for news of the job's end, from its main loop, and its watchdog took that
 wait for a dead disk. Every earlier partition had left the job directory within reach. Now that look has a thread of its own, and so
 does the daemon's log, which is usually on the same server.
+
+## A daemon that came back before its file server
+
+Of three machines that were cut off together, from the file server too, one did not return as a spare. Its daemon exited with 2, and its log, on
+that server, had no reason. So the cause on that machine is not known. But a daemon that was given up ran its own command again, and that
+took every error for a mistake of the user's. Each of these ended the old daemon with 2, in private mounts and networks on one computer:
+
+| For a moment | It said |
+|---|---|
+| the job directory is on a FUSE mount that has lost its server | `Transport endpoint is not connected` |
+| the job directory is not mounted | `is not a job directory` |
+| the working directory was on a mount that has been replaced | `cannot find job` |
+| `regrow` itself is out of reach | `the system refused: No such file or directory` |
+| the name in `--address` cannot be resolved | `Temporary failure in name resolution` |
+| the address is not the machine's yet | `Cannot assign requested address` |
+
+With each, the daemon now joins. By reading, the same went for the library, the store, Slurm's log and the announcing of an address. A call that hung
+instead of failing had the watchdog end the daemon with 70, and one that failed could let it join a later leg than its own.
+
+A list of errors that pass would have missed three of the six, which are `ENOENT`. So the rule is about the command: one that has worked is not wrong.
+Only a new process that cannot read the job directory has to go by the error, having no other way to know. Each try is an `exec`, because a start
+that fails halfway leaves threads and sockets. The tries are bounded, or a daemon whose job directory was deleted would stay for ever.

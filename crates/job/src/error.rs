@@ -29,6 +29,24 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the file system failed, as one does whose server is out of reach. The path may be quite right.
+    pub fn is_outage(&self) -> bool {
+        use rustix::io::Errno;
+        const OUTAGES: [Errno; 10] = [
+            Errno::IO,
+            Errno::NOTCONN,
+            Errno::STALE,
+            Errno::TIMEDOUT,
+            Errno::CONNABORTED,
+            Errno::CONNREFUSED,
+            Errno::SHUTDOWN,
+            Errno::HOSTDOWN,
+            Errno::HOSTUNREACH,
+            Errno::NETUNREACH,
+        ];
+        matches!(self, Error::Io { cause, .. } if Errno::from_io_error(cause).is_some_and(|it| OUTAGES.contains(&it)))
+    }
+
     pub(crate) fn io(action: &'static str, path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Error {
         move |cause| Error::Io { action, path: path.into(), cause }
     }

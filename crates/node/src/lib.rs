@@ -57,7 +57,7 @@ mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 
-pub use life::{return_as_spare, run};
+pub use life::run;
 pub use platform::{Linkage, inspect};
 pub use process::restore;
 pub use script::finish;

@@ -14,8 +14,6 @@ use regrow_job::{Farewell, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -44,16 +42,16 @@ enum Parting {
     Signalled(i32),
 }
 
-/// Runs this machine's daemon, and returns the code to exit with, or `None` if it is to [`return_as_spare`].
+/// Runs this machine's daemon, and returns the code to exit with, or `None` if it is to start again as a spare.
 pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError> {
     let signal = Arc::new(AtomicUsize::new(0));
     for number in [SIGINT, SIGTERM] {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
-    crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
     let blocking = Blocking::outside_the_loop();
     let (mut courier, serving) = start(job, &options, &blocking)?;
+    let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     tracing::info!("machine {} is up as {:?}", options.name, courier.site.me);
 
     let parting = serve(&mut courier, &signal)?;
@@ -75,14 +73,16 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
             tracing::info!("this machine has been drained, and leaves the job");
             Some(0)
         }
-        Parting::Lost if !job.is_superseded().unwrap_or(false) => {
+        Parting::Lost => {
             tracing::warn!(
                 "the others have declared this machine lost, and replaced its ranks. It returns as a spare"
             );
+            // Nobody waits for this machine any more, so it can wait for a file server that it has lost too.
+            drop(watchdog);
             leave_contacts(&courier, &blocking);
             None
         }
-        Parting::Lost | Parting::Superseded => {
+        Parting::Superseded => {
             tracing::warn!("the job has been resumed without this daemon, which therefore leaves");
             Some(SUPERSEDED)
         }
@@ -220,11 +220,4 @@ fn leave_contacts(courier: &Courier, blocking: &Blocking) {
         // Any one of the addresses will do, and the founders' may yet.
         let _ = job.announce(machine.address);
     }
-}
-
-/// Starts again as a new daemon, which remembers nothing and has a new identity.
-pub fn return_as_spare() -> Result<i32, StartError> {
-    let mut args = std::env::args_os();
-    let name = args.next().unwrap_or_default();
-    Err(Command::new(std::env::current_exe()?).arg0(name).args(args).exec().into())
 }

@@ -49,6 +49,12 @@ pub enum StartError {
     System(#[from] io::Error),
 }
 
+impl StartError {
+    pub fn is_port_in_use(&self) -> bool {
+        matches!(self, StartError::Port(regrow_wire::Error::PortInUse(_)))
+    }
+}
+
 /// The daemon is reachable for as long as the [`Serving`] is kept.
 pub fn start(
     job: &JobDir,

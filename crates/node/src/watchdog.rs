@@ -7,7 +7,7 @@
 
 use crate::blocking::Blocking;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -19,13 +19,23 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 const HALTED: i32 = 70;
 
 static TICKS: AtomicU64 = AtomicU64::new(0);
+static IS_OVER: AtomicBool = AtomicBool::new(false);
 
 pub fn note_tick() {
     TICKS.fetch_add(1, Relaxed);
 }
 
-/// Watches the calling thread for as long as the process lives.
-pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<()> {
+/// The watch lasts until this is dropped.
+pub struct Watchdog(());
+
+impl Drop for Watchdog {
+    fn drop(&mut self) {
+        IS_OVER.store(true, Relaxed);
+    }
+}
+
+/// A process can do this once.
+pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<Watchdog> {
     let mut clock = 0;
     // SAFETY: the thread is the caller, and the pointer is to a local.
     match unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) } {
@@ -33,7 +43,7 @@ pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<()> {
         code => return Err(io::Error::from_raw_os_error(code)),
     }
     crate::blocking::spawn("watchdog", move |blocking| watch(clock, patience(failure_timeout), blocking))
-        .map(drop)
+        .map(|_| Watchdog(()))
 }
 
 /// How long one call may take before it is taken to be stuck.
@@ -70,7 +80,7 @@ fn watch(clock: libc::clockid_t, patience: Duration, _: &Blocking) {
     let mut watch = Watch::default();
     let how = loop {
         std::thread::sleep(LOOK_EVERY);
-        let Some(used) = read(clock) else { return };
+        let Some(used) = read(clock).filter(|_| !IS_OVER.load(Relaxed)) else { return };
         if let Some(how) = watch.look(used, TICKS.load(Relaxed), patience) {
             break how;
         }

@@ -11,6 +11,7 @@ mod moments;
 mod network;
 mod random;
 mod ranks;
+mod returning;
 mod strangers;
 
 use regrow_tests::{Cluster, Outcome, Program};

@@ -201,6 +201,33 @@ impl Cluster {
         succeed(self.workspace.command("sh").args(["-c", commands]))
     }
 
+    /// The same, among the mounts that one machine alone sees.
+    pub fn shell_on(&self, name: &str, commands: &str) -> String {
+        let daemon = self.daemon(name).unwrap_or_else(|| panic!("{name} has no daemon")).pid.to_string();
+        let mut shell = self.workspace.command("nsenter");
+        shell.args(["--mount", "--target", &daemon, "env", "--chdir"]).arg(&self.workspace.directory);
+        succeed(shell.args(["sh", "-c", commands]))
+    }
+
+    /// Waits until the machine's daemon has logged `text` so many `times`, and insists that it lives.
+    pub fn wait_for_log(&mut self, name: &str, text: &str, times: usize) -> &mut Cluster {
+        let (log, daemon) = (format!("{}.err", self.machines[name].log), self.daemon(name));
+        self.job.wait(&format!("{name} to log `{text}`"), |job| {
+            let log = job.workspace.read(&log);
+            assert!(daemon.is_some_and(Process::is_alive), "the daemon of {name} has exited:\n{log}");
+            (log.matches(text).count() >= times).then_some(())
+        });
+        self
+    }
+
+    /// Gives the exit code of the machine's daemon.
+    pub fn wait_for_exit(&mut self, name: &str) -> Option<i32> {
+        let daemon = self.machines.get_mut(name).unwrap().daemon.as_mut().expect("it is on");
+        let exit = self.job.wait("the daemon to exit", |_| daemon.try_wait().unwrap());
+        self.machines.get_mut(name).unwrap().daemon = None;
+        exit.code()
+    }
+
     pub(crate) fn store_of(&self, name: &str) -> PathBuf {
         self.workspace.directory.join("store").join(name)
     }

@@ -11,6 +11,7 @@ pub mod kill;
 pub mod mpiexec;
 pub mod node;
 mod node_log;
+mod node_restart;
 pub mod report;
 pub mod resume;
 pub mod run;

@@ -1,13 +1,15 @@
 //! `regrow node`: one machine's daemon, in the foreground.
 
+use super::node_restart::Restart;
 use crate::args::NodeArgs;
 use crate::contact::{address, mismatch};
 use crate::launch::daemons::CANNOT_START;
 use crate::launch::describe;
 use crate::launch::installation::Installation;
-use crate::words::{Result, refusal};
+use crate::words::{HALTED, Result, refusal, say};
 use regrow_job::JobDir;
-use regrow_node::NodeOptions;
+use regrow_node::{NodeOptions, StartError};
+use regrow_protocol::roster::End;
 use rustix::process::{Signal, getpid, kill_process};
 use std::io::{self, IsTerminal, Read};
 use std::net::SocketAddr;
@@ -15,31 +17,60 @@ use std::num::NonZeroU16;
 use tracing_subscriber::EnvFilter;
 
 pub fn node(args: &NodeArgs) -> Result<i32> {
-    serve(args).map_err(|cause| refusal!("machine {}{CANNOT_START}{cause}", args.name))
+    if args.signals_on_stdin {
+        std::thread::spawn(relay_signals);
+    }
+    let (mut restart, mut has_run) = (Restart::inherited(), false);
+    let mut cause = match serve(args, &mut restart, &mut has_run) {
+        Ok(code) => return Ok(code),
+        Err(cause) => cause,
+    };
+    let has_served = restart.served_leg().is_some();
+    if has_run || has_served {
+        cause = restart.after_failing(&args.name, cause);
+    }
+    let refusal = refusal!("machine {}{CANNOT_START}{cause}", args.name);
+    if has_served {
+        say(refusal);
+        return Ok(HALTED);
+    }
+    Err(refusal)
 }
 
-fn serve(args: &NodeArgs) -> Result<i32> {
+/// `has_run` is set for the errors that may pass, if another process has been this machine's daemon, or may have been.
+fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i32> {
     if !regrow_job::is_machine_name(&args.name) {
         return Err(refusal!(
             "that is not a machine's name. Use letters, digits, dots, dashes and underscores."
         ));
     }
-    let job = JobDir::open(&args.job)?;
-    Installation::find()?.check_library()?;
-    if let Some(end) = job.committed_end() {
-        return Err(refusal!(
-            "the job has ended, with code {}, so there is nothing to join. See `regrow status`.",
-            end.code
-        ));
+    let job = JobDir::open(&args.job).inspect_err(|error| *has_run = error.is_outage())?;
+    restart.learn(&job);
+    match (restart.served_leg(), job.committed_end()) {
+        (Some(leg), _) if leg < job.leg() => {
+            say("the job has been resumed without this daemon, which therefore leaves");
+            return Ok(HALTED);
+        }
+        (Some(_), Some(end)) => return Ok(end.code),
+        (None, Some(End { code, .. })) => {
+            return Err(refusal!(
+                "the job has ended, with code {code}, so there is nothing to join. See `regrow status`."
+            ));
+        }
+        (_, None) => {}
     }
-    let address = choose_address(&job, args)?;
-    mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !job.is_claimed(&args.name))?;
+    let (address, is_claimed) = (choose_address(&job, args)?, job.is_claimed(&args.name));
+    mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !is_claimed)?;
+
+    *has_run = is_claimed;
+    Installation::find()?.check_library()?;
+    let address = resolve(address)?;
     let store = args.store.as_deref().map(describe::absolute).transpose()?;
     if job.description().hosts.iter().all(|host| host.address != address) {
         job.announce(address)?;
     }
     if let Some(member) = &args.via {
-        job.announce(parse_address(member, job.description().hosts[0].address.port())?)?;
+        job.announce(resolve(parse_address(member, job.description().hosts[0].address.port())?)?)?;
     }
 
     let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,regrow=info"));
@@ -51,35 +82,38 @@ fn serve(args: &NodeArgs) -> Result<i32> {
         .with_writer(move || writer.clone())
         .with_ansi(io::stderr().is_terminal())
         .init();
-    if args.signals_on_stdin {
-        std::thread::spawn(relay_signals);
-    }
     let options =
         NodeOptions { name: args.name.clone(), address: Some(address), rack: args.rack.clone(), store };
     let code = regrow_node::run(&job, options);
     log.drain();
-    code.and_then(|code| code.map_or_else(regrow_node::return_as_spare, Ok))
-        .map_err(|cause| refusal!("{cause}"))
+    // The daemon that made the claim is most likely still there.
+    *has_run &= !code.as_ref().is_err_and(StartError::is_port_in_use);
+    code.map_err(|cause| refusal!("{cause}"))?.ok_or_else(|| restart.after_serving(&job))
 }
 
-fn choose_address(job: &JobDir, args: &NodeArgs) -> Result<SocketAddr> {
+/// A host and a port.
+fn choose_address(job: &JobDir, args: &NodeArgs) -> Result<(String, u16)> {
     let description = job.description();
     let listed = description.host(&args.name).map(|host| host.address);
     let Some(text) = &args.address else {
-        return listed.ok_or_else(|| {
+        return listed.map(|address| (address.ip().to_string(), address.port())).ok_or_else(|| {
             refusal!("the job lists no machine of that name. To join as a spare, give --address and --rack.")
         });
     };
     parse_address(text, listed.unwrap_or(description.hosts[0].address).port())
 }
 
-fn parse_address(text: &str, default_port: u16) -> Result<SocketAddr> {
+fn parse_address(text: &str, default_port: u16) -> Result<(String, u16)> {
     let (host, port) = address::split(text);
-    let ip = address::resolve(host).map_err(|cause| refusal!("cannot find the address {host}: {cause}."))?;
     let port = match port {
         Some(port) => port.parse::<NonZeroU16>().map_err(|_| refusal!("`{port}` is not a port."))?.get(),
         None => default_port,
     };
+    Ok((host.into(), port))
+}
+
+fn resolve((host, port): (String, u16)) -> Result<SocketAddr> {
+    let ip = address::resolve(&host).map_err(|cause| refusal!("cannot find the address {host}: {cause}."))?;
     Ok(SocketAddr::new(ip, port))
 }
 

@@ -1,6 +1,7 @@
 //! `regrow __slurm`: what srun runs on each node.
 
 use super::node;
+use super::node_restart::Restart;
 use crate::args::NodeArgs;
 use crate::launch::daemons::CANNOT_START;
 use crate::launch::slurm::Task;
@@ -23,7 +24,9 @@ fn be_daemon(job: &Path, name: String, newcomers: &[String]) -> Result<i32> {
     // Through srun, the log would end with the batch host, and writing to it might then block.
     let log = job.join("logs").join(format!("{name}.log"));
     let opened = File::options().create(true).append(true).open(&log);
-    opened.and_then(|log| Ok(rustix::stdio::dup2_stderr(log)?)).map_err(|cause| {
+    let redirected = opened.and_then(|log| Ok(rustix::stdio::dup2_stderr(log)?));
+    // A daemon that starts again has its log open already.
+    redirected.or_else(|cause| Restart::inherited().served_leg().map(drop).ok_or(cause)).map_err(|cause| {
         refusal!(
             "machine {name}{CANNOT_START}cannot write {}: {cause}. Put the job directory where every node can reach it.",
             log.display()

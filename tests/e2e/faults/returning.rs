@@ -1,0 +1,79 @@
+//! Machines that come back before their file server, or their address, does.
+
+use regrow_tests::{Cluster, Way, staged_build};
+use rustix::fs::OFlags;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::Duration;
+
+const WITH_A_SPARE: &str = "-n 5 --machines 5 --spares 1 --failure-timeout 1s";
+const NOT_YET: &str = "cannot start yet";
+const UP: &str = "is up as";
+
+/// The others give m1 up, and it hears of that while it alone sees nothing in `directory`.
+fn return_without(cluster: &mut Cluster, directory: &str) {
+    cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_until_lost("m1");
+    cluster.shell_on("m1", &format!("mount -t tmpfs -o ro none {directory}"));
+    cluster.heal("m1");
+}
+
+#[test]
+fn a_machine_that_was_given_up_waits_for_its_job_directory_and_its_store() {
+    let mut cluster = Cluster::run_orphans(WITH_A_SPARE);
+    for (outage, directory) in (1..).zip(["job", "store"]) {
+        return_without(&mut cluster, directory);
+        cluster.wait_for_log("m1", NOT_YET, outage).shell_on("m1", &format!("umount --lazy {directory}"));
+        cluster.wait_for_log("m1", UP, 1 + outage).wait_for_repair();
+    }
+    cluster.end_orphans();
+}
+
+#[test]
+fn it_returns_though_regrow_itself_was_out_of_reach() {
+    let mut cluster = Cluster::run_orphans(WITH_A_SPARE);
+    let programs = staged_build().join("bin").display().to_string();
+    return_without(&mut cluster, &programs);
+    cluster.wait_for_log("m1", UP, 2).shell_on("m1", &format!("umount --lazy {programs}"));
+    cluster.wait_for_repair();
+    cluster.end_orphans();
+}
+
+#[test]
+fn it_gives_up_as_a_machine_that_is_cut_off_does() {
+    let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 20s"));
+    return_without(&mut cluster, "job");
+    let (code, log) = (cluster.wait_for_exit("m1"), cluster.log_of("m1"));
+    assert!(code == Some(70) && log.contains("m1 cannot start: "), "it exited with {code:?}:\n{log}");
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_machine_that_boots_again_waits_for_its_address_but_a_second_daemon_is_refused() {
+    let mut cluster = Cluster::run_orphans(WITH_A_SPARE);
+    let ip = cluster.status().machine("m1").unwrap().address.ip();
+    cluster.assert_refuses("node job --name m1", "is in use");
+
+    // An address whose route is not a local one cannot be bound.
+    let route = format!("table local unicast {ip} dev lo");
+    cluster.expect_to_lose(&["m1"]).crash(&["m1"]).shell(&format!("ip route add {route}"));
+    cluster.boot("m1").wait_for_log("m1", NOT_YET, 1).shell(&format!("ip route del {route}"));
+    cluster.wait_for_log("m1", UP, 1).wait_for_repair();
+    cluster.end_orphans();
+}
+
+/// A machine without a quorum looks in the job directory for news of the end. A named pipe there holds that look.
+#[test]
+fn a_machine_that_is_cut_off_outlasts_a_job_directory_that_does_not_answer() {
+    const WATCHDOG: Duration = Duration::from_secs(18);
+    let mut cluster = Cluster::run_orphans(WITH_A_SPARE);
+    let hold = "mkdir -p job/farewells dead && mkfifo dead/m0.committed && mount --bind dead job/farewells";
+    cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).shell_on("m1", hold);
+    let open = |path| File::options().write(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path);
+    let writer = cluster.wait("the daemon to look", |job| open(job.path("dead/m0.committed")).ok());
+    std::thread::sleep(WATCHDOG);
+
+    cluster.shell_on("m1", "umount --lazy job/farewells");
+    drop(writer);
+    cluster.heal("m1").wait_for_log("m1", UP, 2).wait_for_repair();
+    cluster.end_orphans();
+}
