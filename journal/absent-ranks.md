@@ -35,6 +35,9 @@ from after the cut gets into it. Its daemon sees to that without the rank's help
 under the cut at which it started. Mixed with changes under the next cut, they would spoil the way back to the *previous* archive.
 So the cut does not pass such a rank at all, and the attempt is given up after 2 s.
 
+At first the daemon ended the lease at each try, before it looked at the word. A rank that was waiting for a lease then lost each one
+before it could use it, and so never reached its capture. That was found by reading, since it only made archives be tried again.
+
 **What that costs.** A job in which some rank always has a long-running child used to be archived, by holding everyone until each child had ended.
 Now only `regrow stop` archives it. There is no instant at which its files are known to be at rest, unless ranks wait for each other.
 
@@ -84,6 +87,8 @@ takes a rank's isolation for its instant. Each safeguard was taken out in turn:
 | asking for a lease gives the archive up | 35 |
 | what the rank does is held from its isolation on | 125 |
 | its capture waits for the receipts since its isolation | 376 |
+
+With all of them in, 30,000 further seeds broke no promise, nor did 15,300 with `--drains`, `--real-control` or `--marathon`.
 
 Ending the lease is checked under loom. The simulator has neither files that are read nor segments: `absent::` and the vault's own tests cover
 segments, and only a test of the protocol covers a read after the cut.

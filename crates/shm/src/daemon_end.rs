@@ -162,11 +162,16 @@ impl DaemonEnd {
         self.has_news = true;
     }
 
-    /// Ends the rank's lease, and says whether it is sure to change no file until it is given another.
+    /// Ends the lease of a rank that is using no file. Says whether it is sure to change none until it is given another.
     pub fn isolate(&mut self) -> bool {
-        self.header().from_daemon.lease.store(0, Relaxed);
-        crate::sync::fence(SeqCst);
-        self.isolated_at = Some(self.header().from_rank.outside.load(Acquire)).filter(|count| count % 2 == 1);
+        let header = self.header();
+        let at_rest = || Some(header.from_rank.outside.load(Acquire)).filter(|count| count % 2 == 1);
+        // One that is in a call needs its lease to get out of that, and to its capture.
+        self.isolated_at = at_rest().and_then(|_| {
+            header.from_daemon.lease.store(0, Relaxed);
+            crate::sync::fence(SeqCst);
+            at_rest()
+        });
         self.isolated_at.is_some()
     }
 

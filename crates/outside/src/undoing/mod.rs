@@ -103,7 +103,7 @@ impl Session<'_> {
         self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range.clone()));
     }
 
-    /// No cut can pass meanwhile, since that needs a capture of this rank.
+    /// No cut can pass meanwhile, since a rank is neither captured nor isolated in the middle of a call.
     fn await_lease_keeping(&mut self, keep: impl Fn(&mut Keeper) -> Result<()>) {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };

@@ -175,6 +175,24 @@ fn a_rank_that_has_been_isolated_cannot_go_on_with_its_old_lease() {
 }
 
 #[test]
+fn one_that_cannot_be_isolated_keeps_the_lease_that_it_needs_to_finish_its_call() {
+    check(
+        Some(3),
+        |daemon| {
+            assert_eq!(await_record(daemon), Record::Effect);
+            daemon.permit_effect(Duration::from_nanos(u64::MAX), 0);
+            assert!(!daemon.isolate());
+            daemon.wake_rank();
+            assert_eq!(await_record(daemon), Record::Finalized);
+        },
+        |rank| {
+            rank.await_lease(Duration::ZERO);
+            rank.tell(&Record::Finalized);
+        },
+    );
+}
+
+#[test]
 fn a_missed_poll_is_never_seen_before_the_receipts_that_precede_it() {
     check(
         None,
