@@ -140,6 +140,21 @@ fn a_damaged_archive_is_passed_over_and_never_used() {
 }
 
 #[test]
+fn an_archive_that_is_damaged_while_the_job_runs_is_replaced() {
+    let mut job = orphans("-n 3 --machines 3 -k 2 --archive-every 20s");
+    job.stop_with_archive();
+    job.resume("").wait_for_progress();
+    let origin = job.status().archive.unwrap().archive;
+    flip_a_bit(&job.archives()[0].join("1"));
+    job.wait_for_warning(&format!("archive {origin} is damaged"));
+    job.wait_until("another archive", |status| status.archive.is_some_and(|it| it.archive > origin));
+    job.wait("the damaged one to go", |job| {
+        job.archives().iter().all(|it| !it.join("damaged").exists()).then_some(())
+    });
+    end_orphans(job);
+}
+
+#[test]
 fn damage_that_only_a_machine_finds_halts_the_job_and_the_next_resume_goes_further_back() {
     let mut job = orphans("-n 3 --machines 3 -k 2 --archive-every 500ms");
     job.wait_for_archive();

@@ -133,6 +133,12 @@ pub enum What {
         /// How many copies it lacks in all.
         lacking: u32,
     },
+    /// It is no longer counted. If it was the newest, another is written at once.
+    ArchiveDamaged {
+        #[serde(rename = "archive")]
+        number: u64,
+        reason: String,
+    },
 }
 
 /// What follows "is stopped", and what to do about it on the rank's machine.
@@ -201,6 +207,9 @@ impl fmt::Display for What {
             }
             What::ArchiveGivenUp { reason, .. } => {
                 write!(f, "the job cannot stop, and goes on, because it cannot be archived: {reason}")
+            }
+            What::ArchiveDamaged { number, reason } => {
+                write!(f, "archive {number} is damaged, and no longer counts: {reason}")
             }
             What::Stopping => write!(f, "asked to stop: writing an archive"),
             What::Resumed { ranks, machines, from } => {

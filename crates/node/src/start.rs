@@ -105,7 +105,7 @@ pub fn start(
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;
 
     let notify_of_archive = notify.clone();
-    let archivist = Archivist::spawn(job, store.clone(), ingredients, member.clone(), move |done| {
+    let archivist = Archivist::spawn(job, store.clone(), ingredients, me, member.clone(), move |done| {
         notify_of_archive(Notice::Archive(done))
     })?;
 

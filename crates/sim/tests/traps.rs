@@ -220,6 +220,22 @@ fn recovery_passes_over_damaged_copies() {
 }
 
 #[test]
+fn lost_copies_are_not_counted_while_no_disk_has_room_for_new_ones() {
+    let mut job = Story::ring(5, 3);
+    job.run_steps(5).checkpoint(RECEIVER);
+    let (home, partners) = (job.machine_of(RECEIVER), job.partners_of(RECEIVER));
+    // The job must not finish meanwhile.
+    let is_payload = |_, _, message: &Message| matches!(message, Message::Payload { .. });
+    job.lose_messages(is_payload);
+    partners.iter().chain([&home]).for_each(|&machine| _ = job.fill_disk_of(machine));
+    job.damage_copies_on(home).run_until(|job| job.can_lose() == 1);
+    job.damage_copies_on(partners[0]).run_until(|job| job.can_lose() == 0).run_for(10 * SECOND);
+    assert_eq!(job.can_lose(), 0);
+    job.heal().lose_messages(is_payload).run_until(|job| job.can_lose() == 2);
+    job.heal().lose([home, partners[1]]).finish().assert_same_as_failure_free();
+}
+
+#[test]
 fn the_loss_of_every_copy_is_reported() {
     let mut job = Story::ring(4, 2);
     job.run_steps(5).checkpoint(RECEIVER).beyond_limits();

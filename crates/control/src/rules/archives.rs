@@ -46,6 +46,7 @@ impl Ledger {
             Step::Begin { number } => archives.attempt.is_none() && number == archives.begun + 1,
             Step::Done { number, phase, by } => phase_of(number) == Some(phase) && self.awaited.contains(&by),
             Step::Published { number, .. } => matches!(phase_of(number), Some(Phase::Publishing(_))),
+            Step::Damaged { number, .. } => archives.keeps(number),
             Step::GiveUp { number, .. } => phase_of(number).is_some(),
         }
     }
@@ -64,7 +65,7 @@ impl Ledger {
                 let archives = &mut self.revise().archives;
                 archives.attempt =
                     Some(Attempt { number, phase: Phase::Preparing, is_last: archives.is_stopping });
-                archives.begun = number;
+                (archives.begun, archives.is_overdue) = (number, false);
                 self.await_hosts();
                 if !self.roster.preparing().is_empty() {
                     self.give_up_archive(
@@ -78,6 +79,13 @@ impl Ledger {
                 if self.awaited.is_empty() {
                     self.end_phase(number, phase);
                 }
+            }
+            Step::Damaged { number, ref reason } => {
+                let archives = &mut self.revise().archives;
+                let is_newest = archives.kept.last().is_some_and(|newest| newest.number == number);
+                archives.is_overdue |= is_newest && archives.attempt.is_none();
+                archives.kept.retain(|kept| kept.number != number);
+                self.record(What::ArchiveDamaged { number, reason: reason.clone() });
             }
             Step::Published { number, bytes } => self.keep(number, bytes),
             Step::GiveUp { ref reason, is_lasting, .. } => self.give_up_archive(reason, is_lasting),

@@ -1,7 +1,8 @@
 //! Rank 0 is on m0, and vaults lose its checkpoint.
 
 use crate::*;
-use regrow_protocol::roster::Shortage;
+use regrow_control::Past;
+use regrow_protocol::roster::{Archived, Shortage, Step};
 
 impl Job {
     fn report<const N: usize, const M: usize>(
@@ -44,4 +45,15 @@ fn a_silent_machine_that_has_the_last_copy_is_waited_for() {
     assert_eq!(job.report(1, [1, 2], [0]).silence([0]).lost(), []);
     assert_eq!(job.give_up().lost(), [0]);
     assert_eq!(Job::on(7).report(1, [1], [0, 2]).silence([0]).lost(), [0]);
+}
+
+#[test]
+fn a_damaged_archive_no_longer_counts_and_the_newest_is_replaced_at_once() {
+    let kept = [4, 5].map(|number| Archived { number, unix_ms: 0, bytes: 1 }).to_vec();
+    let ledger = Ledger::new(3, true).going_on_from(&Past { kept, begun: 5, events: Vec::new() });
+    let mut job = Job::of(ledger, (0..5).map(|id| machine(id, id)));
+    let mut take = |step| job.decide(Command::Propose(Proposal::Archive(step))).0.roster().archives.clone();
+    let archives = take(Step::Damaged { number: 5, reason: "it is".into() });
+    assert!(archives.is_overdue && archives.keeps(4) && !archives.keeps(5));
+    assert!(!take(Step::Begin { number: 6 }).is_overdue);
 }

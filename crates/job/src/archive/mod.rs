@@ -55,6 +55,12 @@ impl JobDir {
         Archive { job: self.clone(), name: ArchiveName { number, leg: self.leg() } }
     }
 
+    /// The archive of this number that the roster keeps, which an earlier leg may have made.
+    pub fn kept_archive(&self, number: u64) -> Archive {
+        let inherited = self.inherited_archives().iter().find(|name| name.number == number);
+        inherited.map_or_else(|| self.own_archive(number), |&name| Archive { job: self.clone(), name })
+    }
+
     /// The archive that this leg went on from.
     pub fn origin(&self) -> Option<Archive> {
         Some(Archive { job: self.clone(), name: *self.inherited_archives().last()? })

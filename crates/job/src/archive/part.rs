@@ -12,6 +12,7 @@ use regrow_protocol::Rank;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -72,10 +73,20 @@ impl Archive {
     /// Hands a rank's checkpoint to `sink`. Only success says that what it got was right.
     pub fn read_part(&self, rank: Rank, sink: &mut impl Write) -> io::Result<Label> {
         let (file, label) = self.open_part(rank)?;
-        if pour(&file, label.len, |chunk| sink.write_all(chunk))? != label.digest {
-            return Err(damaged(format!("the checkpoint of rank {rank} does not match its checksum")));
-        }
-        Ok(label)
+        verify(&file, &label, |chunk| sink.write_all(chunk)).map(|()| label)
+    }
+
+    /// Reads it only to check it, and leaves none of it in the page cache, so that the next check reads the disk too.
+    /// `pace` is told the length of each chunk.
+    pub fn check_part(&self, rank: Rank, mut pace: impl FnMut(usize) -> io::Result<()>) -> io::Result<()> {
+        let (file, label) = self.open_part(rank)?;
+        let mut read = 0;
+        verify(&file, &label, |chunk| {
+            // What has been read ahead stays, or it would be read twice.
+            read += chunk.len() as u64;
+            let _ = rustix::fs::fadvise(&file, 0, NonZeroU64::new(read), rustix::fs::Advice::DontNeed);
+            pace(chunk.len())
+        })
     }
 
     pub(super) fn label(&self, rank: Rank) -> io::Result<Label> {
@@ -115,6 +126,13 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+fn verify(file: &File, label: &Label, sink: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    if pour(file, label.len, sink)? != label.digest {
+        return Err(damaged(format!("the checkpoint of rank {} does not match its checksum", label.rank)));
+    }
+    Ok(())
 }
 
 /// Hands the first `len` bytes of `file` to `sink`, and gives their digest.

@@ -3,6 +3,7 @@
 #[expect(clippy::disallowed_methods, reason = "all that it offers needs a `Blocking`")]
 mod desk;
 mod fence;
+mod scrub;
 
 pub use fence::Fence;
 
@@ -13,7 +14,8 @@ use desk::{Chore, Desk};
 use regrow_control::View;
 use regrow_job::{Index, Ingredients, JobDir};
 use regrow_protocol::roster::{Archived, Proposal, Step};
-use regrow_protocol::{CheckpointId, Life, Rank};
+use regrow_protocol::{CheckpointId, Life, MachineId, Rank};
+use scrub::Scrubber;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
@@ -42,6 +44,7 @@ impl Archivist {
         job: &JobDir,
         store: PathBuf,
         ingredients: Ingredients,
+        me: MachineId,
         member: Member,
         notify: impl Fn(Done) + Send + Sync + 'static,
     ) -> io::Result<Archivist> {
@@ -50,6 +53,13 @@ impl Archivist {
         let (chores, queue) = mpsc::channel();
         let worker = desk.clone();
         blocking::spawn("archivist", move |blocking| worker.work(queue, blocking))?;
+        let Desk { job, member, .. } = &*desk;
+        if job.description().archive_every.is_some() || job.origin().is_some() {
+            let (job, member) = (job.clone(), member.clone());
+            blocking::spawn("archive-scrub", move |_blocking| {
+                Scrubber { job: &job, member: &member, me, _blocking }.run()
+            })?;
+        }
         Ok(Archivist { desk, chores, ingredients, awaited: BTreeMap::new(), synced_for: 0 })
     }
 

@@ -88,7 +88,8 @@ impl Archiving {
     /// Asks for the next archive, if that is due.
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
         let archives = &cx.roster.archives;
-        let is_due = archives.is_stopping || cx.config.archive_every.is_some() && cx.now >= self.due;
+        let is_due = archives.is_stopping
+            || cx.config.archive_every.is_some() && (cx.now >= self.due || archives.is_overdue);
         if is_due
             && self.attempt.is_none()
             && self.asked <= archives.begun

@@ -21,6 +21,8 @@ pub struct Archives {
     pub cut_unix_ms: u64,
     /// The good ones that the job directory keeps, oldest first.
     pub kept: Vec<Archived>,
+    /// The newest has been found damaged, and no attempt has begun since.
+    pub is_overdue: bool,
     /// Whether the job went on from an archive. That is where a rank without a checkpoint starts.
     pub is_resumed: bool,
     /// How many attempts in a row have been given up, since the latest order to stop.
@@ -79,6 +81,11 @@ pub enum Step {
     Published {
         number: u64,
         bytes: u64,
+    },
+    /// One that is kept could not be resumed from.
+    Damaged {
+        number: u64,
+        reason: String,
     },
     /// If `is_lasting`, another attempt would fare no better, and a stop is refused.
     GiveUp {
