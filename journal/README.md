@@ -15,6 +15,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, and giving way on cores and links |
+| [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
+| [Disks and the event loop](blocking.md) | whatever may wait needs a token that the loop never has, and the protocol asks again later |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order |

@@ -1,0 +1,51 @@
+# Disks and the event loop
+
+`World` said that no method blocks. An independent review found two that did, and a search found the rest:
+
+| On the courier | Waited for | Now |
+|---|---|---|
+| shipping or digesting spilled log, or an inherited tail | the store | a worker reads 1 MiB ahead, or works the digest out |
+| opening a fetched checkpoint, and closing one that was not wanted | the store | the thread that fetched it; a thread that drops it |
+| deleting a spill file | the store | the file has no name |
+| leaving output, and the farewell | the job directory | workers, while the loop serves on |
+| opening rank 0's input, and `chdir` and `exec` for a rank | the job directory, and the program's file server | a thread for each rank |
+| each line of the daemon's log, also on the member thread | up to 200 ms | nobody waits, except at the exit |
+| page faults in the daemon's own code | the file server that it is installed on | locked in memory, which was 12 MiB |
+
+A hang of 15 s in most of these made the watchdog end the daemon. Before that, the machine still answered gossip, and so nobody replaced it.
+
+## The rule
+
+Whatever may wait needs a `Blocking`, and only threads that may wait have one. A list of refused calls in `clippy.toml` would not do by itself,
+since it sees neither a helper that blocks nor a new method of the job directory. A token by itself would not stop a plain `std::fs` call. Together they leave
+the exceptions in plain sight, each with its reason: calls on memory, pipes and `/proc`, and modules that have a thread of their own.
+
+A seccomp filter on the loop's thread was considered, and not built. Children inherit it, and it cannot tell a file in memory from one on a disk.
+
+## Digests
+
+Shipping can simply wait, as it does for a full link. A digest is harder. When a restarted rank hears what its receiver has, it must compare that with its
+own log before it releases anything, and that part of the log may be gigabytes on a disk.
+
+- Letting the check stay pending would have added a state to every rule about divergence: `is_behind` at an exit means a wrong replay.
+- Reading the range into memory first has no bound.
+- **Chosen:** the receiver's message counts wholly or not at all. If its check needs the disk, the stream is put back as it was, and the message is tried
+  again at each flush. To the protocol that is a message that was delayed, which it has to tolerate anyway.
+
+What a rank appends is then checked while it is still in memory. Two changes make that certain. A checkpoint records the digest of stdout, which a restart
+used to work out from the tail. And only the courier moves a page out of memory, once the spiller has written it, so a page cannot leave between a look and its use.
+
+The simulator puts inherited tails and filling logs on a disk that answers late, and panics if the protocol needs new bytes from there.
+
+## Starting a rank
+
+The signal that kills a rank with its daemon is tied to the *thread* that forked it. One thread for all starts would let one hung `exec` hold up the
+others, so each rank's parent thread stays until the rank has gone. A rank that is being started has no pid, and `status` leaves its counters out.
+
+## Tests
+
+    cargo test -p regrow-tests -- faults::hangs
+
+Three of the four failed before the change, with a machine that did not answer `status`. The fourth hangs the whole job directory through a loss,
+and passed before too. They were first written with `--failure-timeout 1h`, so that no daemon would give up. That also slows the control plane's ticks, and one
+test then ran out of patience before it had reached its fault.

@@ -1,0 +1,53 @@
+# Scrubbing: redundancy that is claimed must exist
+
+An independent review deleted two of a checkpoint's three files, while its rank was computing. After 30 s one copy was left and `can_lose`
+still said 2, so one failure would have halted the job. Vaults answered from memory, and a copy was looked at only when a recovery needed it.
+Reading the code showed three more gaps:
+
+- Even a loss that a recovery had found never reached `can_lose`.
+- A rank watched only its latest checkpoint. While that could not be stored, nobody repaired the durable one before it.
+- The tails that a restarted rank inherits stayed in a file with no checksum. Damage there would have been sent on as a payload.
+
+## What was chosen
+
+**Two checks.** Opening each file and comparing its length finds what cleaners and users do, and costs nothing, so it is done every 2 s.
+Reading is bounded by a rate and not by a period, so a large store costs no more than a small one.
+
+**Direct I/O.** A copy that has just been written is in the page cache, and reading that proves nothing about the disk. Dropping the cached pages
+first would also work, but a recovery would then find its checkpoint cold. That was reasoned and not measured. Archives do drop theirs, as they did before.
+
+One daemon with one copy of 129 MiB on ext4, over 30 s, by `/proc/PID/task/TID/{io,schedstat}` of the thread `vault-scrub`. This was on a 32-core
+virtual machine with a load of about 120:
+
+| | |
+|---|---|
+| read by the thread | 496 MB, which is 15.8 MiB/s |
+| of that, from the block device | all |
+| CPU time | 0.14 s, or 0.5% of a core |
+
+**Only proof deletes.** Any failed read used to delete the copy. That was tolerable while reads were rare. With a scrubber, a few seconds of errors
+from a disk that several stores share would have deleted every copy at once. So a copy goes only if it is not there, has the wrong length or has a
+wrong checksum. After an error or a hang it is kept, served if it can be, and left out of the count.
+
+**Shortages go through consensus.** `status` could have added up what daemons say, but metrics, `top` and the voters all take `can_lose` from the ledger.
+The voters also need to know which machines have the last copies, to wait for those if they fall silent. A report costs nothing until a copy is lost.
+Reports are numbered, since proposals overtake each other, and one outlasts a restart until the successor has stored its checkpoint.
+
+A shortage is counted from vaults that had the copy and have lost it, and not from the holders in the current replica set. A new set begins with
+none, and the ledger counts that already. A lost copy of a checkpoint that is not yet durable counts too: its vault still owns up to it, so a recovery cannot use
+that vault's answer to choose the one before.
+
+**A lost sender log restarts its rank.** It has no second copy, but replay makes it again. The daemon used to exit, which cost its other ranks
+and one of the machines that the job could lose, usually in the middle of the recovery that had needed the log.
+
+**An archive that is only missing is not marked as damaged**, since one machine's view of a file server can be wrong. It stops counting, and `resume` judges for itself.
+
+## How it is tested
+
+The simulator damages copies, scrubs them after up to 2 s, and at rest wants k intact copies where it used to count rotten ones. Its faults used to treat
+a machine with any damage as failed for good. Now that lasts only until the ledger has been told, and from then on as many machines are killed as `can_lose` allows.
+
+    cargo test -p regrow-vault scrubbing
+    cargo test -p regrow-tests -- faults::copies
+
+Not tested: a disk that differs from its page cache, which needs a block device of the test's own. The figures above show only that the reads reach the device.
