@@ -52,7 +52,12 @@ pub fn scrub(store: &Store) {
     while scrubber.rest_until(began + LEAST_PASS) {
         began = Instant::now();
         // The order is random, so no copy is always last in a store whose copies are replaced within a pass.
-        store.held_ids().into_iter().for_each(|id| scrubber.read_through(id));
+        for id in store.held_ids() {
+            scrubber.read_through(id);
+            if !store.held.lock().unwrap().contains_key(&id) {
+                scrubber.read_segments(id);
+            }
+        }
         scrubber.buffer = Vec::new();
     }
 }
@@ -73,6 +78,28 @@ impl Scrubber<'_> {
             (file, offset) = if len < SLICE { (file + 1, 0) } else { (file, offset + len) };
             if !self.rest_until(began + Duration::from_secs_f64(len as f64 / RATE)) {
                 return;
+            }
+        }
+    }
+
+    /// Segments outlive the copies that share them, which may each be replaced before it has been read through.
+    /// So these are read through whichever copy has followed `replaced` by then.
+    fn read_segments(&mut self, replaced: CheckpointId) {
+        let store = self.store;
+        let count = store.latest_with_tails(replaced).map_or(0, |(_, copy)| copy.tails.segments().count());
+        for file in 1..=count {
+            for offset in (0..).step_by(SLICE as usize) {
+                let (began, buffer) = (Instant::now(), &mut self.buffer);
+                let Some((id, _)) = store.latest_with_tails(replaced) else { return };
+                let check = |segment: &Synced| segment.check_on_disk(offset..offset + SLICE, buffer);
+                let Some(Some(len @ 1..)) =
+                    attempt(store, id, |copy| copy.with_file(file, check).transpose())
+                else {
+                    break;
+                };
+                if !self.rest_until(began + Duration::from_secs_f64(len as f64 / RATE)) {
+                    return;
+                }
             }
         }
     }

@@ -181,7 +181,7 @@ impl Store {
         tails::total(tails.iter().map(|tail| &tail.range)).ok_or(Failure::Unexpected)?;
         self.retire(id.rank);
         let earlier = self.latest_with_tails(id);
-        let plan = Plan::new(tails, earlier.as_ref().map_or(&Pieces::default(), |copy| &copy.tails));
+        let plan = Plan::new(tails, earlier.as_ref().map_or(&Pieces::default(), |(_, copy)| &copy.tails));
         let rest = self.shelf.begin(id, length)?;
         let segment = match tails::total(&plan.missing()) {
             Some(length @ 1..) => Some((self.shelf.begin_segment(id, length)?, length)),
@@ -190,12 +190,12 @@ impl Store {
         Ok(Room { plan, segment, rest })
     }
 
-    fn latest_with_tails(&self, like: CheckpointId) -> Option<Arc<Synced>> {
+    pub fn latest_with_tails(&self, like: CheckpointId) -> Option<(CheckpointId, Arc<Synced>)> {
         let held = self.held.lock().unwrap();
         let related = held.iter().filter(|(id, copy)| {
             (id.rank, id.incarnation) == (like.rank, like.incarnation) && copy.tails.length() > 0
         });
-        related.max_by_key(|&(id, _)| id).map(|(_, copy)| Arc::clone(copy))
+        related.max_by_key(|&(id, _)| id).map(|(&id, copy)| (id, Arc::clone(copy)))
     }
 
     fn send_blocks(&self, blocks: &mut impl Blocks, channel: &mut Channel) -> Result<(), Failure> {

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use regrow_protocol::Destination;
 use regrow_vault::Tail;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 const KIB: u64 = 1 << 10;
 
@@ -119,6 +119,32 @@ fn a_segment_that_is_found_damaged_is_never_given_out_nor_shared_again() {
     assert!(a.fetch(id(3, 1), b.place).unwrap_err().contains("damaged"));
     assert!(matches!(b.event(), Event::Damaged { id: damaged, .. } if damaged == id(3, 1)));
     assert_eq!(supersede(&a, &b, id(3, 3), &ranges), 500 * KIB + 1);
+}
+
+#[test]
+fn a_segment_is_scrubbed_although_every_copy_is_replaced_before_it_has_been_read() {
+    let machine = Machine::new();
+    // Scrubbing so large an image takes a second.
+    let WithTails { bytes, tails } = &*checkpoint(ID, &[0..500 * KIB, 0..1]);
+    let large = Arc::new(WithTails {
+        bytes: Blob([&vec![0; 16 * MIB], &bytes.0[..]].concat()),
+        tails: tails.clone(),
+    });
+    machine.vault.deposit(id(3, 1), large.clone(), Place::Here);
+    assert_eq!(machine.arrival(), id(3, 1));
+    let segment = fs::File::options().write(true).open(&segments(&machine)[0]).unwrap();
+    segment.write_all_at(&[255], 300 * KIB).unwrap();
+
+    let mut number = 1;
+    eventually(|| {
+        machine.vault.deposit(id(3, number + 1), large.clone(), Place::Here);
+        let is_found = matches!(machine.event(), Event::Damaged { .. });
+        machine.vault.remove(id(3, number));
+        number += 1;
+        thread::sleep(Duration::from_millis(100));
+        // A copy that was replaced just as its segment was found damaged is not reported.
+        is_found || segment.metadata().unwrap().nlink() == 0
+    });
 }
 
 proptest! {
