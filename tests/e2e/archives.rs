@@ -190,7 +190,7 @@ fn a_job_directory_that_is_only_a_copy_is_not_taken_for_an_archive() {
 }
 
 #[test]
-fn resume_refuses_a_changed_program_a_rival_and_a_finished_job() {
+fn resume_refuses_a_program_that_is_lost_a_rival_and_a_finished_job() {
     let directory = tempfile::tempdir().unwrap();
     let (original, path) = (Program::new("orphans.c", "0"), directory.path().join("orphans"));
     regrow_tests::succeed(std::process::Command::new("cp").args([&original.path, &path]));
@@ -198,6 +198,10 @@ fn resume_refuses_a_changed_program_a_rival_and_a_finished_job() {
     job.status();
     job.stop_with_archive();
 
+    // Without the job's copy, and with the original changed, the build is lost.
+    let mut find = std::process::Command::new("find");
+    let copy = regrow_tests::succeed(find.arg(job.path("job/code")).args(["-name", "orphans"]));
+    fs::remove_file(copy.trim()).unwrap();
     flip_a_bit(&path);
     job.assert_refuses("resume job", "has changed").assert_refuses("resume job -n 3", "cannot change");
     flip_a_bit(&path);

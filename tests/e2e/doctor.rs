@@ -105,7 +105,7 @@ fn what_is_wrong_with_a_program_is_named() {
 }
 
 #[test]
-fn machines_that_differ_or_cannot_be_used_are_named() {
+fn machines_that_cannot_be_used_are_named_and_those_with_other_libraries_are_fit() {
     let (clinic, library) = (Clinic::new(), staged_build().join("lib/libmpi.so.12"));
     clinic.shell(&format!(
         "cc -shared -O2 -o other.so tide.c; cp {} later.so; echo >>later.so",
@@ -113,15 +113,7 @@ fn machines_that_differ_or_cannot_be_used_are_named() {
     ));
     clinic.afflict(1, "echo Permission denied >&2; exit 255").afflict(5, "mount --bind other.so libtide.so");
     clinic.afflict(4, &format!("mount --bind later.so {}", library.display()));
-    clinic.assert_finds(
-        &format!("{SMALL} {HOSTS}"),
-        &[
-            ("FATAL machines 10.9.0.1:", "Permission denied"),
-            ("FATAL machines 10.9.0.4:", "Regrow's library differs"),
-            ("FATAL cpus 10.9.0.4:", "libmpi.so.12"),
-            ("FATAL cpus 10.9.0.5:", "libtide.so"),
-        ],
-    );
+    clinic.assert_finds(&format!("{SMALL} {HOSTS}"), &[("FATAL machines 10.9.0.1:", "Permission denied")]);
     clinic.shell("rm libtide.so *.sh");
     clinic.assert_finds(
         &format!("{SMALL} {HOSTS}"),

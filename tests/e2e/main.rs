@@ -3,6 +3,7 @@
 mod absent;
 mod archives;
 mod batch;
+mod builds;
 mod children;
 mod clocks;
 mod coast;

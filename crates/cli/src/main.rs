@@ -34,6 +34,7 @@ fn main() {
     // A rank that is being restored replaces this process's memory, so no thread or handler may exist yet.
     match env::args_os().nth(1) {
         Some(word) if word == "__restore" => regrow_node::restore(),
+        Some(word) if word == "__start" => regrow_node::start_rank(),
         Some(word) if word == "__finish" => regrow_node::finish(),
         _ => {}
     }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// The format of `job.json`, and with it of the whole job directory.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
@@ -25,6 +25,8 @@ pub struct Description {
     /// The arguments after the program's name.
     pub args: Vec<String>,
     pub cwd: PathBuf,
+    /// The directory of Regrow's library when the job was made. With protection, ranks load the copy that was kept of it.
+    pub regrow_lib: PathBuf,
     /// The whole environment of a rank, before the daemon adds its own variables. It is the same
     /// on every machine, so that a rank replays there as it first ran.
     pub environment: BTreeMap<String, String>,

@@ -14,6 +14,7 @@ const DESCRIPTION: &str = "job.json";
 const KEY: &str = "key";
 const INPUT: &str = "stdin";
 const CLAIMS: &str = "claims";
+const CODE: &str = "code";
 const STARTED: &str = "started";
 const ADDRESSES: &str = "addresses";
 
@@ -112,6 +113,16 @@ impl JobDir {
     /// Where each rank writes down its appends, and the names that it makes and removes. The first makes it.
     pub fn claims(&self) -> PathBuf {
         self.leg_path.join(CLAIMS)
+    }
+
+    /// Where the programs and libraries that the job runs are kept, for all of its legs.
+    pub fn code(&self) -> PathBuf {
+        JobDir::code_in(&self.path)
+    }
+
+    /// The same for the job in `path`, whichever format it has.
+    pub fn code_in(path: &Path) -> PathBuf {
+        path.join(CODE)
     }
 
     /// Call before any daemon starts.

@@ -1,7 +1,7 @@
 //! The job directory, and the protocol between a daemon and the `regrow` command.
 //!
-//! The directory may be shared between machines, also over NFS, or each may have a copy. Nothing
-//! that recovery needs is kept in it, unless the job has been resumed.
+//! The directory may be shared between machines, also over NFS, or each may have a copy. Recovery
+//! needs only `code/` of it, and that only if the originals have changed, unless the job has been resumed.
 //!
 //! ```text
 //! JOB/                 mode 0700
@@ -16,6 +16,7 @@
 //!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs
 //!   history.jsonl      the events that consoles have seen, of all legs
 //!   logs/NAME.log      the stderr of each daemon that `regrow run` started
+//!   code/              the programs and libraries that ranks run, and the `regrow` that daemons do
 //!   archives/          what `regrow resume` goes on from. For these the directory must be shared
 //!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
 //!   resume.lock        held by the `regrow resume` that is at work
@@ -40,7 +41,7 @@ mod targets;
 mod tree;
 mod waits;
 
-pub use archive::{Archive, ArchiveName, Index, Ingredients, Label};
+pub use archive::{Archive, ArchiveName, Index, Label};
 pub use client::{RankReport, Reply, Request};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;

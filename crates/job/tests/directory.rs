@@ -18,6 +18,7 @@ fn description() -> Description {
         created: SystemTime::now(),
         program: "/bin/true".into(),
         args: vec!["two words".into()],
+        regrow_lib: "/opt/regrow/lib".into(),
         cwd: "/".into(),
         environment: [("A".into(), "b".into())].into(),
         ranks: 2,

@@ -8,6 +8,7 @@
 //! | spiller, and the vault's | write and read the store |
 //! | workers | whatever else the courier needs that may wait: see `blocking` |
 //! | archivist, fence | everything that waits for the job directory on account of archives |
+//! | code | tells the processes of ranks where the kept copies of their programs and libraries are |
 //! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
@@ -19,6 +20,8 @@ mod blocking;
 mod checkpoint;
 mod clients;
 mod clock;
+#[expect(clippy::disallowed_methods, reason = "none of it runs on the event loop")]
+mod code;
 mod cores;
 mod counters;
 mod courier;
@@ -30,6 +33,8 @@ mod gauges;
 mod heap;
 mod left_output;
 mod life;
+#[expect(clippy::disallowed_methods, reason = "runs in commands other than the daemon")]
+mod linkage;
 mod links;
 mod log;
 mod lookout;
@@ -37,8 +42,6 @@ mod loopback;
 mod member;
 mod metrics;
 mod oom;
-#[expect(clippy::disallowed_methods, reason = "runs before the daemon serves")]
-mod platform;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
 #[expect(unsafe_code, reason = "sets a kernel timer")]
@@ -57,8 +60,9 @@ mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 
+pub use code::{check_build, keep_build, other_command, start as start_rank};
 pub use life::run;
-pub use platform::{Linkage, inspect};
+pub use linkage::{Linkage, inspect};
 pub use process::restore;
 pub use script::finish;
 pub use start::{NodeOptions, StartError};

@@ -88,6 +88,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
         }
     };
     courier.site.member.stop();
+    crate::code::clear_store(&courier.site.store);
     courier.site.vault.close();
     drop((courier, serving));
     Ok(code)

@@ -2,6 +2,7 @@
 
 use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
+use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use regrow_job::Description;
@@ -20,7 +21,10 @@ const LEAST_FILE_LIMIT: u64 = 1 << 28;
 
 /// What the daemon starts every rank with.
 pub struct Launcher {
+    /// The daemon's own, even after another has been installed in its place.
     pub executable: PathBuf,
+    /// The address of [`regrow_code::serve`].
+    pub code_server: String,
     lib: PathBuf,
     /// The limit on descriptors that the daemon had before it raised its own.
     descriptors: Rlimit,
@@ -54,9 +58,11 @@ pub enum Death {
 }
 
 impl Launcher {
-    pub fn new() -> io::Result<Launcher> {
-        let executable = std::env::current_exe()?;
-        let lib = executable.ancestors().nth(2).ok_or(io::ErrorKind::NotFound)?.join("lib");
+    /// `lib` is the directory of Regrow's library, if not that of this installation.
+    pub fn new(lib: Option<&PathBuf>) -> io::Result<Launcher> {
+        let installed = std::env::current_exe()?.ancestors().nth(2).map(|prefix| prefix.join("lib"));
+        let lib = lib.cloned().or(installed).ok_or(io::ErrorKind::NotFound)?;
+        let executable = format!("/proc/{}/exe", std::process::id()).into();
         let descriptors = rustix::process::getrlimit(Resource::Nofile);
         if let Some(most) = descriptors.maximum.filter(|&most| most < fd::LEAST_LIMIT) {
             let least = fd::LEAST_LIMIT;
@@ -73,7 +79,12 @@ impl Launcher {
         }
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: descriptors.maximum, ..descriptors })?;
         let current = descriptors.current.map(|current| current.max(fd::LEAST_LIMIT));
-        Ok(Launcher { executable, lib, descriptors: Rlimit { current, ..descriptors } })
+        Ok(Launcher {
+            executable,
+            code_server: String::new(),
+            lib,
+            descriptors: Rlimit { current, ..descriptors },
+        })
     }
 
     /// Every event of the process is reported under `token`.
@@ -89,8 +100,16 @@ impl Launcher {
     ) -> io::Result<Process> {
         let mut command = match files.checkpoint {
             Some(checkpoint) => {
-                let mut command = Command::new(&self.executable);
-                command.arg("__restore").arg(checkpoint.image_offset.to_string());
+                let mut command = Command::new(OWN_EXECUTABLE);
+                command.arg0("regrow").arg("__restore").arg(checkpoint.image_offset.to_string());
+                command
+            }
+            None if job.protection => {
+                let (rank, mut command) = (self.command(job, &job.program), Command::new(OWN_EXECUTABLE));
+                command.arg0("regrow").arg("__start").arg(&job.program).args(&job.args).current_dir(&job.cwd);
+                command.envs(rank.get_envs().filter_map(|(name, value)| {
+                    Some((format!("{RANK_VARIABLE}{}", name.display()), value?))
+                }));
                 command
             }
             None => {
@@ -265,9 +284,14 @@ pub fn restore() -> ! {
         std::process::exit(2);
     };
     // SAFETY: the daemon, whose link this process has, put the checkpoint there, and nothing else owns it.
-    let error = regrow_snapshot::restore(unsafe { File::from_raw_fd(fd::CHECKPOINT) }, offset);
+    let checkpoint = unsafe { File::from_raw_fd(fd::CHECKPOINT) };
+    give_up(regrow_snapshot::restore(checkpoint, offset, &crate::code::locate).to_string())
+}
+
+/// Tells the daemon why this process cannot become the rank.
+pub fn give_up(reason: String) -> ! {
     if let Ok(Some(mut daemon)) = RankEnd::open() {
-        daemon.tell(&Record::Unfit(error.to_string()));
+        daemon.tell(&Record::Unfit(reason));
     }
     std::process::exit(regrow_snapshot::RESTORE_FAILED)
 }

@@ -22,7 +22,8 @@ pub fn finish() -> ! {
         let child = unsafe { libc::fork() };
         if child == 0 {
             // SAFETY: the rank left the image there, and nothing else owns it.
-            let error = regrow_snapshot::restore(unsafe { File::from_raw_fd(image) }, 0);
+            let error =
+                regrow_snapshot::restore(unsafe { File::from_raw_fd(image) }, 0, &crate::code::locate);
             board.complain(&format!("the script that started it cannot be brought back: {error}"));
             std::process::exit(regrow_snapshot::RESTORE_FAILED);
         }

@@ -72,7 +72,9 @@ pub fn start(
 
     crate::heap::give_back_large_buffers();
     crate::resident::lock_code(blocking);
-    let launcher = Arc::new(Launcher::new()?);
+    let mut launcher = Launcher::new(description.protection.then_some(&description.regrow_lib))?;
+    launcher.code_server = crate::code::serve(job, &store)?;
+    let launcher = Arc::new(launcher);
     let listener = Listener::bind(address)?;
     let udp = UdpSocket::bind(address).map_err(|error| StartError::Datagrams(address, error))?;
     let poll = Poll::new()?;
@@ -94,8 +96,7 @@ pub fn start(
     .map_err(StartError::Store)?;
 
     let name = options.name.clone();
-    let ingredients = crate::platform::ingredients(description, &launcher);
-    let platform = crate::platform::platform(&ingredients);
+    let platform = regrow_snapshot::platform();
     let machine =
         roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
     let notify_of_view = notify.clone();
@@ -105,7 +106,7 @@ pub fn start(
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;
 
     let notify_of_archive = notify.clone();
-    let archivist = Archivist::spawn(job, store.clone(), ingredients, me, member.clone(), move |done| {
+    let archivist = Archivist::spawn(job, store.clone(), me, member.clone(), move |done| {
         notify_of_archive(Notice::Archive(done))
     })?;
 

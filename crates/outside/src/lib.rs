@@ -10,6 +10,7 @@
 //! | `route` | decides which of them concern us, without taking a lock |
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `files`, `children` | know what each call means |
+//! | `code` | makes the rank and its script run the kept copies of programs and libraries |
 //! | `script` | watches the processes around the rank, which replay runs again |
 //! | `undoing` | keeps what is needed to put files back as they were at an archive |
 //!
@@ -18,6 +19,7 @@
 
 mod canary;
 mod children;
+mod code;
 mod files;
 mod identity;
 mod patch;
@@ -32,6 +34,7 @@ mod undoing;
 
 pub use canary::main_stack;
 pub use children::is_starting_child;
+pub use code::become_kept_program;
 pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
@@ -46,6 +49,7 @@ static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
 /// Until [`Session::intercept`], they are watched as a script's are. The process must have one thread.
 pub fn divert_system_calls() {
     DIVERTED.get_or_init(patch::install);
+    code::divert_loader();
     script::watch();
     undoing::others::watch();
 }
@@ -113,7 +117,7 @@ impl Outside {
             script::Script::Kept(Err(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
-            _ => None,
+            _ => code::flaw(),
         }
     }
 
@@ -132,6 +136,7 @@ impl Session<'_> {
             ));
         }
         self.join_leg();
+        self.check_build();
         self.learn_identity();
         self.set_clocks();
         self.adopt_inherited_files();
@@ -143,6 +148,7 @@ impl Session<'_> {
         if !matches!(DIVERTED.get(), Some(Ok(()))) {
             self.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
         }
+        self.require_kept_build();
     }
 
     /// Another process has become the rank, so this one's calls are its own affair.

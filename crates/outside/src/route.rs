@@ -9,7 +9,7 @@ use crate::children::{Start, pipes};
 use crate::files::{self, Place};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
-use crate::{children, identity, script, time, undoing};
+use crate::{children, code, identity, script, time, undoing};
 use libc::*;
 
 /// Greater than the number of any call that concerns us.
@@ -31,6 +31,8 @@ pub fn is_watched(number: i64) -> bool {
 
 #[derive(Clone, Copy)]
 enum Kind {
+    /// A call by the dynamic loader.
+    Loader,
     Clock,
     Deadline,
     Identity,
@@ -72,6 +74,7 @@ pub enum Routed {
 
 const fn kind(number: i64) -> Option<Kind> {
     Some(match number {
+        regrow_code::loader::HOOKED => Kind::Loader,
         SYS_clock_gettime | SYS_getrusage | SYS_times => Kind::Clock,
         SYS_futex | SYS_clock_nanosleep => Kind::Deadline,
         SYS_gettid | SYS_getppid | SYS_kill | SYS_tkill | SYS_tgkill | SYS_rt_sigqueueinfo => Kind::Identity,
@@ -118,6 +121,9 @@ const fn kind(number: i64) -> Option<Kind> {
 
 pub fn route(call: Syscall) -> Routed {
     let Some(kind) = kind(call.number) else { return Routed::Unwatched };
+    if let Some(result) = code::route(call) {
+        return Routed::Answered(result);
+    }
     let result = match kind {
         Kind::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
@@ -132,13 +138,13 @@ pub fn route(call: Syscall) -> Routed {
         Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
         _ => answer(call, kind),
     };
-    result.map_or(Routed::Unwatched, Routed::Answered)
+    result.or_else(|| code::before_kernel(call)).map_or(Routed::Unwatched, Routed::Answered)
 }
 
 /// The call's result, or `None` if the C library should go on and make it.
 fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
-        Kind::Deadline | Kind::Start | Kind::Pipe => None,
+        Kind::Loader | Kind::Deadline | Kind::Start | Kind::Pipe => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         Kind::Clock => time::answer(call),

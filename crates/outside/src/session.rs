@@ -38,6 +38,9 @@ pub trait Recorder {
     fn warn(&mut self, text: String);
 
     fn halt(&mut self, reason: String) -> !;
+
+    /// Like `halt`, where the rank may yet be able to run on another machine.
+    fn leave_machine(&mut self, reason: String) -> !;
 }
 
 /// One thread's turn with the receipts.

@@ -50,8 +50,13 @@ impl Link {
 
     /// Stops here for good. The daemon ends the process, with the job.
     pub fn halt(&mut self, reason: String) -> ! {
+        self.give_up(Record::Halt, reason)
+    }
+
+    /// Waits to be ended, having told the daemon why.
+    pub fn give_up(&mut self, record: fn(String) -> Record, reason: String) -> ! {
         let Some(daemon) = self.daemon() else { die(&reason) };
-        daemon.tell(&Record::Halt(reason));
+        daemon.tell(&record(reason));
         daemon.wake_daemon();
         loop {
             rustix::event::pause();

@@ -85,4 +85,8 @@ impl regrow_outside::Recorder for Recorder<'_> {
     fn halt(&mut self, reason: String) -> ! {
         self.link.halt(reason)
     }
+
+    fn leave_machine(&mut self, reason: String) -> ! {
+        self.link.give_up(Record::Unfit, reason)
+    }
 }

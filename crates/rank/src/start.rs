@@ -9,10 +9,12 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 /// These load MPI only when the script asks for it.
 const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
 
+type Words = *const *const c_char;
+
 #[used]
 #[unsafe(link_section = ".init_array")]
-static AT_START_UP: extern "C" fn() = {
-    extern "C" fn start() {
+static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
+    extern "C" fn start(_: c_int, arguments: Words, environment: Words) {
         let Link::Daemon(daemon) = Link::open() else {
             // A script has started it with every other descriptor closed, or a rank has.
             if regrow_shm::Board::inherited().or_else(regrow_shm::Board::lent).is_some() {
@@ -29,6 +31,7 @@ static AT_START_UP: extern "C" fn() = {
             && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
         drop(daemon);
         if is_rank {
+            regrow_outside::become_kept_program(arguments, environment);
             crate::runtime::with(|runtime| runtime.session(|session| session.learn_canary()));
             crate::stack::wipe_main();
         }

@@ -4,8 +4,8 @@
 //! | turn | has changed files | first process | rank's process | child's status | spans hosts | cut |
 //! 0      4                   8               12               16               20            24    32
 //!
-//! | claims | undo | regrow | complaint |
-//! 32       4128   8224     12320
+//! | claims | undo | regrow | code server | complaint |
+//! 32       4128   8224     12320         16416
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
@@ -26,7 +26,9 @@ const CUT: u64 = 24;
 const CLAIMS: u64 = 32;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
-const COMPLAINT: u64 = REGROW + LONGEST_PATH as u64;
+/// The kept dynamic loader reads this field by itself.
+pub const CODE_SERVER_AT: u64 = REGROW + LONGEST_PATH as u64;
+const COMPLAINT: u64 = CODE_SERVER_AT + LONGEST_PATH as u64;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -143,6 +145,15 @@ impl<F: AsFd> Board<F> {
     /// The `regrow` command.
     pub fn regrow(&self) -> Vec<u8> {
         self.path(REGROW)
+    }
+
+    /// The abstract socket at which the daemon answers questions about the job's code.
+    pub fn code_server(&self) -> Vec<u8> {
+        self.path(CODE_SERVER_AT)
+    }
+
+    pub fn set_code_server(&self, address: &str) {
+        let _ = rustix::io::pwrite(&self.0, address.as_bytes(), CODE_SERVER_AT);
     }
 
     pub fn set_paths(&self, claims: &Path, undo: &Path, regrow: &Path) {

@@ -26,7 +26,7 @@ mod stopwatch;
 #[allow(unsafe_code, reason = "borrows the descriptor of the bell")]
 mod sync;
 
-pub use board::{Board, Turn};
+pub use board::{Board, CODE_SERVER_AT, Turn};
 pub use daemon_end::{DaemonEnd, Pages};
 pub use layout::{HUGE_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd};
@@ -60,6 +60,9 @@ pub mod fd {
     pub const IMAGE: RawFd = 1008;
     /// The board again, as a rank's children have it once the job has passed a cut.
     pub const LENT_BOARD: RawFd = 1009;
+    /// The kept dynamic loader, and the directory of a kept program. They are open only while that is being started.
+    pub const LOADER: RawFd = 1020;
+    pub const PROGRAM_DIRECTORY: RawFd = 1021;
     /// A lower limit on open files would leave no room for these.
     pub const LEAST_LIMIT: u64 = 1024;
 }

@@ -21,7 +21,7 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
 fn main() {
     let argument = std::env::args().nth(1).expect("give the size of the state in MiB");
     let Ok(mebibytes) = argument.parse::<usize>() else {
-        panic!("{}", restore(File::open(argument).unwrap(), 0));
+        panic!("{}", restore(File::open(argument).unwrap(), 0, &|path| Ok(path.into())));
     };
     let mut state = vec![1u8; mebibytes << 20];
     let mut copy = vec![2u8; state.len()];

@@ -21,6 +21,9 @@ pub enum CaptureError {
 /// After any of these the calling process is still itself.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
+    /// Why the caller could not locate a file.
+    #[error("{0}")]
+    Missing(String),
     #[error("the checkpoint is damaged: {0}. Use another copy of it")]
     Damaged(&'static str),
     #[error(

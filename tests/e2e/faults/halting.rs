@@ -97,25 +97,19 @@ fn with_other_library_on_spares(machines: &str) -> Cluster {
 }
 
 #[test]
-fn no_machine_has_the_same_libraries() {
-    let mut cluster = with_other_library_on_spares("-n 2 -k 2 --machines 1 --checkpoint-every 500ms");
-    cluster.wait_for_checkpoints(1);
-    cluster.lose(&["m0"]);
-    assert_halts_saying(cluster, &["rank", "librar"]);
-}
-
-#[test]
-fn no_machine_has_the_same_libraries_before_the_first_checkpoint() {
-    let mut cluster = with_other_library_on_spares("-n 2 -k 2 --machines 1 --checkpoint-every 1h");
-    cluster.wait_for_progress();
-    cluster.lose(&["m0"]);
-    assert_halts_saying(cluster, &["rank", "librar"]);
-}
-
-#[test]
-fn but_one_that_has_them_is_found() {
-    let mut cluster = with_other_library_on_spares("-n 4 -k 2 --machines 2 --checkpoint-every 500ms");
-    cluster.wait_for_checkpoints(1);
-    assert_eq!(cluster.lose(&["m0"]).wait_for_recovery().ranks_on("m1"), [0, 1, 2, 3]);
-    cluster.end_orphans();
+fn but_a_machine_with_other_libraries_takes_over_with_those_that_the_job_began_with() {
+    for (interval, checkpoints) in [("500ms", 1), ("1h", 0)] {
+        let options = format!("-n 2 -k 2 --machines 1 --checkpoint-every {interval}");
+        let mut cluster = with_other_library_on_spares(&options);
+        cluster.wait_for_progress().wait_for_checkpoints(checkpoints);
+        cluster.lose(&["m0"]).wait_for_recovery();
+        for rank in cluster.wait_for_progress().status().ranks {
+            let maps = std::fs::read_to_string(format!("/proc/{}/maps", rank.pid.unwrap())).unwrap();
+            let mapped = maps.split_whitespace().find(|word| word.ends_with("/libtide.so")).unwrap();
+            assert!(mapped.contains("/job/code/"), "{mapped}");
+            let [mapped, first] = [mapped.into(), shared_library("libraries/tide_1.c")].map(std::fs::read);
+            assert!(mapped.unwrap() == first.unwrap());
+        }
+        cluster.end_orphans();
+    }
 }

@@ -62,3 +62,19 @@ fn a_job_survives_a_loss_while_no_daemon_can_reach_the_job_directory() {
     }
     cluster.end_orphans();
 }
+
+#[test]
+fn so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing() {
+    let options = "-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h";
+    let mut cluster = Cluster::run(options, &Program::new("orphans.c", "0"));
+    cluster.wait_for_progress().wait_to_see("the spare", |status| status.is_up("m3"));
+    for name in cluster.names() {
+        cluster.hang_disk(&name, &[DiskCall::JobDirectory]);
+    }
+    assert_eq!(cluster.lose(&["m1"]).wait_for_recovery().ranks_on("m3"), [1]);
+    cluster.wait_for_progress();
+    for name in cluster.names() {
+        cluster.mend_disk(&name);
+    }
+    cluster.end_orphans();
+}

@@ -4,8 +4,8 @@ use super::node_restart::Restart;
 use crate::args::NodeArgs;
 use crate::contact::{address, mismatch};
 use crate::launch::daemons::CANNOT_START;
-use crate::launch::describe;
 use crate::launch::installation::Installation;
+use crate::launch::{build, describe};
 use crate::words::{HALTED, Result, refusal, say};
 use regrow_job::JobDir;
 use regrow_node::{NodeOptions, StartError};
@@ -44,7 +44,10 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
             "that is not a machine's name. Use letters, digits, dots, dashes and underscores."
         ));
     }
+    // If the job directory cannot be read at all, that is the error to report.
+    let is_own_build = build::become_regrow_of(&args.job);
     let job = JobDir::open(&args.job).inspect_err(|error| *has_run = error.is_outage())?;
+    is_own_build?;
     restart.learn(&job);
     match (restart.served_leg(), job.committed_end()) {
         (Some(leg), _) if leg < job.leg() => {
@@ -63,7 +66,9 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
     mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !is_claimed)?;
 
     *has_run = is_claimed;
-    Installation::find()?.check_library()?;
+    if !job.description().protection {
+        Installation::find()?.check_library()?;
+    }
     let address = resolve(address)?;
     let store = args.store.as_deref().map(describe::absolute).transpose()?;
     if job.description().hosts.iter().all(|host| host.address != address) {

@@ -14,7 +14,10 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let is_throwaway = manner == Manner::Mpiexec && on_one_machine && run.job.is_none();
     let path = match &run.job {
         Some(path) => path.clone(),
-        None if is_throwaway => std::env::temp_dir().join(format!("regrow-job-{id:016x}")),
+        None if is_throwaway => {
+            let parent = Some(std::env::temp_dir()).filter(|it| regrow_code::allows_programs(it));
+            parent.unwrap_or_default().join(format!("regrow-job-{id:016x}"))
+        }
         None => default_directory(&options.command[0], id),
     };
     let description = describe::describe(options, id, &describe::absolute(&path)?)?;

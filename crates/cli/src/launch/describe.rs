@@ -17,6 +17,14 @@ const DEFAULT_K: u32 = 3;
 pub fn create(path: &Path, description: Description, input: Option<Vec<u8>>) -> Result<JobDir> {
     let job = JobDir::create(path, description)?;
     input.map_or(Ok(()), |input| job.keep_input(&input))?;
+    if job.description().protection {
+        regrow_node::keep_build(&job).map_err(|cause| {
+            refusal!(
+                "cannot keep a copy of the program and its libraries in {}: {cause}. Delete that directory, and use one with more room.",
+                job.path().display()
+            )
+        })?;
+    }
     Ok(job)
 }
 
@@ -46,7 +54,14 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
     if options.clock_slack.is_some() {
         say("--clock-slack has no effect: MPI_Wtime is always exact");
     }
-    Installation::find()?.check_library()?;
+    let installation = Installation::find()?;
+    installation.check_library()?;
+    if options.protection && !regrow_code::allows_programs(&absolute(job)?) {
+        return Err(refusal!(
+            "ranks run a copy of the program that is kept in the job directory, and {} is on a file system that is mounted with noexec. Choose another directory.",
+            job.display()
+        ));
+    }
 
     let store = match &options.store {
         Some(store) => absolute(store)?,
@@ -59,6 +74,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         program,
         args: args.to_vec(),
         cwd,
+        regrow_lib: installation.lib,
         environment,
         ranks,
         k,

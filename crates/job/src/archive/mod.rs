@@ -8,10 +8,8 @@
 //! ```
 
 mod checked;
-mod ingredients;
 mod part;
 
-pub use ingredients::Ingredients;
 pub use part::Label;
 
 use crate::{JobDir, files};
@@ -37,7 +35,8 @@ pub struct ArchiveName {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
     pub archived: Archived,
-    pub ingredients: Ingredients,
+    /// The digest of the features of the CPU that its checkpoints need.
+    pub cpu: u64,
     /// The job's history so far, in case no machine lives to leave a farewell.
     pub events: Vec<Event>,
 }

@@ -12,7 +12,7 @@ use crate::checkpoint::Fetched;
 use crate::member::Member;
 use desk::{Chore, Desk};
 use regrow_control::View;
-use regrow_job::{Index, Ingredients, JobDir};
+use regrow_job::{Index, JobDir};
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Life, MachineId, Rank};
 use scrub::Scrubber;
@@ -32,7 +32,6 @@ pub enum Done {
 pub struct Archivist {
     desk: Arc<Desk>,
     chores: Sender<Chore>,
-    ingredients: Ingredients,
     /// The checkpoints that are being fetched from vaults, and for which archive.
     awaited: BTreeMap<CheckpointId, u64>,
     /// The latest archive for which the disk has been synced. Once is enough, since that comes after the cut.
@@ -43,7 +42,6 @@ impl Archivist {
     pub fn spawn(
         job: &JobDir,
         store: PathBuf,
-        ingredients: Ingredients,
         me: MachineId,
         member: Member,
         notify: impl Fn(Done) + Send + Sync + 'static,
@@ -60,7 +58,7 @@ impl Archivist {
                 Scrubber { job: &job, member: &member, me, _blocking }.run()
             })?;
         }
-        Ok(Archivist { desk, chores, ingredients, awaited: BTreeMap::new(), synced_for: 0 })
+        Ok(Archivist { desk, chores, awaited: BTreeMap::new(), synced_for: 0 })
     }
 
     /// Call before `expect`, for a rank that has exited, or has had children or a script.
@@ -89,8 +87,8 @@ impl Archivist {
 
     pub fn publish(&self, number: u64, view: &View) {
         let archived = Archived { number, unix_ms: view.roster.archives.cut_unix_ms, bytes: 0 };
-        let (ingredients, events) = (self.ingredients.clone(), view.events.to_vec());
-        self.assign(Chore::Publish(Index { archived, ingredients, events }));
+        let (cpu, events) = (regrow_snapshot::platform(), view.events.to_vec());
+        self.assign(Chore::Publish(Index { archived, cpu, events }));
     }
 
     pub fn discard(&mut self, archive: u64, all: bool) {

@@ -134,6 +134,7 @@ impl Tenant {
         receipts_file.write_all(receipts)?;
         let board = Board(private_memory("regrow-board")?);
         board.set_paths(&premises.job.claims(), premises.undo, &premises.launcher.executable);
+        board.set_code_server(&premises.launcher.code_server);
         board.set_spans_hosts(
             job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
         );

@@ -15,6 +15,8 @@ mod entry;
 mod library;
 mod sites;
 
+pub use entry::entry;
+
 use library::Library;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use sites::{JUMP_LEN, SYSCALL_LEN, Site};

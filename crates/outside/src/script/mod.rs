@@ -16,6 +16,7 @@ mod tee;
 mod waiting;
 
 pub use changes::cannot_be_watched;
+pub use family::{link, read};
 pub use keeping::Script;
 pub use tee::take_over_from_tee;
 
@@ -48,6 +49,11 @@ pub fn is_watched() -> bool {
     IS_WATCHED.load(Relaxed)
 }
 
+/// Whether an earlier incarnation may have run this part of the script.
+pub fn is_repeating() -> bool {
+    turn() != Turn::First
+}
+
 fn turn() -> Turn {
     [Turn::First, Turn::Repeated, Turn::InDoubt][usize::from(TURN.load(Relaxed))]
 }
@@ -70,7 +76,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
     }
 }
 
-fn halt(reason: &str) -> ! {
+pub fn halt(reason: &str) -> ! {
     halt_by(&board(), reason)
 }
 

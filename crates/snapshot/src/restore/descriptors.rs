@@ -11,6 +11,7 @@ use rustix::fs::{self, FlockOperation, MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::pipe::{self, PipeFlags};
 
+use super::Locate;
 use super::script::Script;
 use super::{as_path, file_error};
 use crate::RestoreError;
@@ -61,10 +62,11 @@ impl<'a> Descriptors<'a> {
         numbers: &Numbers,
         file: &File,
         offset: u64,
+        locate: Locate,
     ) -> Result<Self, RestoreError> {
         let mut this = Self { image, opened: BTreeMap::new(), leftovers: Vec::new() };
         for descriptor in &image.descriptors {
-            if let Some(fd) = this.open(descriptor, numbers, file, offset)? {
+            if let Some(fd) = this.open(descriptor, numbers, file, offset, locate)? {
                 this.opened.insert(descriptor.fd, numbers.move_aside(fd)?);
             }
         }
@@ -88,6 +90,7 @@ impl<'a> Descriptors<'a> {
         numbers: &Numbers,
         file: &File,
         offset: u64,
+        locate: Locate,
     ) -> Result<Option<OwnedFd>, RestoreError> {
         let fill = |target: &File, seekable| {
             self.fill(descriptor.fd, target, seekable, file, offset)
@@ -100,7 +103,10 @@ impl<'a> Descriptors<'a> {
             Source::Sibling(of) => {
                 reopen(&self.opened[&of], descriptor).doing("open an unlinked file or a pipe")?
             }
-            Source::Path(path) => open_as(path, descriptor).map_err(file_error("reopen", path))?,
+            Source::Path(path) => {
+                let path = locate(path).map_err(RestoreError::Missing)?;
+                open_as(&path, descriptor).map_err(file_error("reopen", &path))?
+            }
             Source::Unlinked { directory, size } => {
                 let unlinked = File::from(create_unlinked(directory, size).doing("create an unlinked file")?);
                 fill(&unlinked, true)?;

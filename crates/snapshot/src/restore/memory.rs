@@ -10,7 +10,7 @@ use rustix::fs::{Mode, OFlags};
 
 use super::descriptors::Numbers;
 use super::script::Script;
-use super::{as_path, file_error};
+use super::{Locate, as_path, file_error};
 use crate::RestoreError;
 use crate::image::{Backing, FileIdentity, Image, Mapping, Region};
 use crate::platform::Host;
@@ -27,12 +27,18 @@ pub struct AddressSpace<'a> {
 }
 
 impl<'a> AddressSpace<'a> {
-    pub fn prepare(image: &'a Image, host: &'a Host, numbers: &Numbers) -> Result<Self, RestoreError> {
+    pub fn prepare(
+        image: &'a Image,
+        host: &'a Host,
+        numbers: &Numbers,
+        locate: Locate,
+    ) -> Result<Self, RestoreError> {
         let mut files = HashMap::new();
         for region in &image.regions {
             let Backing::File { path, identity, .. } = region.mapping.backing else { continue };
             if let Entry::Vacant(entry) = files.entry(path) {
-                entry.insert(numbers.move_aside(open_mapped(path, identity)?)?);
+                let path = locate(path).map_err(RestoreError::Missing)?;
+                entry.insert(numbers.move_aside(open_mapped(&path, identity)?)?);
             }
         }
         Ok(Self { image, vdso_parts: &host.vdso_parts, files })

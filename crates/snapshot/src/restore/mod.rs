@@ -34,16 +34,19 @@ use crate::{RestoreError, procfs};
 /// The exit code of a process whose restore failed after the point of no return.
 pub const RESTORE_FAILED: i32 = 113;
 
+/// Gives the present path of a file that the captured process had mapped or open, or says why there is none.
+pub type Locate<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
+
 /// Becomes the process whose image starts at `offset` in `image`. Returns only if that is impossible.
 ///
 /// The caller must have a single thread. Its descriptors are closed, except those that the image
 /// inherits. A failure after its memory is gone writes one line to stderr and exits with [`RESTORE_FAILED`].
-pub fn restore(image: File, offset: u64) -> RestoreError {
-    let Err(error) = try_restore(image, offset);
+pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
+    let Err(error) = try_restore(image, offset, locate);
     error
 }
 
-fn try_restore(file: File, offset: u64) -> Result<Infallible, RestoreError> {
+fn try_restore(file: File, offset: u64, locate: Locate) -> Result<Infallible, RestoreError> {
     let (header, manifest) = Header::read(&file, offset)?;
     let image = Image::parse(&manifest, header.manifest.at)?;
     let host = Host::get().doing("examine the vdso")?;
@@ -64,8 +67,8 @@ fn try_restore(file: File, offset: u64) -> Result<Infallible, RestoreError> {
         rustix::fs::open(image.process.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())
             .map_err(file_error("enter the working directory", image.process.directory))?;
     let directory = numbers.move_aside(directory)?;
-    let space = AddressSpace::prepare(&image, host, &numbers)?;
-    let descriptors = Descriptors::prepare(&image, &numbers, &file, offset)?;
+    let space = AddressSpace::prepare(&image, host, &numbers, locate)?;
+    let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate)?;
 
     let write_script = |script: &mut Script| {
         space.replace(script, file.as_raw_fd(), offset);

@@ -6,6 +6,13 @@ use std::process::ExitCode;
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().collect();
     let [_, image, offset] = &arguments[..] else { panic!("usage: snapshot_restore IMAGE OFFSET") };
-    eprintln!("{}", regrow_snapshot::restore(File::open(image).unwrap(), offset.parse().unwrap()));
+    eprintln!(
+        "{}",
+        regrow_snapshot::restore(
+            File::open(image).unwrap(),
+            offset.parse().unwrap(),
+            &|path| Ok(path.into())
+        )
+    );
     ExitCode::FAILURE
 }

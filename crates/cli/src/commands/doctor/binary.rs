@@ -49,7 +49,7 @@ pub fn check(job: &Description, findings: &mut Findings) -> u64 {
         findings.fatal(Topic::Program, text);
     }
 
-    let libraries = regrow_node::inspect(job).map(|(_, linkage)| linkage.libraries).unwrap_or_default();
+    let libraries = regrow_node::inspect(job).map(|linkage| linkage.libraries).unwrap_or_default();
     let mut uses_mpi = check_imports(&job.program, &program, findings);
     for library in &libraries {
         let name = library.file_name().unwrap_or_default().to_string_lossy();

@@ -29,8 +29,6 @@ pub struct Plan {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Finding(Finding),
-    /// The program or one of its libraries, with the digest of its contents.
-    File(PathBuf, u64),
     Facts(Facts),
     Time(SystemTime),
     /// Ends the answer to each request.
@@ -45,8 +43,6 @@ pub struct Facts {
     pub cpu: u64,
     /// The CPU's model and the kernel's release, for the user.
     pub hardware: String,
-    /// The digest of Regrow's library.
-    pub regrow: u64,
     pub cores: u64,
     /// The bytes that the job could still take.
     pub memory: u64,

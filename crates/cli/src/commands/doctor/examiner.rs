@@ -39,7 +39,7 @@ pub fn examine(name: Option<String>) -> Result<i32> {
         computer: computer.clone(),
         ..Facts::default()
     };
-    examine_program(job, &mut facts, findings, tell);
+    examine_program(job, &mut facts, findings);
     tell(Answer::Facts(facts));
     conclude(findings);
 
@@ -54,7 +54,7 @@ pub fn examine(name: Option<String>) -> Result<i32> {
     Ok(0)
 }
 
-fn examine_program(job: &Description, facts: &mut Facts, findings: &mut Findings, tell: impl Fn(Answer)) {
+fn examine_program(job: &Description, facts: &mut Facts, findings: &mut Findings) {
     if !job.program.is_file() {
         let path = job.program.display();
         findings.fatal(
@@ -63,10 +63,9 @@ fn examine_program(job: &Description, facts: &mut Facts, findings: &mut Findings
         );
     }
     // Why a daemon could not even get this far has been found among the limits.
-    let Ok((ingredients, linkage)) = regrow_node::inspect(job) else { return };
+    let Ok(linkage) = regrow_node::inspect(job) else { return };
     binary::check_linkage(&linkage, findings);
-    (facts.cpu, facts.regrow) = (ingredients.cpu, ingredients.regrow);
-    ingredients.files.into_iter().for_each(|(path, digest)| tell(Answer::File(path, digest)));
+    facts.cpu = regrow_snapshot::platform();
 }
 
 fn hardware() -> String {

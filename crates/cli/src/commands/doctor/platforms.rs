@@ -1,27 +1,20 @@
-//! Whether machines can take over each other's ranks. That needs the same CPU features, kernel and libraries.
+//! Whether machines can take over each other's ranks. That needs the same CPU features and kernel.
+//! Their libraries may differ, since ranks run the copies in the job directory.
 
 use super::findings::{Findings, Topic};
 use super::visits::Machine;
-use crate::launch::installation::Installation;
 use crate::words::count;
 use regrow_control::deal_ranks;
-use regrow_job::{Description, Ingredients};
+use regrow_job::Description;
 use std::collections::BTreeMap;
 
 pub fn compare(job: &Description, machines: &[Machine], findings: &mut Findings) {
     // A machine on which no daemon could start has no platform.
-    let machines = || machines.iter().filter(|machine| machine.facts.cpu != 0);
-    let own =
-        Installation::find().ok().and_then(|it| Ingredients::digest_of(&it.lib.join("libmpi.so.12")).ok());
-    for machine in machines().filter(|machine| job.protection && Some(machine.facts.regrow) != own) {
-        let text =
-            "its copy of Regrow's library differs from this one. Install the same Regrow on every machine.";
-        findings.on(&machine.name).fatal(Topic::Machines, text);
-    }
+    let machines = machines.iter().filter(|machine| machine.facts.cpu != 0);
     if job.protection {
         let is_worker =
             Vec::from_iter(deal_ranks(job.ranks, &job.hosts).iter().map(|ranks| !ranks.is_empty()));
-        compare_kinds(machines(), &is_worker, job.k as usize, findings);
+        compare_kinds(machines, &is_worker, job.k as usize, findings);
     }
 }
 
@@ -32,7 +25,7 @@ fn compare_kinds<'a>(
     findings: &mut Findings,
 ) {
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
-    machines.for_each(|machine| kinds.entry((machine.facts.cpu, &machine.files)).or_default().push(machine));
+    machines.for_each(|machine| kinds.entry(machine.facts.cpu).or_default().push(machine));
     let mut kinds = Vec::from_iter(kinds.into_values());
     kinds.sort_by_key(|kind| (std::cmp::Reverse(kind.len()), kind[0].place));
     let Some((usual, unusual)) = kinds.split_first() else { return };
@@ -45,9 +38,8 @@ fn compare_kinds<'a>(
             _ => "its ranks can move only to machines of its own kind".into(),
         };
         let text = format!(
-            "{} than {}, and so {consequence}. Use machines that are alike, or give each kind {k} or more.",
-            difference(kind[0], usual[0]),
-            usual[0].name
+            "it has other CPU features or another kernel ({}) than {}, and so {consequence}. Use machines that are alike, or give each kind {k} or more.",
+            kind[0].facts.hardware, usual[0].name
         );
         for machine in kind {
             if has_ranks && kind.len() == 1 && k > 1 {
@@ -56,14 +48,6 @@ fn compare_kinds<'a>(
                 findings.on(&machine.name).warn(Topic::Cpus, &text);
             }
         }
-    }
-}
-
-fn difference(machine: &Machine, usual: &Machine) -> String {
-    let mut paths = machine.files.keys().chain(usual.files.keys());
-    match paths.find(|&path| machine.files.get(path) != usual.files.get(path)) {
-        Some(path) if machine.facts.cpu == usual.facts.cpu => format!("it has another {}", path.display()),
-        _ => format!("it has other CPU features or another kernel ({})", machine.facts.hardware),
     }
 }
 

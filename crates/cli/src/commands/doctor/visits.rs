@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -32,7 +31,6 @@ pub struct Machine {
     /// Its place in the job's list.
     pub place: usize,
     pub facts: Facts,
-    pub files: BTreeMap<PathBuf, u64>,
     /// The least by which its calendar differs from the doctor's.
     pub skew: Duration,
 }
@@ -124,7 +122,6 @@ impl Visits {
             let Some(machine) = awaited.get_mut(&name) else { continue };
             match answer {
                 Answer::Finding(finding) => findings.on(&name).add(finding),
-                Answer::File(path, digest) => drop(machine.files.insert(path, digest)),
                 Answer::Facts(facts) => machine.facts = facts,
                 // It read its clock between the question and now, however slow the way.
                 Answer::Time(time) => {

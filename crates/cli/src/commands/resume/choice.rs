@@ -1,12 +1,9 @@
-//! Which archive to go on from: the newest that is whole, if it fits what is installed. Nothing here changes anything.
+//! Which archive to go on from: the newest that is whole, if it can run here. Nothing here changes any of the program's files.
 
-use crate::launch::installation::Installation;
-use crate::words::way_on::when;
 use crate::words::{Result, refusal, say};
-use regrow_job::{Archive, Index, Ingredients, JobDir, Label};
+use regrow_job::{Archive, Index, JobDir, Label};
 use regrow_undo::{OnDoubt, Undo};
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
 use std::thread;
 
 /// An archive up to this size is read through here, so that damage is found before any file is put back.
@@ -81,24 +78,12 @@ impl Choice {
 
     /// A restore would find these out too, but only on the machines, and after the files had been put back.
     ///
-    /// This computer's CPU and system libraries count only if ranks `may_run_here`.
-    pub fn check_ingredients(&self, job: &JobDir, may_run_here: bool) -> Result<()> {
-        let (ingredients, when) = (&self.index.ingredients, when(&self.index.archived));
-        let differs = |path: &PathBuf, digest: u64| Ingredients::digest_of(path).ok() != Some(digest);
-        if differs(&Installation::find()?.lib.join("libmpi.so.12"), ingredients.regrow) {
-            return Err(refusal!(
-                "the archive of {when} was written by another build of Regrow, whose library is part of every checkpoint. Nothing was changed. Resume with the `regrow` that ran the job."
-            ));
-        }
-        let mut files =
-            ingredients.files.iter().filter(|(path, _)| may_run_here || *path == job.description().program);
-        if let Some((path, _)) = files.find(|(path, digest)| differs(path, *digest)) {
-            return Err(refusal!(
-                "{} has changed or gone since the job started, and the archive of {when} fits only what it was then. Nothing was changed. Put the old file back, and resume again.",
-                path.display()
-            ));
-        }
-        if may_run_here && ingredients.cpu != regrow_snapshot::platform() {
+    /// This computer's CPU counts only if ranks `may_run_here`.
+    pub fn check_build(&self, job: &JobDir, may_run_here: bool) -> Result<()> {
+        regrow_node::check_build(job).map_err(|cause| {
+            refusal!("{cause}. Nothing was changed. Bring that back from a backup, or put the old file back, and resume again.")
+        })?;
+        if may_run_here && self.index.cpu != regrow_snapshot::platform() {
             return Err(refusal!(
                 "this computer's CPU has other features than those that the job ran on, so it would compute other bits. Nothing was changed. Resume on machines of the same kind."
             ));

@@ -10,7 +10,7 @@ use crate::console;
 use crate::contact::address;
 use crate::contact::survey::Survey;
 use crate::launch::slurm::Allocation;
-use crate::launch::{Manner, checks, describe, launch, machines};
+use crate::launch::{Manner, build, checks, describe, launch, machines};
 use crate::random;
 use crate::signals::Signals;
 use crate::words::way_on::when;
@@ -37,6 +37,7 @@ const PORTS_FREED_WITHIN: Duration = Duration::from_secs(60);
 struct Nothing(i32, String);
 
 pub fn resume(options: &ResumeOptions) -> Result<i32> {
+    build::become_regrow_of(&options.job)?;
     let on_doubt = if options.accept_wrong_files { OnDoubt::GoOn } else { OnDoubt::Refuse };
     if options.check {
         return check(&options.job, on_doubt);
@@ -51,10 +52,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     let survey = Survey::take(&last)?;
     let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     let description = describe(options, &last)?;
-    choice.check_ingredients(
-        &last,
-        description.hosts.iter().any(|host| address::is_local(host.address.ip())),
-    )?;
+    choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
     choice.check_files(&last, on_doubt)?;
     if !options.no_start {
         await_ports(&description, last.description())?;
@@ -86,7 +84,7 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     };
     match judge(&job, &Survey::take(&job)?)? {
         Ok(choice) => {
-            choice.check_ingredients(&job, false)?;
+            choice.check_build(&job, false)?;
             choice.check_files(&job, on_doubt)?;
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)

@@ -1,38 +1,20 @@
-//! What a machine must share with another to take over its ranks: the CPU, the program and its libraries.
-//!
-//! A restore checks the files again, those that were loaded later included. But a rank that replays from
-//! the program's start has no image to check, and placement should know beforehand where a rank can go.
+//! Asks the dynamic loader what a program is linked with. None of the program's code is run.
 
 use crate::process::Launcher;
-use regrow_job::{Description, Ingredients};
+use regrow_job::Description;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use xxhash_rust::xxh3::Xxh3Default;
 
 const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 
-/// What cannot be read is left out, and so differs from a machine on which it can.
-pub fn ingredients(job: &Description, launcher: &Launcher) -> Ingredients {
-    let cpu = regrow_snapshot::platform();
-    if !job.protection {
-        // No rank outlives its machine.
-        return Ingredients { cpu, ..Ingredients::default() };
-    }
+/// The libraries of `executable` that can be found, by the paths at which the loader finds them.
+pub fn libraries(job: &Description, launcher: &Launcher, executable: &Path) -> Vec<PathBuf> {
     let mut loader = launcher.command(job, Path::new(LOADER));
-    let listing = loader.arg("--list").arg(&job.program).stdin(Stdio::null()).output();
+    let listing = loader.arg("--list").arg(executable).stdin(Stdio::null()).output();
     let listing = String::from_utf8_lossy(listing.as_ref().map_or(&[], |listing| &listing.stdout));
-    let paths = listing.lines().filter_map(library).chain([&*job.program]).map(|path| job.cwd.join(path));
-    let files =
-        paths.filter_map(|path| Ingredients::digest_of(&path).ok().map(|digest| (path, digest))).collect();
-    Ingredients { cpu, regrow: Ingredients::digest_of(&launcher.library()).unwrap_or_default(), files }
-}
-
-pub fn platform(ingredients: &Ingredients) -> u64 {
-    let mut digest = Xxh3Default::new();
-    digest.update(&ingredients.cpu.to_le_bytes());
-    ingredients.files.iter().for_each(|(_, file)| digest.update(&file.to_le_bytes()));
-    digest.digest()
+    let paths = listing.lines().filter_map(library).map(|path| job.cwd.join(path));
+    paths.filter(|path| path.is_file()).collect()
 }
 
 /// How the loader would put a rank together on this machine. It is empty for a script.
@@ -45,9 +27,9 @@ pub struct Linkage {
     pub undefined: Vec<String>,
 }
 
-/// For one who is no daemon. None of the program's code is run.
-pub fn inspect(job: &Description) -> io::Result<(Ingredients, Linkage)> {
-    let launcher = Launcher::new()?;
+/// For one who is no daemon.
+pub fn inspect(job: &Description) -> io::Result<Linkage> {
+    let launcher = Launcher::new(None)?;
     let mut loader = launcher.command(job, Path::new(LOADER));
     loader.envs(["LD_TRACE_LOADED_OBJECTS", "LD_WARN", "LD_BIND_NOW"].map(|variable| (variable, "1")));
     let traced = loader.arg(&job.program).stdin(Stdio::null()).output()?;
@@ -65,7 +47,7 @@ pub fn inspect(job: &Description) -> io::Result<(Ingredients, Linkage)> {
             linkage.libraries.extend(library(line).map(|path| job.cwd.join(path)));
         }
     }
-    Ok((ingredients(job, &launcher), linkage))
+    Ok(linkage)
 }
 
 /// The path in `name => path (address)` or `path (address)`.

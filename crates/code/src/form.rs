@@ -1,0 +1,112 @@
+//! How a kept file is made from its original. The same original always gives the same bytes.
+
+use object::elf::{FileHeader64, PT_INTERP, PT_LOAD, ProgramHeader64};
+use object::read::elf::FileHeader;
+use object::{LittleEndian as LE, pod};
+use regrow_shm::fd;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Form {
+    /// As it is: a library, or a script.
+    Plain,
+    /// An executable, for which the kernel starts the loader at [`fd::LOADER`] in place of the system's.
+    Program,
+    /// The dynamic loader, with its calls diverted.
+    Loader,
+    /// The `regrow` command, without the debugging information that is most of it.
+    Command,
+}
+
+impl Form {
+    pub(crate) const ALL: [Form; 4] = [Form::Plain, Form::Program, Form::Loader, Form::Command];
+
+    pub(crate) fn word(self) -> &'static str {
+        match self {
+            Form::Plain => "file",
+            Form::Program => "program",
+            Form::Loader => "loader",
+            Form::Command => "regrow",
+        }
+    }
+
+    pub(crate) fn contents(self, mut original: &File) -> io::Result<Box<dyn Read + '_>> {
+        original.rewind()?;
+        if self == Form::Plain {
+            return Ok(Box::new(original));
+        }
+        let (mut bytes, len) = (Vec::new(), original.metadata()?.len());
+        original.take(if self == Form::Loader { len } else { HEAD }).read_to_end(&mut bytes)?;
+        let (header, segments) = headers(&mut bytes).ok_or(ErrorKind::InvalidData)?;
+        if self == Form::Loader {
+            return Ok(Box::new(io::Cursor::new(crate::loader::divert(bytes)?)));
+        }
+        if self == Form::Command {
+            let loaded = segments.iter().filter(|it| it.p_type.get(LE) == PT_LOAD);
+            let end = loaded.map(|it| it.p_offset.get(LE) + it.p_filesz.get(LE)).max().unwrap_or(len);
+            header.e_shoff.set(LE, 0);
+            header.e_shnum.set(LE, 0);
+            header.e_shstrndx.set(LE, 0);
+            return Ok(Box::new(io::Cursor::new(bytes).chain(original).take(end)));
+        }
+        // The kernel finds the loader's path by its offset in the file. The loader and debuggers find it by its
+        // address, and so still see the old one.
+        let path = format!("/proc/self/fd/{}\0", fd::LOADER);
+        let request = segments.iter_mut().find(|it| it.p_type.get(LE) == PT_INTERP);
+        let request = request.ok_or(ErrorKind::InvalidData)?;
+        request.p_offset.set(LE, len);
+        request.p_filesz.set(LE, path.len() as u64);
+        Ok(Box::new(io::Cursor::new(bytes).chain(original).take(len).chain(io::Cursor::new(path))))
+    }
+}
+
+/// Linkers put the program headers within this many bytes of the start.
+const HEAD: u64 = 1 << 16;
+
+pub(crate) fn headers(bytes: &mut [u8]) -> Option<(&mut FileHeader64<LE>, &mut [ProgramHeader64<LE>])> {
+    FileHeader64::<LE>::parse(&*bytes).ok()?;
+    let (header, rest) = pod::from_bytes_mut::<FileHeader64<LE>>(bytes).ok()?;
+    let gap = (header.e_phoff.get(LE) as usize).checked_sub(size_of::<FileHeader64<LE>>())?;
+    let (segments, _) =
+        pod::slice_from_bytes_mut(rest.get_mut(gap..)?, header.e_phnum.get(LE).into()).ok()?;
+    Some((header, segments))
+}
+
+/// What the kernel starts in order to run a file.
+pub(crate) enum Interpreter {
+    /// The GNU C library's dynamic loader.
+    Loader(PathBuf),
+    /// What follows `#!`: a program, and perhaps one argument.
+    Script(PathBuf, Option<PathBuf>),
+}
+
+/// `None` for all else, such as a static program.
+pub(crate) fn interpreter(file: &File) -> Option<Interpreter> {
+    let path = |bytes: &[u8]| PathBuf::from(OsStr::from_bytes(bytes));
+    let mut bytes = vec![0; HEAD as usize];
+    let len = file.read_at(&mut bytes, 0).ok()?;
+    if let Some(text) = bytes[..len].strip_prefix(b"#!") {
+        let is_blank = |byte: &u8| b" \t".contains(byte);
+        let line = text.split(|&byte| byte == b'\n').next()?.trim_ascii_start();
+        let line = &line[..=line.iter().rposition(|byte| !is_blank(byte))?];
+        let mut words = line.splitn(2, is_blank).map(|word| path(word.trim_ascii_start()));
+        return Some(Interpreter::Script(words.next()?, words.next()));
+    }
+    let (_, segments) = headers(&mut bytes[..len])?;
+    let request = segments.iter().find(|it| it.p_type.get(LE) == PT_INTERP)?;
+    // The address gives the original path in a kept program too.
+    let address = request.p_vaddr.get(LE);
+    let offset = segments.iter().filter(|it| it.p_type.get(LE) == PT_LOAD).find_map(|it| {
+        let within = address.checked_sub(it.p_vaddr.get(LE))?;
+        (within < it.p_filesz.get(LE)).then(|| it.p_offset.get(LE) + within)
+    })?;
+    let len = file.read_at(&mut bytes[..libc::PATH_MAX as usize], offset).ok()?;
+    let loader = path(bytes[..len].split(|&byte| byte == 0).next()?);
+    loader.ends_with("ld-linux-x86-64.so.2").then_some(Interpreter::Loader(loader))
+}

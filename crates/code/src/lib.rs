@@ -1,0 +1,34 @@
+//! Keeps the code that a job runs, so that rebuilding or deleting it changes nothing for the job.
+//!
+//! **A rank never maps a program or a library from where it was installed. It maps a copy that is kept in the
+//! job directory under the digest of its contents.** The first use of a path *pins* it to that copy, for
+//! every rank, incarnation and leg. What the job may have made itself is not pinned, and there a receipt
+//! says which copy was loaded.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `name`, `form` | name a kept file, and say how it is made from the original |
+//! | `store`, `probe` | keep files and pins in the job directory, and notice when that does not answer |
+//! | `resolver` | decides what a path stands for |
+//! | `server`, `client` | carry the questions of a rank's processes to their daemon |
+//! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
+//!
+//! The loader still sees the original paths, so `$ORIGIN`, `dladdr` and the order of its search are as ever.
+#![deny(unsafe_code)]
+
+mod client;
+mod form;
+#[expect(unsafe_code, reason = "holds machine code, and writes to the loader's memory")]
+pub mod loader;
+mod name;
+mod probe;
+mod resolver;
+mod server;
+mod store;
+
+pub use client::{Client, Launch};
+pub use form::Form;
+pub use name::Name;
+pub use resolver::{Found, Loaded, Resolver, Runnable};
+pub use server::serve;
+pub use store::{Store, allows_programs};

@@ -1,0 +1,246 @@
+//! Decides what a path stands for, when a process of the job wants to load or run it.
+
+use crate::form::{Interpreter, interpreter};
+use crate::store::Mark;
+use crate::{Form, Name, Store};
+use rustix::fs::Access;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// How many scripts may be each other's interpreters, as in the kernel.
+const MOST_NESTED: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Kept(Name),
+    Directory,
+    Absent,
+    /// Nothing that can be kept. The kernel has to say what it is.
+    Other,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loaded {
+    pub found: Found,
+    pub is_pinned: bool,
+    /// Whether another build has been put at the path since it was pinned.
+    pub has_changed: bool,
+}
+
+/// What to run in place of a program or a script.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Runnable {
+    pub(crate) loader: OsString,
+    /// The kept executable, by the name that the process is to have.
+    pub(crate) program: OsString,
+    /// For a script, what takes the place of the first argument: the interpreter, its option, and the script.
+    pub interpreter: Vec<OsString>,
+}
+
+/// Who asks, and at what stage. The default is the launcher, before any process has started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Asker {
+    /// Whose working directory and descriptors a path refers to.
+    pub pid: Option<u32>,
+    /// Whether a restart may bring a process to this question again, with no receipt to answer it.
+    pub is_starting: bool,
+    /// Whether this is such a restart.
+    pub is_repeating: bool,
+    /// Whether it belongs to a script that has changed files, and so may have made this one.
+    pub may_have_made: bool,
+}
+
+pub struct Resolver {
+    pub(crate) store: Store,
+    created: SystemTime,
+}
+
+impl Resolver {
+    /// The job was `created` then.
+    pub fn new(store: Store, created: SystemTime) -> Resolver {
+        Resolver { store, created }
+    }
+
+    /// Pins a file before the job starts. `original` has its contents.
+    pub fn pin(&self, path: &Path, form: Form, original: &Path) -> io::Result<Name> {
+        self.store.pin(path, form, &self.store.keep(&File::open(original)?, form)?)
+    }
+
+    /// Pins a program before the job starts. Returns the executable that runs, which for a script is another.
+    pub fn pin_program(&self, path: &Path) -> io::Result<Option<PathBuf>> {
+        let runnable = self.run(Asker { is_starting: true, ..Asker::default() }, path)?;
+        let name =
+            runnable.and_then(|it| Name::in_path(fs::canonicalize(it.program).ok()?.as_os_str().as_bytes()));
+        Ok(name.map(|name| name.origin().into()))
+    }
+
+    /// `form` is how the file is to be used.
+    pub(crate) fn find(&self, asker: Asker, path: &Path, form: Form) -> io::Result<Found> {
+        let path = &asker.absolute(path)?;
+        let present = fs::metadata(path).ok();
+        let is_new = present.as_ref().is_some_and(|it| self.is_new(it));
+        // What lies under /proc is another file in each process.
+        if path.starts_with("/proc") || is_new && asker.may_have_made {
+            return examine(&self.store, path, form);
+        }
+        if let Some(stand_in) = self.stand_in(asker, path) {
+            return self.store.known(path, form).map_or_else(|| examine(stand_in, path, form), Ok);
+        }
+        if let Some(name) = self.store.pinned(path, form)? {
+            return Ok(Found::Kept(name));
+        } else if present.is_none() && self.store.is_marked(path, Mark::Directory)? {
+            return Ok(Found::Directory);
+        } else if asker.is_repeating && present.is_some() && self.was_only_absent(path)? {
+            return Ok(Found::Absent);
+        }
+        let found = examine(&self.store, path, form)?;
+        // The job goes on without a pin that cannot be written, since receipts show whether a rank has its build.
+        match &found {
+            // A running program may generate a library, load it, and generate it again.
+            Found::Kept(name) if asker.is_starting || !is_new => {
+                return Ok(self.store.pin(path, form, name).map_or(found, Found::Kept));
+            }
+            Found::Directory if asker.is_starting => drop(self.store.mark(path, Mark::Directory)),
+            Found::Absent if asker.is_starting => drop(self.store.mark(path, Mark::Absent)),
+            _ => {}
+        }
+        Ok(found)
+    }
+
+    fn was_only_absent(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.store.is_marked(path, Mark::Absent)? && !self.store.is_marked(path, Mark::Directory)?)
+    }
+
+    /// A restart does not wait for a job directory that is out of reach, unless the file has changed since the job began.
+    fn stand_in(&self, asker: Asker, path: &Path) -> Option<&Store> {
+        let may_do_without =
+            asker.is_repeating && !fs::metadata(path).is_ok_and(|it| it.is_file() && self.is_new(&it));
+        may_do_without.then(|| self.store.stand_in())?
+    }
+
+    pub(crate) fn load(&self, asker: Asker, path: &Path) -> io::Result<Loaded> {
+        let (found, path) = (self.find(asker, path, Form::Plain)?, asker.absolute(path)?);
+        let pinned = self.store.pinned(&path, Form::Plain)?.filter(|it| found == Found::Kept(it.clone()));
+        let has_changed = pinned.as_ref().is_some_and(|pinned| {
+            let is_elsewhere = fs::canonicalize(&path).is_ok_and(|it| it != pinned.origin());
+            fs::metadata(&path).is_ok_and(|it| it.is_file() && (is_elsewhere || self.is_new(&it)))
+                && File::open(&path)
+                    .and_then(|file| Store::name_of(&file, Form::Plain))
+                    .is_ok_and(|present| present.digest != pinned.digest)
+        });
+        Ok(Loaded { found, is_pinned: pinned.is_some(), has_changed })
+    }
+
+    fn is_new(&self, file: &Metadata) -> bool {
+        UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32) > self.created
+    }
+
+    /// `None` if the kernel has to run `path` as it is, or say why it cannot.
+    pub(crate) fn run(&self, asker: Asker, path: &Path) -> io::Result<Option<Runnable>> {
+        let (mut next, mut words) = (path.to_owned(), Vec::new());
+        for _ in 0..=MOST_NESTED {
+            let Some(kept) = self.kept(asker, &next, Form::Program)? else { break };
+            match interpreter(&File::open(&kept)?) {
+                Some(Interpreter::Script(program, option)) => {
+                    let script = words.is_empty().then(|| next.clone());
+                    words.splice(..0, [Some(program.clone()), option, script].into_iter().flatten());
+                    next = program;
+                }
+                Some(Interpreter::Loader(loader)) => {
+                    let Some(loader) = self.kept(asker, &loader, Form::Loader)? else { break };
+                    return Ok(Some(Runnable {
+                        loader: loader.into(),
+                        program: also_named(kept, &asker.absolute(path)?).into(),
+                        interpreter: words.into_iter().map(PathBuf::into_os_string).collect(),
+                    }));
+                }
+                None => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// The kept copy of what has been run at `path`, or else of what a shell has read there or `may_pin` now.
+    pub(crate) fn recall(&self, asker: Asker, path: &Path, may_pin: bool) -> io::Result<Option<PathBuf>> {
+        let absolute = asker.absolute(path)?;
+        let is_pinned = |form| match self.stand_in(asker, &absolute) {
+            Some(_) => Ok(matches!(self.store.known(&absolute, form), Some(Found::Kept(_)))),
+            None => self.store.pinned(&absolute, form).map(|name| name.is_some()),
+        };
+        if is_pinned(Form::Program)? {
+            self.kept(asker, path, Form::Program)
+        } else if may_pin || is_pinned(Form::Plain)? {
+            self.kept(asker, path, Form::Plain)
+        } else {
+            Ok(None)
+        }
+    }
+
+    fn kept(&self, asker: Asker, path: &Path, form: Form) -> io::Result<Option<PathBuf>> {
+        let Found::Kept(name) = self.find(asker, path, form)? else { return Ok(None) };
+        self.store.locate(&name).map(Some)
+    }
+}
+
+impl Asker {
+    /// The path by which this process reaches what the asker means by `path`.
+    pub fn absolute(self, path: &Path) -> io::Result<PathBuf> {
+        let process: PathBuf =
+            self.pid.map_or("/proc/self".into(), |pid| PathBuf::from(format!("/proc/{pid}")));
+        Ok(if path == "/proc/self/exe" {
+            let executable = fs::read_link(process.join("exe"))?;
+            Name::in_path(executable.as_os_str().as_bytes()).map_or(executable, |name| name.origin().into())
+        } else if let Ok(rest) = path.strip_prefix("/proc/self") {
+            process.join(rest)
+        } else if let Ok(rest) = path.strip_prefix("/dev/fd") {
+            process.join("fd").join(rest)
+        } else if path.is_absolute() {
+            path.into()
+        } else {
+            fs::read_link(process.join("cwd"))?.join(path)
+        })
+    }
+}
+
+/// What is at `path` now. A file is kept.
+fn examine(store: &Store, path: &Path, form: Form) -> io::Result<Found> {
+    let Ok(status) = fs::metadata(path) else { return Ok(Found::Absent) };
+    if status.is_dir() {
+        return Ok(Found::Directory);
+    }
+    let Some(file) = status.is_file().then(|| File::open(path).ok()).flatten() else {
+        return Ok(Found::Other);
+    };
+    let form = match interpreter(&file) {
+        _ if form != Form::Program => form,
+        _ if !runs_as_any_copy_would(path, &status) => return Ok(Found::Other),
+        Some(Interpreter::Loader(_)) => Form::Program,
+        Some(Interpreter::Script(..)) => Form::Plain,
+        None => return Ok(Found::Other),
+    };
+    store.keep(&file, form).map(Found::Kept)
+}
+
+/// Whether it may be run, and gets no privilege from its file.
+fn runs_as_any_copy_would(path: &Path, status: &Metadata) -> bool {
+    rustix::fs::access(path, Access::EXEC_OK).is_ok()
+        && status.mode() & (libc::S_ISUID | libc::S_ISGID) == 0
+        && rustix::fs::getxattr(path, "security.capability", &mut [0u8; 0]).is_err()
+}
+
+/// The kernel names a process after the last part of the path that it ran. So `kept` gets the name of `path` too.
+fn also_named(kept: PathBuf, path: &Path) -> PathBuf {
+    let (Some(own), Some(wanted)) = (kept.file_name(), path.file_name()) else { return kept };
+    let link = kept.with_file_name(wanted);
+    if !link.exists() {
+        let _ = std::os::unix::fs::symlink(own, &link);
+    }
+    // A copy of the job directory may have a file in place of the link, which nobody has checked.
+    if fs::read_link(&link).is_ok_and(|target| target == own) { link } else { kept }
+}

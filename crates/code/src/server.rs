@@ -1,0 +1,160 @@
+//! The daemon's side: threads of their own answer questions about code, so the daemon never waits for a file.
+//!
+//! Each connection carries one question and its answer. The loader's question is a bare path, and its answer
+//! is the path to use instead. Any other is a zero byte and a [`Request`].
+
+use crate::resolver::Asker;
+use crate::{Form, Found, Name, Resolver};
+use regrow_shm::{Board, Turn, fd};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use serde::{Deserialize, Serialize};
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+/// The length of the server's name among abstract sockets.
+pub(crate) const ADDRESS_LEN: usize = 28;
+pub(crate) const LONGEST_MESSAGE: usize = 4 * libc::PATH_MAX as usize;
+
+/// The first and the longest pause between readings of the pins. Nearly all are made as the job starts.
+const LEARN_EVERY: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Load { path: OsString, is_rank: bool },
+    Locate(Name),
+    Run(OsString),
+    Recall { path: OsString, may_pin: bool },
+}
+
+/// Serves for as long as the process lives. Returns the address, for each rank's board.
+pub fn serve(resolver: Resolver) -> io::Result<String> {
+    let address = format!("regrow-code-{:016x}", RandomState::new().hash_one(std::process::id()));
+    let (listener, resolver) = (socket()?, Arc::new(resolver));
+    rustix::net::bind(&listener, &SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
+    rustix::net::listen(&listener, libc::SOMAXCONN)?;
+    let learner = resolver.clone();
+    thread::Builder::new().name("code-pins".into()).spawn(move || {
+        let mut pause = LEARN_EVERY.0;
+        loop {
+            let _ = learner.store.learn_pins();
+            thread::sleep(pause);
+            pause = (2 * pause).min(LEARN_EVERY.1);
+        }
+    })?;
+    thread::Builder::new().name("code".into()).spawn(move || {
+        loop {
+            let Ok(connection) = rustix::net::accept_with(&listener, SocketFlags::CLOEXEC) else {
+                thread::sleep(Duration::from_millis(10));
+                continue;
+            };
+            // Anybody on the machine can reach an abstract socket.
+            let peer = rustix::net::sockopt::socket_peercred(&connection).ok();
+            if let Some(peer) = peer.filter(|peer| peer.uid == rustix::process::geteuid()) {
+                let (resolver, pid) = (resolver.clone(), peer.pid.as_raw_nonzero().get() as u32);
+                let _ = thread::Builder::new().spawn(move || converse(&resolver, &connection, pid));
+            }
+        }
+    })?;
+    Ok(address)
+}
+
+pub(crate) fn socket() -> rustix::io::Result<OwnedFd> {
+    rustix::net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+}
+
+pub(crate) fn send(connection: &OwnedFd, message: &[u8]) -> rustix::io::Result<()> {
+    rustix::io::retry_on_intr(|| rustix::net::send(connection, message, SendFlags::NOSIGNAL)).map(drop)
+}
+
+pub(crate) fn receive(connection: &OwnedFd) -> rustix::io::Result<Vec<u8>> {
+    let mut message = vec![0; LONGEST_MESSAGE];
+    let (len, _) =
+        rustix::io::retry_on_intr(|| rustix::net::recv(connection, &mut message[..], RecvFlags::empty()))?;
+    message.truncate(len);
+    Ok(message)
+}
+
+/// A loader that gets no answer uses the original. Its rank then finds that it runs code which is not kept.
+fn converse(resolver: &Resolver, connection: &OwnedFd, pid: u32) -> io::Result<()> {
+    let question = receive(connection)?;
+    let answer = match question.split_first() {
+        Some((0, request)) => answer(resolver, pid, postcard::from_bytes(request).map_err(io::Error::other)?),
+        _ => {
+            let path = substitute(resolver, asker(pid)?, Path::new(OsStr::from_bytes(&question)))?;
+            [path.as_os_str().as_bytes(), b"\0"].concat()
+        }
+    };
+    Ok(send(connection, &answer)?)
+}
+
+fn substitute(resolver: &Resolver, asker: Asker, path: &Path) -> io::Result<PathBuf> {
+    // The loader reads this link to expand `$ORIGIN`, and is given its text.
+    if path == "/proc/self/exe" {
+        return asker.absolute(path);
+    }
+    let found = resolver.find(asker, path, Form::Plain)?;
+    let substitute = found.substitute(path.as_os_str().as_bytes(), |name| {
+        resolver.store.locate(name).map(|path| path.into_os_string().into_vec())
+    });
+    Ok(OsString::from_vec(substitute?).into())
+}
+
+fn answer(resolver: &Resolver, pid: u32, request: Request) -> Vec<u8> {
+    fn encode<T: Serialize>(answer: impl FnOnce() -> io::Result<T>) -> Vec<u8> {
+        postcard::to_stdvec(&answer().map_err(|cause| cause.to_string())).expect("a Vec has room")
+    }
+    match request {
+        Request::Load { path, is_rank } => encode(|| {
+            let asker = asker(pid)?;
+            let asker = if is_rank { Asker { pid: asker.pid, ..Asker::default() } } else { asker };
+            resolver.load(asker, path.as_ref())
+        }),
+        Request::Locate(name) => encode(|| Ok(resolver.store.locate(&name)?.into_os_string())),
+        Request::Run(path) => encode(|| resolver.run(asker(pid)?, path.as_ref())),
+        Request::Recall { path, may_pin } => {
+            encode(|| Ok(resolver.recall(asker(pid)?, path.as_ref(), may_pin)?.map(OsString::from)))
+        }
+    }
+}
+
+fn asker(pid: u32) -> io::Result<Asker> {
+    for link in ["ns/mnt", "root"] {
+        if fs::read_link(format!("/proc/{pid}/{link}")).ok()
+            != fs::read_link(format!("/proc/self/{link}")).ok()
+        {
+            return Err(io::Error::other("the process sees other file systems than its daemon does"));
+        }
+    }
+    let board = Board(File::open(format!("/proc/{pid}/fd/{}", fd::BOARD))?);
+    let (is_starting, is_first) = (board.rank_process().is_none(), board.turn() == Turn::First);
+    Ok(Asker {
+        pid: Some(pid),
+        is_starting,
+        is_repeating: is_starting && !is_first,
+        may_have_made: is_first && board.has_changed_files(),
+    })
+}
+
+impl Found {
+    /// A path at which the loader finds what `path` stands for.
+    pub fn substitute<E>(
+        &self,
+        path: &[u8],
+        locate: impl FnOnce(&Name) -> Result<Vec<u8>, E>,
+    ) -> Result<Vec<u8>, E> {
+        match self {
+            Found::Kept(name) => locate(name),
+            Found::Directory => Ok(b"/".into()),
+            Found::Absent => Ok(Vec::new()),
+            Found::Other => Ok(path.into()),
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! The kept files and the pins, in a directory that many machines may share.
+//!
+//! ```text
+//! DIGEST.FORM/ORIGINAL/PATH    a kept file
+//! pins/KEY.FORM                the name of the kept file that a path stands for
+//! pins/KEY.directory           empty: the path was a directory
+//! pins/KEY.absent              empty: there was nothing at the path
+//! ```
+//!
+//! A key is the digest of a path. Nothing that is sound is ever replaced, so the first machine to pin a path
+//! decides for all. Pins are plain files, because `scp -r` would follow links.
+
+use crate::probe::Probe;
+use crate::{Form, Found, Name};
+use rustix::fs::StatVfsMountFlags;
+use std::collections::HashMap;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+
+const PINS: &str = "pins";
+const CLAIM: &str = ".claim";
+
+/// A machine waits for another's copy for this long, and for as long as copying takes at this many bytes a
+/// second. Then it makes its own, since the other may have failed.
+const PATIENCE: (Duration, u64) = (Duration::from_secs(2), 20 << 20);
+
+/// What a path was, other than a file.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Mark {
+    Directory,
+    Absent,
+}
+
+/// Inode, size and time of change.
+type Version = (u64, u64, i64, i64);
+
+pub struct Store {
+    path: PathBuf,
+    /// Takes the files that cannot be kept here, as when the job directory is full, gone or out of reach.
+    fallback: Option<Box<Store>>,
+    probe: Mutex<Probe>,
+    /// The kept files that have been read through and found sound. The lock makes one copy at a time.
+    sound: Mutex<HashMap<Name, Version>>,
+    /// The pins that are known to exist, each with its contents.
+    pins: Mutex<HashMap<PathBuf, Vec<u8>>>,
+}
+
+impl Store {
+    /// The directory is made when it is first needed, but its parent is not.
+    pub fn new(path: PathBuf) -> Store {
+        Store {
+            path,
+            fallback: None,
+            probe: Mutex::default(),
+            sound: Mutex::default(),
+            pins: Mutex::default(),
+        }
+    }
+
+    pub fn with_fallback(self, path: PathBuf) -> Store {
+        Store { fallback: allows_programs(&path).then(|| Box::new(Store::new(path))), ..self }
+    }
+
+    /// The fallback, for as long as this store's file server does not answer.
+    pub(crate) fn stand_in(&self) -> Option<&Store> {
+        self.fallback.as_deref().filter(|_| !lock(&self.probe).answers(&self.path.join(PINS)))
+    }
+
+    /// The name that `original` would be kept under.
+    pub(crate) fn name_of(original: &File, form: Form) -> io::Result<Name> {
+        let origin = fs::read_link(format!("/proc/self/fd/{}", original.as_raw_fd()))?.into_os_string();
+        Ok(Name { digest: copy(form.contents(original)?, io::sink())?, form, origin })
+    }
+
+    pub(crate) fn keep(&self, original: &File, form: Form) -> io::Result<Name> {
+        let name = Store::name_of(original, form)?;
+        self.provide(&name, &|| original.try_clone())?;
+        Ok(name)
+    }
+
+    /// The path of a sound copy. One that is missing or damaged is made again, if its original has not changed.
+    pub(crate) fn locate(&self, name: &Name) -> io::Result<PathBuf> {
+        let original = || File::open(name.origin());
+        if let Some(Ok(path)) = self.stand_in().map(|it| it.provide_here(name, &original)) {
+            return Ok(path);
+        }
+        self.provide(name, &original).map_err(|cause| {
+            let (origin, store) = (name.origin().display(), self.path.display());
+            io::Error::other(format!(
+                "{store} has no sound copy of the build of {origin} that the job began with, and none can be made: {cause}"
+            ))
+        })
+    }
+
+    fn provide(&self, name: &Name, original: &dyn Fn() -> io::Result<File>) -> io::Result<PathBuf> {
+        let elsewhere = || self.fallback.as_ref()?.provide_here(name, original).ok();
+        self.provide_here(name, original).or_else(|cause| elsewhere().ok_or(cause))
+    }
+
+    fn provide_here(&self, name: &Name, original: &dyn Fn() -> io::Result<File>) -> io::Result<PathBuf> {
+        let (path, mut sound) = (self.path.join(name.relative_path()), lock(&self.sound));
+        let mut is_sound = || -> io::Result<bool> {
+            let file = match File::open(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+                file => file?,
+            };
+            let version = file.metadata().map(|it| (it.ino(), it.size(), it.ctime(), it.ctime_nsec()))?;
+            if sound.get(name) != Some(&version) && copy(file, io::sink())? != name.digest {
+                return fs::remove_file(&path).map(|()| false);
+            }
+            sound.insert(name.clone(), version);
+            Ok(true)
+        };
+        if is_sound()? {
+            return Ok(path);
+        }
+        let (original, directory) = (original()?, self.directory_for(&path)?);
+        let claim = directory.join(CLAIM);
+        if File::create_new(&claim).is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
+            let copying = Duration::from_secs(original.metadata()?.len() / PATIENCE.1);
+            let deadline = Instant::now() + PATIENCE.0 + copying;
+            while claim.exists() && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        let made = match is_sound() {
+            Ok(false) => self.publish(&path, |draft| {
+                draft.set_permissions(Permissions::from_mode(0o555))?;
+                let is_same = copy(name.form.contents(&original)?, draft)? == name.digest;
+                if is_same { Ok(()) } else { Err(io::Error::other("the original has changed")) }
+            }),
+            found => found.map(drop),
+        };
+        let _ = fs::remove_file(claim);
+        made.map(|()| path)
+    }
+
+    /// What `path` stands for, when it is used as `form`.
+    pub(crate) fn pinned(&self, path: &Path, form: Form) -> io::Result<Option<Name>> {
+        let Some(text) = self.read_pin(&self.pin_path(path, form.word()))? else { return Ok(None) };
+        let damaged = || io::Error::other(format!("the pin of {} is damaged", path.display()));
+        Name::in_path(&text).map(Some).ok_or_else(damaged)
+    }
+
+    /// The path of the build that `path` is pinned to, unless `present` is that build too.
+    pub fn other_build(&self, path: &Path, form: Form, present: &Path) -> io::Result<Option<PathBuf>> {
+        let Some(pinned) = self.pinned(path, form)? else { return Ok(None) };
+        let is_same = Store::name_of(&File::open(present)?, form)?.is_same_build(&pinned);
+        (!is_same).then(|| self.locate(&pinned)).transpose()
+    }
+
+    /// Reads the pins that are new, so that they are known even while the directory is out of reach.
+    pub(crate) fn learn_pins(&self) -> io::Result<()> {
+        let pins = self.path.join(PINS);
+        let unreadable = |cause| io::Error::other(format!("cannot read {}: {cause}", pins.display()));
+        for entry in fs::read_dir(&pins).map_err(unreadable)? {
+            let pin = entry?.path();
+            if Form::ALL.iter().any(|form| pin.extension().is_some_and(|kind| kind == form.word())) {
+                self.read_pin(&pin)?;
+            } else if pin.extension().is_some() {
+                lock(&self.pins).entry(pin).or_default();
+            }
+        }
+        Ok(())
+    }
+
+    /// What `path` is known to be, from memory alone.
+    pub(crate) fn known(&self, path: &Path, form: Form) -> Option<Found> {
+        let pins = lock(&self.pins);
+        let name = pins.get(&self.pin_path(path, form.word())).and_then(|text| Name::in_path(text));
+        let is_directory = pins.contains_key(&self.pin_path(path, Mark::Directory.word()));
+        name.map(Found::Kept).or(is_directory.then_some(Found::Directory))
+    }
+
+    /// Fails unless every pinned file can be located.
+    pub fn check(&self) -> io::Result<()> {
+        self.learn_pins()?;
+        let names = Vec::from_iter(lock(&self.pins).values().filter_map(|text| Name::in_path(text)));
+        names.iter().try_for_each(|name| self.locate(name).map(drop))
+    }
+
+    /// Returns what `path` stands for from now on, which another machine may have decided first.
+    pub(crate) fn pin(&self, path: &Path, form: Form, name: &Name) -> io::Result<Name> {
+        let text = name.relative_path().into_os_string();
+        self.publish(&self.pin_path(path, form.word()), |mut draft| draft.write_all(text.as_bytes()))?;
+        // The loader gives up on a directory that it cannot find, and this one may be deleted.
+        path.parent().map_or(Ok(()), |parent| self.mark(parent, Mark::Directory))?;
+        self.pinned(path, form)?.ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    pub(crate) fn is_marked(&self, path: &Path, mark: Mark) -> io::Result<bool> {
+        Ok(self.read_pin(&self.pin_path(path, mark.word()))?.is_some())
+    }
+
+    /// Marks are many, and are not synced. A rank that loads other code for want of one finds that out.
+    pub(crate) fn mark(&self, path: &Path, mark: Mark) -> io::Result<()> {
+        if !self.is_marked(path, mark)? {
+            let pin = self.pin_path(path, mark.word());
+            self.directory_for(&pin)?;
+            File::create(pin)?;
+        }
+        Ok(())
+    }
+
+    fn pin_path(&self, path: &Path, kind: &str) -> PathBuf {
+        let key = xxh3_128(path.components().collect::<PathBuf>().as_os_str().as_bytes());
+        self.path.join(PINS).join(format!("{key:032x}.{kind}"))
+    }
+
+    fn read_pin(&self, pin: &Path) -> io::Result<Option<Vec<u8>>> {
+        if let Some(text) = lock(&self.pins).get(pin) {
+            return Ok(Some(text.clone()));
+        }
+        match fs::read(pin) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+            text => Ok(Some(lock(&self.pins).entry(pin.into()).or_insert(text?).clone())),
+        }
+    }
+
+    /// Makes the directories down to `path`. A straggler must not bring back a job directory that has been removed.
+    fn directory_for<'a>(&self, path: &'a Path) -> io::Result<&'a Path> {
+        let directories = Vec::from_iter(self.directories_above(path));
+        for directory in directories.iter().rev() {
+            match fs::create_dir(directory) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(directories[0])
+    }
+
+    fn directories_above<'a>(&self, path: &'a Path) -> impl Iterator<Item = &'a Path> {
+        path.ancestors().skip(1).take_while(|it| it.starts_with(&self.path))
+    }
+
+    /// Makes a file appear whole and synced, unless one is there.
+    fn publish(&self, path: &Path, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let draft = tempfile::Builder::new().prefix(".draft").tempfile_in(self.directory_for(path)?)?;
+        fill(draft.as_file())?;
+        draft.as_file().sync_all()?;
+        // A file that is open for writing cannot be run, so it is closed before anybody can find it.
+        match draft.into_temp_path().persist_noclobber(path) {
+            Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => return Err(failed.error),
+            _ => {}
+        }
+        self.directories_above(path).try_for_each(|directory| match File::open(directory)?.sync_all() {
+            // Some network file systems have nothing to sync, and say so with an error.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+            outcome => outcome,
+        })
+    }
+}
+
+impl Mark {
+    fn word(self) -> &'static str {
+        match self {
+            Mark::Directory => "directory",
+            Mark::Absent => "absent",
+        }
+    }
+}
+
+/// Whether programs may be run from a directory at `path`, which need not exist yet.
+pub fn allows_programs(path: &Path) -> bool {
+    let mount = path.ancestors().find_map(|directory| rustix::fs::statvfs(directory).ok());
+    mount.is_none_or(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
+}
+
+/// Returns the digest of what it copied.
+fn copy(mut from: impl Read, mut to: impl Write) -> io::Result<u128> {
+    let (mut digest, mut chunk) = (Xxh3Default::new(), vec![0; 1 << 16]);
+    while let len @ 1.. = from.read(&mut chunk)? {
+        digest.update(&chunk[..len]);
+        to.write_all(&chunk[..len])?;
+    }
+    Ok(digest.digest128())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,102 @@
+//! Keeps a job's build as the job is made, and starts ranks from the copies (`regrow_code`).
+
+use crate::process::{Launcher, give_up};
+use regrow_code::{Client, Form, Name, Resolver, Store};
+use regrow_job::JobDir;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+/// The running `regrow` command, even if another has been installed in its place.
+pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
+/// What the job's `regrow` command is pinned as, wherever it was installed.
+const COMMAND: &str = "/regrow";
+/// Where in its own store a daemon keeps what the job directory cannot take.
+const FALLBACK: &str = "code";
+/// `regrow __start` gets the rank's variables under this prefix, so that they do not affect its own loading.
+pub const RANK_VARIABLE: &str = "REGROW_FOR_RANK_";
+
+/// Starts answering the questions of ranks, and returns the address. `store` is the machine's.
+pub fn serve(job: &JobDir, store: &Path) -> io::Result<String> {
+    let kept = Store::new(job.code()).with_fallback(store.join(FALLBACK));
+    regrow_code::serve(Resolver::new(kept, job.description().created))
+}
+
+/// Gives up soon, since the disk may hang.
+pub fn clear_store(store: &Path) {
+    let (path, (sender, receiver)) = (store.join(FALLBACK), mpsc::channel());
+    let _ = thread::Builder::new().spawn(move || sender.send(fs::remove_dir_all(path)));
+    let _ = receiver.recv_timeout(Duration::from_secs(1));
+}
+
+/// Keeps what can be known before anything runs: Regrow, the program, and the libraries that it is linked with.
+/// A copy of the job directory then has them too. All else is kept when a rank first uses it.
+pub fn keep_build(job: &JobDir) -> io::Result<()> {
+    let description = job.description();
+    let resolver = Resolver::new(Store::new(job.code()), description.created);
+    resolver.pin(COMMAND.as_ref(), Form::Command, OWN_EXECUTABLE.as_ref())?;
+    let launcher = Launcher::new(Some(&description.regrow_lib))?;
+    let mut libraries = names_of(&launcher.library())?;
+    if let Some(executable) = resolver.pin_program(&description.program)? {
+        libraries.extend(crate::linkage::libraries(description, &launcher, &executable));
+    }
+    libraries.iter().try_for_each(|path| resolver.pin(path, Form::Plain, path).map(drop))
+}
+
+/// Every name that Regrow's library has in its directory, since programs ask for it by those of MPICH's libraries.
+fn names_of(library: &Path) -> io::Result<Vec<PathBuf>> {
+    let file = library.canonicalize()?;
+    let paths = library.with_file_name("").read_dir()?.flatten().map(|entry| entry.path());
+    Ok(paths.filter(|path| path.canonicalize().is_ok_and(|it| it == file)).collect())
+}
+
+/// The `regrow` command that the job began with, unless that is this one. `code` is where the job keeps its code.
+pub fn other_command(code: PathBuf) -> io::Result<Option<PathBuf>> {
+    Store::new(code).other_build(COMMAND.as_ref(), Form::Command, OWN_EXECUTABLE.as_ref())
+}
+
+/// Fails unless there is a sound copy of all that the job has pinned.
+pub fn check_build(job: &JobDir) -> io::Result<()> {
+    Store::new(job.code()).check()
+}
+
+/// Where a file is on this machine, of which a checkpoint has the path.
+pub fn locate(path: &[u8]) -> Result<Vec<u8>, String> {
+    match Name::in_path(path).zip(Client::inherited()) {
+        Some((name, client)) => client.locate(&name),
+        None => Ok(path.into()),
+    }
+}
+
+/// `regrow __start PROGRAM ARGUMENT...`: becomes the kept copy of the program. It waits for the job
+/// directory, which the daemon must not.
+pub fn start() -> ! {
+    let mut words = std::env::args_os().skip(2);
+    let (Some(program), Some(client)) = (words.next(), Client::inherited()) else {
+        eprintln!("regrow: only a daemon starts ranks");
+        std::process::exit(2);
+    };
+    let run = || -> io::Result<std::convert::Infallible> {
+        let runnable = client.run(program.as_bytes()).map_err(io::Error::other)?;
+        let launch = runnable.as_ref().map(|it| it.prepare()).transpose()?;
+        let mut command = Command::new(launch.as_ref().map_or(&program, |it| &it.path));
+        match runnable.as_ref().and_then(|it| it.interpreter.split_first()) {
+            Some((interpreter, rest)) => command.arg0(interpreter).args(rest),
+            None => command.arg0(&program),
+        };
+        let variables = std::env::vars_os().filter_map(|(name, value)| {
+            Some((
+                OsStr::from_bytes(name.as_bytes().strip_prefix(RANK_VARIABLE.as_bytes())?).to_owned(),
+                value,
+            ))
+        });
+        Err(command.args(words).env_clear().envs(variables).exec())
+    };
+    let Err(cause) = run();
+    give_up(format!("cannot start {}: {cause}", Path::new(&program).display()))
+}

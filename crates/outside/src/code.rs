@@ -1,0 +1,287 @@
+//! Makes a rank and its script run the kept copies of programs and libraries (`regrow_code`).
+//!
+//! What the rank's loader finds is a receipt, like all else that it learns. What was loaded before there were
+//! receipts is checked against the first incarnation's. The rank's children are never run again, so they
+//! run whatever is installed, apart from Regrow's own library.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, buffer, failure};
+use crate::threads::{self, Patience};
+use crate::{Session, identity, script};
+use libc::*;
+use regrow_code::{Client, Form, Found, Loaded, Name, loader};
+use std::ops::Range;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::sync::OnceLock;
+
+const OWN_EXECUTABLE: &[u8] = b"/proc/self/exe";
+
+/// Set if the process runs a kept program, and its loader asks here.
+static PROGRAM: OnceLock<Name> = OnceLock::new();
+/// What the process had loaded when it became the rank. The error is a file that is not kept.
+static BUILD: OnceLock<Result<Vec<Name>, String>> = OnceLock::new();
+
+/// The process must have one thread.
+pub fn divert_loader() {
+    let Some(name) = Name::in_path(&script::link(threads::real_pid() as u32, "exe")) else { return };
+    // SAFETY: there is one thread, and `entry` is made to stand in for `syscall`.
+    if unsafe { loader::set_hook(crate::patch::entry) } {
+        PROGRAM.get_or_init(|| name);
+    }
+}
+
+/// Starts the process again from the kept copy of its program, unless it is that. Something that is not
+/// watched, such as a static launcher, has then started it. Nothing of the program's may have run yet.
+pub fn become_kept_program(arguments: *const *const c_char, environment: *const *const c_char) {
+    if !loader::is_diverted() {
+        let args = [c"/proc/self/exe".as_ptr() as usize, arguments as usize, environment as usize, 0, 0, 0];
+        run_kept(Syscall { number: SYS_execve, args });
+    }
+}
+
+/// A call by the loader, or one that asks where the program is.
+pub fn route(call: Syscall) -> Option<Returned> {
+    let (call, is_loader) = match call.number {
+        loader::HOOKED => (Syscall { number: call.args[5] as i64, ..call }, true),
+        _ => (call, false),
+    };
+    let result = match call.number {
+        SYS_readlink => read_own_link(call, 0),
+        SYS_readlinkat => read_own_link(call, 1),
+        _ if is_loader => {
+            Some(substitute(call.path(1)).map_or(failure(ENOENT), |path| with_path(call, 1, &path)))
+        }
+        _ => None,
+    };
+    result.or_else(|| is_loader.then(|| call.execute()))
+}
+
+/// A call that is otherwise about to be made as it is.
+pub fn before_kernel(call: Syscall) -> Option<Returned> {
+    let is_at_cwd = call.int(0) == AT_FDCWD;
+    match call.number {
+        SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => run_kept(call),
+        SYS_execve => run_child(call),
+        _ if !script::is_watched() || threads::is_rank() => None,
+        SYS_openat if is_at_cwd && call.int(2) & O_ACCMODE == O_RDONLY => open_script(call),
+        // A shell makes sure that a program is there before it runs it.
+        SYS_stat | SYS_access => look_for_deleted(call, 0),
+        SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 if is_at_cwd => look_for_deleted(call, 1),
+        _ => None,
+    }
+}
+
+fn is_own_executable(path: &[u8]) -> bool {
+    path == OWN_EXECUTABLE
+        || identity::in_own_proc(path) == Some(b"/exe")
+        || path.ends_with(b"/exe") && path == format!("/proc/{}/exe", threads::real_pid()).as_bytes()
+}
+
+/// The kernel would name the kept copy, or after a restore the `regrow` command.
+fn read_own_link(call: Syscall, path: usize) -> Option<Returned> {
+    let origin =
+        PROGRAM.get().filter(|_| is_own_executable(call.path(path)))?.origin().as_os_str().as_bytes();
+    // SAFETY: the kernel would write there.
+    let room = unsafe { buffer(call.args[path + 1], call.args[path + 2].min(origin.len())) };
+    room.copy_from_slice(&origin[..room.len()]);
+    Some(room.len() as i64)
+}
+
+/// The path at which the loader finds what `path` stands for. `None` if that is lost.
+fn substitute(path: &[u8]) -> Option<Vec<u8>> {
+    let recorded = || threads::enter(Patience::Endless, |session| session.load(path));
+    let is_rank = threads::is_rank();
+    if is_rank
+        && threads::is_recorded_thread()
+        && let Some(substitute) = recorded()
+    {
+        return Some(substitute);
+    }
+    let Some(client) = Client::inherited() else { return Some(path.into()) };
+    match client.load(path, is_rank) {
+        // Another thread's loads need no receipt while every incarnation is sure to get the same answer.
+        Ok(Loaded { found: Found::Kept(_), is_pinned: false, .. }) | Err(_) if is_rank => {
+            recorded().or_else(|| Some(path.into()))
+        }
+        Ok(Loaded { found, .. }) => found.substitute(path, |name| client.locate(name)).ok(),
+        Err(_) => Some(path.into()),
+    }
+}
+
+fn with_path(call: Syscall, argument: usize, path: &[u8]) -> Returned {
+    let path = [path, b"\0"].concat();
+    call.with(argument, path.as_ptr() as usize).execute()
+}
+
+/// The arguments or the environment of an `execve`.
+fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
+    let addresses = (0..).take_while(|_| call.args[argument] != 0).map_while(|index| {
+        let slot = call.with(0, call.args[argument] + index * size_of::<usize>());
+        slot.input::<usize>(0).filter(|&address| address != 0)
+    });
+    addresses.map(|address| call.with(0, address).path(0).to_vec()).collect()
+}
+
+/// Makes an `execve` with another path, and other words for one of its lists.
+fn execute(call: Syscall, path: &[u8], argument: usize, mut words: Vec<Vec<u8>>) -> Returned {
+    words.iter_mut().for_each(|word| word.push(0));
+    let list = Vec::from_iter(words.iter().map(|word| word.as_ptr() as usize).chain([0]));
+    with_path(call.with(argument, list.as_ptr() as usize), 0, path)
+}
+
+fn run_kept(call: Syscall) -> Option<Returned> {
+    let runnable = unless_repeating(Client::inherited()?.run(call.path(0)))?;
+    let launch = unless_repeating(runnable.prepare().map(Some).map_err(|errno| {
+        format!("the kept copy of {} cannot be opened: {errno}", String::from_utf8_lossy(call.path(0)))
+    }))?;
+    let mut arguments = words(call, 1);
+    if !runnable.interpreter.is_empty() {
+        arguments
+            .splice(..arguments.len().min(1), runnable.interpreter.into_iter().map(OsStringExt::into_vec));
+    }
+    Some(execute(call, launch.path.as_bytes(), 1, arguments))
+}
+
+/// What cannot be kept may be run as it is, but only the first time.
+fn unless_repeating<T>(answer: Result<Option<T>, String>) -> Option<T> {
+    answer.unwrap_or_else(|reason| script::is_repeating().then(|| script::halt(&reason)))
+}
+
+/// A child must load the build of Regrow's library that its parent has, since the two share records.
+fn run_child(call: Syscall) -> Option<Returned> {
+    let origin = PROGRAM.get()?.origin().as_os_str().as_bytes();
+    let own = run_child as *const () as usize;
+    let (_, library) = mapped_code().into_iter().find(|(addresses, _)| addresses.contains(&own))?;
+    let mut environment = words(call, 2);
+    for variable in &mut environment {
+        let Some(value) = variable.strip_prefix(b"LD_PRELOAD=") else { continue };
+        let swapped = value.split(|&byte| byte == b':').map(|path| {
+            if path.ends_with(b"/libmpi.so.12") && !path.contains(&b' ') { &library[..] } else { path }
+        });
+        // The loader would split the library's path at these.
+        if !library.iter().any(|byte| b": ".contains(byte)) {
+            *variable = [b"LD_PRELOAD=", &Vec::from_iter(swapped).join(&b':')[..]].concat();
+        }
+    }
+    // The kept program cannot start without the descriptor of its loader.
+    Some(execute(call, if is_own_executable(call.path(0)) { origin } else { call.path(0) }, 2, environment))
+}
+
+/// An interpreter opens its script by the original path, and may go on reading it for weeks.
+fn open_script(call: Syscall) -> Option<Returned> {
+    static SCRIPT: OnceLock<Vec<u8>> = OnceLock::new();
+    let script = SCRIPT.get_or_init(|| {
+        let line = script::read(threads::real_pid() as u32, "cmdline");
+        line.split(|&byte| byte == 0).skip(1).find(|word| !word.starts_with(b"-")).unwrap_or_default().into()
+    });
+    let interpreter = PROGRAM.get().filter(|_| !script.is_empty() && call.path(1) == script)?;
+    let is_shell = interpreter.origin().as_os_str().as_bytes().ends_with(b"sh");
+    // A pipe, such as `/dev/stdin`, is no file to keep.
+    rustix::fs::stat(&script[..]).map_or(true, |it| it.st_mode & S_IFMT == S_IFREG).then_some(())?;
+    let kept = unless_repeating(Client::inherited()?.recall(script, is_shell))?;
+    (Name::in_path(&kept)?.form() == Form::Plain).then(|| with_path(call, 1, &kept))
+}
+
+fn look_for_deleted(call: Syscall, path: usize) -> Option<Returned> {
+    (script::is_repeating() && !call.path(path).is_empty() && call.execute() == failure(ENOENT))
+        .then_some(())?;
+    Some(with_path(call, path, &Client::inherited()?.recall(call.path(path), false).ok()??))
+}
+
+/// The files that are mapped as code.
+fn mapped_code() -> Vec<(Range<usize>, Vec<u8>)> {
+    let area = |line: &[u8]| {
+        let mut fields = line.splitn(6, |&byte| byte == b' ');
+        let (start, end) = str::from_utf8(fields.next()?).ok()?.split_once('-')?;
+        let addresses = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
+        let (is_code, path) = (fields.next()?.contains(&b'x'), fields.nth(3)?.trim_ascii_start());
+        (is_code && path.starts_with(b"/") && !path.starts_with(b"/memfd:"))
+            .then(|| (addresses, path.to_vec()))
+    };
+    script::read(threads::real_pid() as u32, "maps").split(|&byte| byte == b'\n').filter_map(area).collect()
+}
+
+fn build() -> &'static Result<Vec<Name>, String> {
+    BUILD.get_or_init(|| {
+        let kept = |(_, path): (_, Vec<u8>)| {
+            let name = Name::in_path(&path).filter(|_| PROGRAM.get().is_some());
+            name.ok_or_else(|| String::from_utf8_lossy(&path).into_owned())
+        };
+        mapped_code().into_iter().map(kept).collect()
+    })
+}
+
+/// Why the rank could not be restarted, to continue a sentence that starts with its name.
+pub fn flaw() -> Option<String> {
+    build().as_ref().err().map(|path| format!("runs {path}, of which no copy could be kept"))
+}
+
+impl Session<'_> {
+    /// Call as the process becomes the rank.
+    pub(crate) fn check_build(&mut self) {
+        let mut is_live = false;
+        let first = self.remember(Question::about(loader::HOOKED, 0), |_| {
+            is_live = true;
+            build().clone()
+        });
+        match (first, build()) {
+            (Ok(first), Ok(now)) => {
+                let missing = first.iter().find(|name| !now.iter().any(|it| it.is_same_build(name)));
+                let added = now.iter().find(|name| !first.iter().any(|it| it.is_same_build(name)));
+                if let Some(name) = missing.or(added) {
+                    let path = name.origin().display();
+                    self.recorder.leave_machine(format!(
+                        "it would run other code than it did the first time, beginning with {path}"
+                    ));
+                }
+            }
+            (_, Err(path)) if is_live => self.warn_of_unkept(path),
+            (Err(path), _) => self.refuse_unkept(&path),
+            (_, Err(path)) => self.refuse_unkept(path),
+        }
+    }
+
+    /// Call when the rank has been restarted or restored. Its loader may not be telling what it loads.
+    pub(crate) fn require_kept_build(&mut self) {
+        if let Err(path) = build() {
+            self.refuse_unkept(path);
+        }
+    }
+
+    fn load(&mut self, path: &[u8]) -> Vec<u8> {
+        let client = Client::inherited().expect("a protected rank has a board");
+        let (shown, mut is_live) = (String::from_utf8_lossy(path), false);
+        let found = self.remember(Question::new(loader::HOOKED, path), |session| {
+            is_live = true;
+            let loaded = client.load(path, true).ok()?;
+            if loaded.has_changed {
+                session.warn_once("changed code", || {
+                    format!("loads {shown}, which has changed. It gets the build that the job began with")
+                });
+            }
+            Some(loaded.found)
+        });
+        match found.map(|found| found.substitute(path, |name| client.locate(name))) {
+            Some(substitute) => substitute.unwrap_or_else(|reason| self.recorder.leave_machine(reason)),
+            None if is_live => {
+                self.warn_of_unkept(&shown);
+                path.into()
+            }
+            None => self.refuse_unkept(&shown),
+        }
+    }
+
+    fn warn_of_unkept(&mut self, path: &str) {
+        self.warn_once("unkept code", || {
+            format!("runs {path}, of which no copy could be kept. The job may halt if this rank fails")
+        });
+    }
+
+    fn refuse_unkept(&mut self, path: &str) -> ! {
+        self.recorder.leave_machine(format!(
+            "no copy of {path} could be kept, so nothing proves that it is the same build"
+        ))
+    }
+}

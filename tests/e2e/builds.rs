@@ -1,0 +1,217 @@
+//! The program, its libraries and Regrow are rebuilt or deleted while the job runs. It keeps the build that it began with.
+
+use regrow_tests::{Job, Program, repository, staged_build, succeed};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const FIVE: &str = "-n 3 --machines 3 --spares 2 -k 2";
+
+/// Where `programs/builds/model.c` is installed.
+struct Installation {
+    directory: tempfile::TempDir,
+    prefix: PathBuf,
+}
+
+impl Installation {
+    fn new() -> Installation {
+        let directory = tempfile::tempdir().unwrap();
+        let prefix = directory.path().canonicalize().unwrap().join("installed");
+        let installation = Installation { directory, prefix };
+        installation.build(1, &installation.prefix);
+        installation
+    }
+
+    fn build(&self, number: u32, into: &Path) {
+        let install = repository().join("tests/programs/builds/install");
+        succeed(Command::new(install).arg(number.to_string()).args([into, &self.prefix]));
+    }
+
+    fn options(&self, more: &str) -> String {
+        format!("{FIVE} --env LD_LIBRARY_PATH={0}/first:{0}/second {more}", self.prefix.display())
+    }
+
+    fn program(&self, name: &str) -> Program {
+        Program { path: self.prefix.join("bin").join(name), args: String::new() }
+    }
+
+    /// Truncates each file and writes build 2 into it, as `cp` does. A file that is being run is replaced instead.
+    fn overwrite(&self) {
+        let next = self.directory.path().join("next");
+        self.build(2, &next);
+        succeed(Command::new("cp").arg("-rfT").args([&next, &self.prefix]));
+    }
+
+    fn delete(&self) {
+        fs::remove_dir_all(&self.prefix).unwrap();
+    }
+}
+
+/// The kept copies of files with this name.
+fn kept(job: &Job, name: &str) -> Vec<PathBuf> {
+    let found = succeed(Command::new("find").arg(job.path("job/code")).args(["-type", "f", "-name", name]));
+    found.lines().map(PathBuf::from).collect()
+}
+
+#[test]
+fn survivors_and_restarted_ranks_keep_their_build_before_and_after_a_checkpoint() {
+    for (interval, checkpoints) in [("1h", 0), ("500ms", 1)] {
+        let model = Installation::new();
+        let mut job =
+            Job::run(&model.options(&format!("--checkpoint-every {interval}")), &model.program("model"));
+        job.wait_for_checkpoints(checkpoints).tell("load").wait_for_line("loaded");
+        model.overwrite();
+        job.wait_for_progress().kill_rank(1).wait_for_recovery();
+        model.delete();
+        job.wait_for_progress().kill_machines(&["m2"]).wait_for_recovery();
+        job.wait_for_progress();
+        assert_eq!(kept(&job, "late.so").len(), 1, "ranks share one copy");
+        job.stop().assert_passed();
+    }
+}
+
+#[test]
+fn so_does_the_script_that_starts_them() {
+    for (interval, checkpoints) in [("1h", 0), ("500ms", 1)] {
+        let model = Installation::new();
+        let mut job =
+            Job::run(&model.options(&format!("--checkpoint-every {interval}")), &model.program("start"));
+        job.wait_for_checkpoints(checkpoints).wait_for_progress();
+        model.overwrite();
+        job.kill_rank(1).wait_for_recovery();
+        job.wait_for_progress();
+        model.delete();
+        job.kill_machines(&["m2"]).wait_for_recovery();
+        let last_line = format!("{}/bin/start was build 1", model.prefix.display());
+        assert_eq!(job.stop().stdout.lines().filter(|line| *line == last_line).count(), 3);
+    }
+}
+
+#[test]
+fn so_does_a_resumed_job_and_a_rank_that_loads_a_plugin_as_it_replays() {
+    let model = Installation::new();
+    let mut job = Job::run(&model.options("--checkpoint-every 1h"), &model.program("model"));
+    job.wait_for_progress().stop_with_archive();
+    job.resume("").wait_for_progress().tell("load").wait_for_line("loaded");
+    model.overwrite();
+    job.kill_rank(1).wait_for_recovery();
+    job.wait_for_progress().cut_all_power();
+    // The archive is from before the plugin was loaded.
+    job.resume("").wait_for_warning("late.so, which has changed").wait_for_progress().stop_with_archive();
+    model.delete();
+    job.resume("").wait_for_progress();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_library_that_the_job_generates_is_loaded_as_it_is_each_time_and_replayed_as_it_was() {
+    let model = Installation::new();
+    let mut job = Job::run(&model.options("--checkpoint-every 1h"), &model.program("model"));
+    job.tell("generate").wait_for_line("generated").kill_rank(1).wait_for_recovery();
+    job.wait_for_progress();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn the_job_keeps_its_regrow_too_on_a_spare_that_joins_later_and_when_it_is_resumed() {
+    let (model, regrow) = (Installation::new(), tempfile::tempdir().unwrap());
+    let prefix = regrow.path().canonicalize().unwrap();
+    succeed(Command::new("cp").arg("-a").args(["bin", "lib"].map(|it| staged_build().join(it))).arg(&prefix));
+    let options = model.options("--checkpoint-every 1h").replace("--spares 2", "--spares 0");
+    let mut job = Job::run_from(&prefix, &options, &model.program("start"));
+    job.wait_for_progress();
+
+    // The later command differs in one word that it says, and the later library is no library.
+    let mut command = fs::read(prefix.join("bin/regrow")).unwrap();
+    let at = command.windows(13).position(|text| text == b"is not a port").unwrap();
+    command[at] = b'I';
+    fs::write(prefix.join("later"), command).unwrap();
+    succeed(Command::new("install").args([prefix.join("later"), prefix.join("bin/regrow")]));
+    fs::write(prefix.join("lib/libmpi.so.12"), "not a library").unwrap();
+    model.delete();
+
+    job.kill_rank(0).wait_for_recovery();
+    job.start_node("late", &format!("--address {} --rack r9", crate::commands::unused_address()));
+    job.wait_until("the new machine to join", |status| status.is_up("late"));
+    job.kill_machines(&["m2"]).wait_for_recovery();
+    let status = job.wait_for_progress().status();
+    assert_eq!(status.ranks_on("late"), [2]);
+    let daemon =
+        fs::read_link(format!("/proc/{}/exe", status.machine("late").unwrap().pid.unwrap())).unwrap();
+    assert_eq!(daemon, kept(&job, "regrow")[0].canonicalize().unwrap());
+    job.stop_with_archive();
+    job.resume("").wait_for_progress();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_spare_with_a_copy_of_the_job_directory_makes_what_it_lacks_or_is_passed_over() {
+    for is_rebuilt in [false, true] {
+        let model = Installation::new();
+        let options = model.options("--checkpoint-every 1h").replace("--spares 2", "--spares 1");
+        let mut job = Job::init(&options, &model.program("start"));
+        job.start_node_from_copy("m3").start_nodes(3).attach().wait_for_progress();
+        job.wait_until("the spare", |status| status.is_up("m3"));
+        if is_rebuilt {
+            model.overwrite();
+        }
+        job.kill_machines(&["m2"]).wait_for_recovery();
+        let moved = job.wait_for_progress().status();
+        assert_eq!(moved.ranks_on("m3") == [2], !is_rebuilt);
+        job.stop().assert_passed();
+    }
+}
+
+#[test]
+fn a_damaged_copy_is_made_again_and_once_it_cannot_be_the_job_halts() {
+    let model = Installation::new();
+    let mut job = Job::run(&model.options("--checkpoint-every 1h"), &model.program("model"));
+    let damage = |job: &mut Job| {
+        let [copy] = &kept(job.wait_for_progress(), "early.so")[..] else { panic!("there is one copy") };
+        fs::remove_file(copy).unwrap();
+        fs::copy(model.prefix.join("lib/kernel.2.so"), copy).unwrap();
+    };
+    damage(&mut job);
+    job.kill_rank(1).wait_for_recovery();
+    damage(&mut job);
+    model.overwrite();
+    job.kill_rank(2);
+    job.assert_halts(&["early.so", "no sound copy"]);
+}
+
+#[test]
+fn recovery_can_do_without_the_kept_copies_while_the_originals_are_unchanged() {
+    for (interval, checkpoints) in [("1h", 0), ("500ms", 1)] {
+        let model = Installation::new();
+        let mut job =
+            Job::run(&model.options(&format!("--checkpoint-every {interval}")), &model.program("start"));
+        job.wait_for_checkpoints(checkpoints).wait_for_progress();
+        // Nothing can be kept there any more, as on a full disk.
+        fs::remove_dir_all(job.path("job/code")).unwrap();
+        fs::write(job.path("job/code"), "").unwrap();
+        job.kill_machines(&["m2"]).wait_for_recovery();
+        job.wait_for_progress().tell("load").wait_for_line("loaded");
+        job.stop().assert_passed();
+    }
+}
+
+#[test]
+fn a_rank_that_a_static_launcher_starts_is_kept_too_and_one_that_cannot_be_says_so() {
+    let model = Installation::new();
+    let launcher = model.prefix.join("bin/launcher");
+    let source = repository().join("tests/programs/builds/launcher.c");
+    succeed(Command::new("gcc").args(["-static", "-o"]).args([&launcher, &source]));
+    let by_loader = format!("/lib64/ld-linux-x86-64.so.2 {}", Program::new("orphans.c", "0").path.display());
+    let mut job = Job::run(FIVE, &Program { path: "/usr/bin/env".into(), args: format!("{by_loader} 0") });
+    job.wait_for_warning("no copy could be kept").wait_for_progress().kill_rank(1);
+    job.assert_halts(&["nothing proves"]);
+
+    let args = format!("{} {}/bin/model", launcher.display(), model.prefix.display());
+    let mut job =
+        Job::run(&model.options("--checkpoint-every 500ms"), &Program { path: "/usr/bin/env".into(), args });
+    job.wait_for_checkpoints(1);
+    model.overwrite();
+    job.kill_rank(1).wait_for_recovery();
+    job.wait_for_progress();
+    job.stop().assert_passed();
+}
