@@ -23,10 +23,12 @@ pub fn make(path: &Path) -> Result<bool> {
 }
 
 pub fn sync(path: &Path) -> Result<()> {
+    #[cfg(test)]
+    crate::tests::power::note_synced(path);
     match fs::fsync(open_unnoticed(path)?) {
         // Some network file systems have nothing to sync, and say so with an error.
         Err(Errno::INVAL) => Ok(()),
-        synced => synced.map(|()| crate::has_synced(path)),
+        synced => synced,
     }
 }
 

@@ -6,7 +6,6 @@
 use rustix::fs::{self, AtFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
-use std::arch::asm;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -115,20 +114,9 @@ fn name_to_handle(file: BorrowedFd, flags: i32) -> Result<u64> {
         bytes: [u8; libc::MAX_HANDLE_SZ as usize],
     }
     let (mut handle, mut mount) = (Handle { len: libc::MAX_HANDLE_SZ as u32, kind: 0, bytes: [0; _] }, 0i32);
-    let result: i64;
+    let (path, flags) = (c"".as_ptr() as u64, (libc::AT_EMPTY_PATH | flags) as u64);
+    let arguments = [file.as_raw_fd() as u64, path, &raw mut handle as u64, &raw mut mount as u64, flags];
     // SAFETY: the kernel reads the empty path, and writes the mount's number and no more of the handle than `len` allows.
-    unsafe {
-        asm!(
-            "syscall",
-            inlateout("rax") libc::SYS_name_to_handle_at => result,
-            in("rdi") i64::from(file.as_raw_fd()), in("rsi") c"".as_ptr(), in("rdx") &raw mut handle,
-            in("r10") &raw mut mount, in("r8") i64::from(libc::AT_EMPTY_PATH | flags),
-            lateout("rcx") _, lateout("r11") _,
-            options(nostack),
-        );
-    }
-    match result {
-        0 => Ok(xxh3_64(&handle.bytes[..handle.len as usize])),
-        _ => Err(Errno::from_raw_os_error(-result as i32)),
-    }
+    unsafe { crate::system_call(libc::SYS_name_to_handle_at, arguments) }?;
+    Ok(xxh3_64(&handle.bytes[..handle.len as usize]))
 }

@@ -31,6 +31,7 @@ pub use keeping::{At, Keeper, Move};
 pub use rolling::{OnDoubt, Report};
 
 use identity::FileId;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
@@ -90,8 +91,9 @@ impl Undo {
     }
 
     /// Those after which something was changed, in order.
-    fn cuts(&self) -> Result<Vec<u64>, Error> {
-        shelf::cuts(&self.directory).map_err(Error::io("read", &self.directory))
+    fn cuts(&self) -> Result<BTreeSet<u64>, Error> {
+        let names = directory::list(&self.directory).map_err(Error::io("read", &self.directory))?;
+        Ok(names.iter().filter_map(|name| as_path(name).file_stem()?.to_str()?.parse().ok()).collect())
     }
 
     fn bound(&self, name: &str) -> Result<Option<u64>, Error> {
@@ -143,15 +145,21 @@ fn unless_gone(removed: std::io::Result<()>) -> std::io::Result<()> {
 }
 
 fn sync(path: &Path) -> std::io::Result<()> {
-    fs::File::open(path)?.sync_all()?;
-    has_synced(path);
-    Ok(())
+    Ok(directory::sync(path)?)
 }
 
-/// Tests note what would now outlast a power cut.
-fn has_synced(_path: &Path) {
-    #[cfg(test)]
-    tests::power::note_synced(_path);
+/// For what `rustix` lacks. The caller answers for the arguments, as it would to the kernel.
+unsafe fn system_call(number: i64, [a, b, c, d, e]: [u64; 5]) -> rustix::io::Result<()> {
+    let result: i64;
+    // SAFETY: this is the kernel's calling convention.
+    unsafe {
+        std::arch::asm!(
+            "syscall",
+            inlateout("rax") number => result, in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e,
+            lateout("rcx") _, lateout("r11") _, options(nostack),
+        );
+    }
+    if result < 0 { Err(rustix::io::Errno::from_raw_os_error(-result as i32)) } else { Ok(()) }
 }
 
 /// Comes between any two changes that this crate makes. Tests end the work here, as a crash would.

@@ -9,10 +9,11 @@
 
 use crate::directory::{self, list};
 use crate::record::{BLOCK, Key, Record};
-use crate::{Error, as_path, step};
+use crate::{Error, step};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result, retry_on_intr};
 use rustix::rand::{GetRandomFlags, getrandom};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -20,19 +21,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const HEADER: usize = 12;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Shelf {
     pub cut: u64,
     pub path: PathBuf,
-}
-
-/// The cuts that have a shelf in `directory`, or have had, in order.
-pub fn cuts(directory: &Path) -> Result<Vec<u64>> {
-    let number = |name: Vec<u8>| as_path(&name).file_stem()?.to_str()?.parse().ok();
-    let mut cuts: Vec<u64> = list(directory)?.into_iter().filter_map(number).collect();
-    cuts.sort_unstable();
-    cuts.dedup();
-    Ok(cuts)
 }
 
 pub fn random_key() -> Result<Key> {
@@ -194,10 +186,10 @@ impl Shelf {
     }
 
     /// The keys of the records that are there, and of those that should be.
-    pub fn keys(&self) -> std::result::Result<Vec<Key>, Error> {
+    pub fn keys(&self) -> std::result::Result<BTreeSet<Key>, Error> {
         let names = list(&self.path).map_err(Error::io("read", &self.path))?;
         let key = |name: Vec<u8>| Key::from_str_radix(str::from_utf8(&name).ok()?, 16).ok();
-        let mut keys: Vec<Key> = names.into_iter().filter_map(key).collect();
+        let mut keys: BTreeSet<Key> = names.into_iter().filter_map(key).collect();
         let tally = match std::fs::read(self.tally()) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             tally => tally.map_err(Error::io("read", self.tally()))?,
@@ -206,8 +198,6 @@ impl Shelf {
             let (key, digest) = entry.split_first_chunk::<16>()?;
             (xxh3_64(key).to_le_bytes() == digest).then_some(Key::from_le_bytes(*key))
         }));
-        keys.sort_unstable();
-        keys.dedup();
         Ok(keys)
     }
 

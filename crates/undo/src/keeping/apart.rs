@@ -3,6 +3,7 @@
 //! Among the program's descriptors it would take numbers that other threads were to get, or find none left. And closing
 //! any descriptor of a file drops the locks that were taken through the same table.
 
+use crate::system_call;
 use rustix::fs::Mode;
 use rustix::io::{Errno, Result};
 use std::arch::asm;
@@ -38,7 +39,8 @@ pub fn run(work: impl FnOnce() -> Result<()>) -> Result<()> {
     }
     // It is listed among the process's threads for a moment longer.
     let process = rustix::process::getpid().as_raw_pid() as u64;
-    while thread > 0 && system_call(libc::SYS_tgkill, [process, thread as u64, 0, 0]) == 0 {
+    // SAFETY: no signal is sent, and no memory handed over.
+    while thread > 0 && unsafe { system_call(libc::SYS_tgkill, [process, thread as u64, 0, 0, 0]) }.is_ok() {
         rustix::thread::sched_yield();
     }
     mask_signals(before);
@@ -52,31 +54,20 @@ extern "C" fn enter(errand: &mut &mut dyn FnMut()) {
 /// Begins an empty table. Before Linux 5.9 it begins as a copy.
 fn leave_descriptors() -> Result<()> {
     rustix::process::umask(Mode::empty());
-    let all = [0, u32::MAX.into(), libc::CLOSE_RANGE_UNSHARE.into(), 0];
-    let is_done = system_call(libc::SYS_close_range, all) == 0
-        || system_call(libc::SYS_unshare, [libc::CLONE_FILES as u64, 0, 0, 0]) == 0;
-    if is_done { Ok(()) } else { Err(Errno::NOSYS) }
+    let (all, table) =
+        ([0, u32::MAX.into(), libc::CLOSE_RANGE_UNSHARE.into(), 0, 0], libc::CLONE_FILES as u64);
+    // SAFETY: the program's own table stays as it is, and this thread uses none of the descriptors in it.
+    unsafe {
+        system_call(libc::SYS_close_range, all)
+            .or_else(|_| system_call(libc::SYS_unshare, [table, 0, 0, 0, 0]))
+    }
 }
 
 /// Returns the mask that there was.
 fn mask_signals(mask: u64) -> u64 {
     let mut before = 0u64;
     let (new, old) = (&raw const mask as u64, &raw mut before as u64);
-    system_call(libc::SYS_rt_sigprocmask, [libc::SIG_SETMASK as u64, new, old, size_of::<u64>() as u64]);
+    // SAFETY: the kernel reads one mask and writes the other, and both are ours.
+    let _ = unsafe { system_call(libc::SYS_rt_sigprocmask, [libc::SIG_SETMASK as u64, new, old, 8, 0]) };
     before
-}
-
-fn system_call(number: i64, [a, b, c, d]: [u64; 4]) -> i64 {
-    let result;
-    // SAFETY: the only memory that the callers above hand over is two masks of their own.
-    unsafe {
-        asm!(
-            "syscall",
-            inlateout("rax") number => result,
-            in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d,
-            lateout("rcx") _, lateout("r11") _,
-            options(nostack),
-        );
-    }
-    result
 }

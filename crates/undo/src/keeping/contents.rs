@@ -43,11 +43,9 @@ impl Keeper {
             Some(blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it))))
         };
         match glance(file) {
-            Err(Errno::BADF)
-            | Ok((FileType::Fifo | FileType::Socket | FileType::CharacterDevice | FileType::Unknown, _)) => {
-                Ok(())
-            }
-            Ok((FileType::RegularFile, device)) if is_kept(device) == Some(true) => Ok(()),
+            Err(Errno::BADF) => Ok(()),
+            Ok((kind, ..)) if !kind.is_file() && !kind.is_dir() => Ok(()),
+            Ok((FileType::RegularFile, device, _)) if is_kept(device) == Some(true) => Ok(()),
             _ => self.durably(|keeper| keeper.keep_change(follow(&At(file, b"").path())?, range)),
         }
     }

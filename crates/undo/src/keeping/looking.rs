@@ -57,12 +57,14 @@ pub fn through(file: BorrowedFd) -> PathBuf {
     format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
 }
 
-/// Only the kind and the device, which never change. Asking for more would make NFS flush the file.
-pub fn glance(file: BorrowedFd) -> Result<(FileType, u64)> {
-    let status = fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
+/// The kind, the device and the inode, which never change. Asking for more would make NFS flush the file.
+pub fn glance(file: BorrowedFd) -> Result<(FileType, u64, u64)> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let it = fs::statx(file, c"", flags, StatxFlags::TYPE | StatxFlags::INO)?;
     Ok((
-        FileType::from_raw_mode(status.stx_mode.into()),
-        fs::makedev(status.stx_dev_major, status.stx_dev_minor),
+        FileType::from_raw_mode(it.stx_mode.into()),
+        fs::makedev(it.stx_dev_major, it.stx_dev_minor),
+        it.stx_ino,
     ))
 }
 
@@ -71,6 +73,7 @@ pub struct Seen {
     pub file: OwnedFd,
     pub kind: FileType,
     device: u64,
+    inode: u64,
 }
 
 /// What `path` itself is.
@@ -88,18 +91,15 @@ pub fn follow(path: &[u8]) -> Result<Option<Seen>> {
 
 fn open(path: &[u8], flags: OFlags) -> Result<Option<Seen>> {
     let opened = found(fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))?;
-    opened.map(|file| glance(file.as_fd()).map(|(kind, device)| Seen { file, kind, device })).transpose()
+    let Some(file) = opened else { return Ok(None) };
+    glance(file.as_fd()).map(|(kind, device, inode)| Some(Seen { file, kind, device, inode }))
 }
 
 impl Seen {
     /// Asks the file server. `None` if that no longer has it.
     pub fn status(&self) -> Result<Option<Statx>> {
-        found(fs::statx(
-            &self.file,
-            c"",
-            AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC,
-            StatxFlags::BASIC_STATS,
-        ))
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        found(fs::statx(&self.file, c"", flags, StatxFlags::BASIC_STATS))
     }
 
     /// Where this machine believes it to be. That is out of date if another has renamed it, or a directory above it.
@@ -109,11 +109,7 @@ impl Seen {
 
     /// While it is held, no other file can have its inode number.
     pub fn is_at(&self, path: &[u8]) -> Result<bool> {
-        let inode = |it: &Seen| {
-            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-            fs::statx(&it.file, c"", flags, StatxFlags::INO).map(|status| (it.device, status.stx_ino))
-        };
-        look(path)?.map_or(Ok(false), |there| Ok(inode(&there)? == inode(self)?))
+        Ok(look(path)?.is_some_and(|there| (there.device, there.inode) == (self.device, self.inode)))
     }
 }
 

@@ -27,6 +27,7 @@ const MOST_REMEMBERED: usize = 1 << 14;
 
 /// One process's part in keeping the records of one cut. It holds no descriptor, and only remembers what is on the
 /// shelf. So it may be forked or dropped at any time. After an error, or on another machine, it must be dropped.
+#[derive(Default)]
 pub struct Keeper {
     shelf: Shelf,
     spans_hosts: bool,
@@ -54,21 +55,7 @@ impl Keeper {
     /// `directory` is [`Undo::directory`](crate::Undo::directory). `spans_hosts` says whether the job has disks that
     /// a roll-back could not reach.
     pub fn new(directory: &[u8], cut: u64, spans_hosts: bool) -> Keeper {
-        Keeper {
-            shelf: Shelf::new(crate::as_path(directory), cut),
-            spans_hosts,
-            has_created_shelf: false,
-            owes_sync: false,
-            untallied: Vec::new(),
-            volumes: BTreeMap::new(),
-            names: BTreeMap::new(),
-            files: BTreeMap::new(),
-            present: BTreeSet::new(),
-            marked: BTreeSet::new(),
-            identity: 0,
-            thread: 0,
-            has_noted_own_disk: false,
-        }
+        Keeper { shelf: Shelf::new(crate::as_path(directory), cut), spans_hosts, ..Keeper::default() }
     }
 
     pub fn cut(&self) -> u64 {
