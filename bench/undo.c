@@ -35,6 +35,9 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     int file = open("undo.data", O_CREAT | O_TRUNC | O_RDWR, 0666);
     for (int done = 0; done < BLOCKS; done++) (void)!write(file, block, sizeof block);
+    int large = open("undo.large", O_CREAT | O_TRUNC | O_WRONLY, 0666);
+    for (int done = 0; done < BLOCKS; done++) (void)!write(large, block, sizeof block);
+    close(large);
     for (int done = 0; done < FILES; done++) put(named("log", done), O_TRUNC), put(named("old", done), O_TRUNC);
     puts("ready"), fflush(stdout);
     while (access("go", F_OK) != 0) usleep(10000);
@@ -50,6 +53,7 @@ int main(int argc, char **argv) {
     MEASURE("make a file", FILES, put(named("new", done), O_TRUNC));
     MEASURE("delete a new file", FILES, unlink(named("new", done)));
     MEASURE("delete an old file", FILES, unlink(named("old", done)));
+    MEASURE("delete an old file of 128 MiB", 1, unlink("undo.large"));
 
     for (int done = 0; done < FILES; done++) unlink(named("log", done));
     close(file), unlink("undo.data"), unlink("undo.first");

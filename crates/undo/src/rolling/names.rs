@@ -3,7 +3,7 @@
 use super::Rolling;
 use super::past::{Name, identify};
 use crate::identity::FileId;
-use crate::record::{Id, Was};
+use crate::record::{Id, Was, parent};
 use crate::{Error, as_path, step};
 use rustix::fs::{CWD, FileType, Mode};
 use std::collections::BTreeMap;
@@ -25,7 +25,10 @@ impl Rolling<'_> {
                     && path.canonicalize().is_ok_and(|it| it == path)
                 {
                     step().map_err(Error::io("remove", path))?;
-                    // In a protected directory it is merely set aside with that.
+                    // The job may have protected the directory. If somebody else has, the name is merely set aside.
+                    if !self.past.is_untouched(parent(place)) {
+                        let _ = super::aside::unprotect(as_path(parent(place)));
+                    }
                     let _ = fs::remove_file(path);
                     self.unsynced.extend(path.parent().map(Into::into));
                 }

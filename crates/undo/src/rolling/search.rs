@@ -22,8 +22,9 @@ impl Past {
             true => file.whole.is_none() || file.has_other_names(),
             false => file.has_other_names() && file.original.id.volume != 0 && self.anchor(file).is_none(),
         };
-        // An inode number alone may be a stranger's by now.
-        let can_be_known = |file: &File| file.original.id.file.generation != Generation::Unknown;
+        // An inode number alone may be a stranger's by now, unless the file is known to exist.
+        let can_be_known =
+            |file: &File| file.original.id.file.generation != Generation::Unknown || !file.places.is_empty();
         let wanted = files.values_mut().filter(|file| is_wanted(file) && can_be_known(file));
         let mut by_inode = BTreeMap::<u64, Vec<&mut File>>::new();
         let (mut queue, mut devices) = (VecDeque::<PathBuf>::new(), BTreeSet::new());
