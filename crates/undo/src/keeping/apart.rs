@@ -37,11 +37,11 @@ pub fn run(work: impl FnOnce() -> Result<()>) -> Result<()> {
             lateout("rcx") _, lateout("r11") _,
         );
     }
-    // It is listed among the process's threads for a moment longer.
+    // It is listed among the process's threads for a moment longer. Yielding could cost a whole time slice.
     let process = rustix::process::getpid().as_raw_pid() as u64;
     // SAFETY: no signal is sent, and no memory handed over.
     while thread > 0 && unsafe { system_call(libc::SYS_tgkill, [process, thread as u64, 0, 0, 0]) }.is_ok() {
-        rustix::thread::sched_yield();
+        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 1000 });
     }
     mask_signals(before);
     if thread < 0 { Err(Errno::from_raw_os_error(-thread as i32)) } else { result }
