@@ -20,7 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
-| [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order |
+| [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
 | [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |
 | [Absent ranks](absent-ranks.md) | a cut passes a rank that is computing, which is isolated until it captures; vaults keep long tails once |

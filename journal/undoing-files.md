@@ -122,3 +122,64 @@ There too, the loser of a race to make a directory is told that it exists a mome
 Then the file server itself lost power, and everything that children had appended was gone, even from before the archive. One resume
 refused, and another ended with code 0 and 14 wrong files. We had trusted `syncfs`, which succeeds on FUSE without telling the server.
 Children and scripts now open files there with `O_SYNC`. Syncing on close would be cheaper, but a shell leaves that to `exit` or `dup2`.
+
+## Recording only reads
+
+An independent review found a wrong answer with no failure at all: with archives, a file that had lost one of its two names still had two links.
+That was the third time that a hard link had been seen, after `gzip` and GlusterFS, and each time we had mended the case.
+**The rule is now that recording only reads the program's files, and copies what would be lost.** Much of the above about links is history.
+
+| Option | Why not |
+|---|---|
+| Keep the link, and subtract it in `stat` | the time of the last change shows it too, and so does any program that we do not watch |
+| Turn `unlink` into a rename to the shelf | an open descriptor shows one link and a new path, and other machines go on reading the file |
+| Link only if a lease shows that nobody has the file open | leases know nothing of other machines |
+| **Copy** | chosen. It costs time and room in proportion to what is destroyed, once for each archive |
+
+The others were reasoned, and not built. With the links went the sampled checksums, the counting of links, the list of file systems that cache names,
+the step for files that become scratch, and the marks for dropped links. A copy is one record with one digest and two syncs, where it was one for each MiB.
+Once it stands, writers record no more blocks. So whoever has read a block looks for the copy again before putting that on the shelf.
+
+The price besides time is that a deleted file comes back with a new inode, and that its other hard links must be found. A resume searches outwards
+for them, believes only a file's handle, and refuses if it finds none.
+
+**The keeper's own descriptors could be seen too.** They took numbers, a process with none to spare was halted, and the program's umask applied to the records.
+So all of its work now runs in a thread with an empty table of descriptors, where only the reading had run in a process. A thread dies with its rank,
+adds nothing to the children's times, and copies no table, which on NFS would flush every open file. A write that needs no record starts none.
+Children were watched only once there was an archive, which showed as a descriptor and as `ENOSYS`. They are now always watched.
+
+**Errors were taken for absence.** In many places a failed look meant "there is nothing to keep". If the file server came back before the program's own call,
+that changed a file without a record. We found this by reading, while making the keeper wait out an outage. Only the errors that the call itself must meet count now.
+With `JOB/undo` on a GlusterFS 10.3 server on the loopback interface, killed for 40 s, a rank's `unlink` waited, went on 4 s after the server was started again, and was taken back.
+Two mounts gave one file the same `glusterfs.gfid`. NFS, Lustre, GPFS and CephFS have still not been tried.
+
+**Guesses that became proofs or refusals.**
+
+| It was | It is |
+|---|---|
+| an inode number and a time of birth identify a file | its handle does |
+| a file made with the flags of `mkstemp` on a machine's own disk is harmless | any file there is noted until the job removes it |
+| the path that `/proc` gives for a directory is true | it is looked up again, since another machine may have renamed it |
+| a path under `/proc` or `/dev` is no file | what it leads to decides |
+| nobody has looked under a directory that is being moved | marks are left there too |
+
+For the last we let three processes look and call in any order, among directories that change places. Marks alone left wrong files within 28 to 1,289 histories:
+a directory that was moved twice came back with a file that nobody had recorded. So a moved directory is now recorded as *listed*, after which any name in it without a record is new.
+A file that is found shorter than its records explain is a refusal. In 10,500 histories since, none was wrong and 4 were refused.
+
+    PROPTEST_CASES=2000 cargo test -p regrow-undo -- a_directory_may_move --nocapture    # prints REFUSED for each
+
+Running the crate's tests without privilege found one more fault: a file's later name stayed in a directory that the job had protected, as a second link.
+
+**Costs,** in microseconds, as the range of three alternating runs of `bench/undo.c` after an archive. The load average was about 120 on 32 cores, so every wait
+for the keeper's thread was a wait for a core, and these are far above what an idle machine would show. None was to be had.
+
+| | With links | With copies |
+|---|---|---|
+| write 8 KiB at the end | 7-17 | 10-20 |
+| write over 1 MiB, the first time | 3,100-9,100 | 6,500-10,400 |
+| open and append, the first time | 1,600-4,200 | 3,700-12,500 |
+| make a file | 2,000-5,100 | 6,700-20,300 |
+| delete a new file | 75-550 | 800-7,100 |
+| delete an old file | 5,200-17,200 | 11,500-34,900 |
+| delete an old file of 128 MiB | 25,000-147,000 | 97,000-196,000 |
