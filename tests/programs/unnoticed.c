@@ -29,7 +29,6 @@ int main(int argc, char **argv) {
     const char *names[] = {"first", "overwritten", "directory/inner", "full/inner", "last", "shared"};
     for (size_t index = 0; index < sizeof names / sizeof *names; index++) DO(close(make(names[index])));
     DO(link("first", "second") | link("shared", "also shared"));
-    DO(utimensat(AT_FDCWD, "directory", (struct timespec[]){{1, 0}, {2, 0}}, 0));
     int deleted = make("deleted"), locked = make("locked");
     puts("ready"), fflush(stdout);
     while (access("go", F_OK) != 0) usleep(5000);
@@ -47,6 +46,8 @@ int main(int argc, char **argv) {
 
     int file = open("overwritten", O_WRONLY);
     DO(write(file, "new", 3));
+    /* Only now, since a rank of another job that searches for a file may have listed it. */
+    DO(utimensat(AT_FDCWD, "directory", (struct timespec[]){{1, 0}, {2, 0}}, 0));
     DO(close(file) | rename("directory", "moved"));
     printf("seen: read at %ld and %ld\n", (long)status_of("overwritten").st_atime, (long)status_of("moved").st_atime);
 
