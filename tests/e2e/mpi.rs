@@ -37,6 +37,14 @@ fn on_sixteen_ranks() {
     every_program_passes("-n 16 --machines 5");
 }
 
+/// The program has asked for error codes, and might ignore this one.
+#[test]
+fn a_call_that_is_not_supported_is_named_in_a_warning() {
+    let mut job = Job::run("-n 2", &Program::new("mpi/errors.c", ""));
+    job.wait_for_warning("called MPI_Win_create_dynamic, which failed");
+    job.finish().assert_passed();
+}
+
 /// With 19, a short allreduce takes two rounds, between groups of 11 and 8.
 #[test]
 fn reductions_keep_their_order_between_groups_of_different_sizes() {

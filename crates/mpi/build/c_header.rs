@@ -58,7 +58,7 @@ fn value_type(call: &Call, kind: &Kind) -> String {
     }
 }
 
-fn declaration(call: &Call, Parameter { name, kind, written, array }: &Parameter) -> String {
+fn declaration(call: &Call, Parameter { name, kind, written, array, .. }: &Parameter) -> String {
     let constant = if *written { "" } else { "const " };
     match kind {
         Kind::OnlyC(c) if c.ends_with('*') => format!("{c}{name}"),

@@ -93,10 +93,7 @@ impl Entry<'_> {
     }
 
     fn by_value(&self, parameter: &Parameter) -> bool {
-        use Kind::{Attribute, Handle, Index, Int, Logical, Wide};
-        let scalar =
-            matches!(parameter.kind, Int | Index | Logical | Wide { .. } | Handle(_) | Attribute { .. });
-        scalar && !parameter.written && !parameter.array && !self.in_fortran()
+        parameter.kind.is_scalar() && !parameter.written && !parameter.array && !self.in_fortran()
     }
 
     fn inputs(&self) -> Vec<(String, &'static str)> {
@@ -138,21 +135,45 @@ impl Entry<'_> {
     }
 
     fn checked_invocation(&self) -> String {
-        let (name, owner) = (format!("MPI_{}", self.call.c_name()), self.owner());
-        match self.home {
-            Home::Unsupported { why } => format!("entry::unsupported({name:?}, {owner}, {why:?})"),
-            Home::Module(_) if self.call.anytime => {
-                format!("entry::anytime({name:?}, {owner}, || {})", self.invocation())
-            }
-            Home::Module(_) => format!("entry::call({name:?}, {owner}, || {})", self.invocation()),
+        // The standard has the tool interface return its own codes and call no handler, from any thread.
+        if self.call.name.starts_with("T_") {
+            return "crate::constants::T_ERR_CANNOT_INIT".into();
         }
+        let (name, owner) = (format!("MPI_{}", self.call.c_name()), self.owner());
+        let (entry, body) = match self.home {
+            Home::Unsupported { why } => ("anytime", format!("Err(Error::unsupported({why:?}))")),
+            Home::Module(_) if self.call.anytime => ("anytime", self.null_checks() + &self.invocation()),
+            Home::Module(_) => ("call", self.null_checks() + &self.invocation()),
+        };
+        let entry = format!("{entry}::<{}>", !self.call.any_thread);
+        format!("entry::{entry}({name:?}, {owner}, || {{ {body} }}, || {{ {} }})", self.null_results())
+    }
+
+    fn results(&self) -> impl Iterator<Item = &Parameter> {
+        self.call.parameters.iter().filter(|parameter| parameter.is_result)
+    }
+
+    /// A call that has nowhere to put a result fails before it has any effect. Only C can pass a null pointer.
+    fn null_checks(&self) -> String {
+        let check = |Parameter { name, .. }: &Parameter| format!("entry::require({name:?}, p_{name})?; ");
+        self.results().filter(|_| !self.in_fortran()).map(check).collect()
+    }
+
+    /// A call that fails gives the null handle for each object that it was to make.
+    fn null_results(&self) -> String {
+        let clear = |parameter: &Parameter| match parameter.kind {
+            Kind::Handle(handle) => Some(format!(
+                "let _ = {}.set(Handle::new(crate::constants::{}_NULL)); ",
+                self.argument(parameter),
+                handle.to_uppercase()
+            )),
+            _ => None,
+        };
+        self.results().filter_map(clear).collect()
     }
 
     /// The object whose error handler hears of a failure.
     fn owner(&self) -> String {
-        if self.call.name.starts_with("T_") {
-            return "Owner::Tool".into();
-        }
         if matches!(self.call.name.as_str(), "File_open" | "File_delete" | "Register_datarep") {
             return "Owner::File(Handle::NULL)".into();
         }
@@ -214,6 +235,10 @@ impl Entry<'_> {
                 "Out::new(Ints::of_i64((&mut 0_i64 as *mut i64).cast()))".into()
             }
             Kind::Function(_) => format!("Callback::new({raw})"),
+            // A request's callbacks get the very variable that the program passed, and may change it.
+            Kind::Attribute { .. } if self.in_fortran() && self.call.name == "Grequest_start" => {
+                format!("Word {{ value: {raw}.expose_provenance() as i64, language: {language} }}")
+            }
             Kind::Attribute { .. } if parameter.written => {
                 format!("OutWord {{ out: Out::new({ints}), language: {language} }}")
             }

@@ -126,6 +126,11 @@ impl Kind {
         }
     }
 
+    pub fn is_scalar(&self) -> bool {
+        use Kind::{Attribute, Handle, Index, Int, Logical, Wide};
+        matches!(self, Int | Index | Logical | Wide { .. } | Handle(_) | Attribute { .. })
+    }
+
     pub fn widens(&self) -> bool {
         matches!(self, Self::Wide { classic, large, .. } if classic != large)
     }

@@ -24,6 +24,7 @@ pub struct Call {
     /// For a collective: the method of `Plan` to call, and how many of the last parameters it takes.
     pub plan: Option<(&'static str, usize)>,
     pub anytime: bool,
+    pub any_thread: bool,
     pub in_c: bool,
     pub in_fortran: bool,
     pub in_f08: bool,
@@ -35,6 +36,8 @@ pub struct Parameter {
     pub kind: Kind,
     pub written: bool,
     pub array: bool,
+    /// One integer or handle that is written and not read, and whose address may not be null.
+    pub is_result: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -93,6 +96,7 @@ fn calls_of(line: &str) -> Vec<Call> {
         function: name.to_lowercase(),
         plan: None,
         anytime: false,
+        any_thread: false,
         in_c: true,
         in_fortran: true,
         in_f08: true,
@@ -107,6 +111,7 @@ fn calls_of(line: &str) -> Vec<Call> {
             "=" => call.function = words.next().expect("a function follows `=`").into(),
             "+collective" => call.plan = Some(("run", 0)),
             "+anytime" => call.anytime = true,
+            "+any_thread" => call.any_thread = true,
             "+no_f08" => call.in_f08 = false,
             "+c_only" => (call.in_fortran, call.in_f08) = (false, false),
             "+fortran_only" => call.in_c = false,
@@ -138,11 +143,14 @@ fn parameter(text: &str) -> Parameter {
     let Some((name, kind)) = text.split_once(": ") else {
         panic!("calls.txt: expected `name: kind`, found `{text}`");
     };
-    let output = kind.strip_prefix("out ").or(kind.strip_prefix("inout "));
+    let is_out = kind.starts_with("out ");
+    let output = ["out ", "inout ", "optional "].iter().find_map(|direction| kind.strip_prefix(direction));
     let element = output.unwrap_or(kind).strip_suffix("[]");
+    let kind = Kind::named(element.or(output).unwrap_or(kind));
     Parameter {
         name: name.into(),
-        kind: Kind::named(element.or(output).unwrap_or(kind)),
+        is_result: is_out && element.is_none() && kind.is_scalar(),
+        kind,
         written: output.is_some(),
         array: element.is_some(),
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 use crate::abi::{Buffer, Out, OutText};
 use crate::comm::Comm;
 use crate::constants::*;
+use crate::entry_lock::EntryLock;
 use crate::error::{Result, ensure, natural};
 use crate::handle::Handle;
 use crate::info::Info;
@@ -43,7 +44,7 @@ pub fn world_size() -> u32 {
 }
 
 /// The address of the thread's control block which, unlike its id, survives a restore.
-fn this_thread() -> u64 {
+pub fn this_thread() -> u64 {
     // SAFETY: has no preconditions.
     unsafe { libc::pthread_self() }
 }
@@ -66,7 +67,11 @@ pub fn init() -> Result<()> {
 pub fn init_thread(required: i32, provided: Out) -> Result<()> {
     // Threads that race inside MPI would make choices that no receipt records.
     start(required.clamp(THREAD_SINGLE, THREAD_SERIALIZED))?;
-    query_thread(provided)
+    if required > THREAD_SERIALIZED {
+        EntryLock::enable();
+    }
+    // The one way to fail is a null pointer, which MPICH allows here.
+    query_thread(provided).or(Ok(()))
 }
 
 pub fn initialized(flag: Out) -> Result<()> {

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 pub struct Global<T>(RefCell<T>);
 
 // SAFETY: the library offers at most MPI_THREAD_SERIALIZED, so the program lets one thread in at a time
-// and orders their turns.
+// and orders their turns. If it asked for more, `EntryLock` does.
 unsafe impl<T> Sync for Global<T> {}
 
 impl<T> Global<T> {

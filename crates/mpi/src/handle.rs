@@ -12,6 +12,7 @@ use crate::error::{Error, Result, ensure};
 use crate::global::Global;
 
 const MADE: i32 = i32::MIN;
+pub const KIND: i32 = 0xf << 26;
 const INDEX: i32 = (1 << 26) - 1;
 /// A predefined handle is known by its low byte. Datatypes keep their size in the next.
 const PREDEFINED_ENTRIES: usize = 256;
@@ -98,6 +99,12 @@ impl<T> Clone for Handle<T> {
 
 impl<T> Copy for Handle<T> {}
 
+impl<T> PartialEq for Handle<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
 impl<T> Handle<T> {
     pub const fn new(raw: i32) -> Self {
         Self(raw, PhantomData)
@@ -163,6 +170,12 @@ impl<T: Object> Handle<T> {
             Some(Self::new(entry.raw))
         });
         existing.unwrap_or_else(|| Self::insert(object.clone()))
+    }
+
+    /// Another copy of a handle that names an object.
+    pub fn retain(self) -> Self {
+        T::registry().with(|registry| registry.find(self.0).into_iter().for_each(|entry| entry.copies += 1));
+        self
     }
 
     pub fn is_last_copy(self) -> bool {

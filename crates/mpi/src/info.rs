@@ -72,10 +72,6 @@ pub fn info_create(info: Slot<Info>) -> Result<()> {
     info.create(Info::default())
 }
 
-pub fn info_create_env(info: Slot<Info>) -> Result<()> {
-    info.create(Info::of_environment())
-}
-
 pub fn info_dup(info: Handle<Info>, copy: Slot<Info>) -> Result<()> {
     copy.create(Info::clone(&*info.get()?))
 }

@@ -13,6 +13,7 @@ mod attribute;
 mod collective;
 mod comm;
 mod datatype;
+mod entry_lock;
 mod environment;
 mod error;
 mod global;

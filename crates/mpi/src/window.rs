@@ -79,7 +79,7 @@ pub fn win_allocate_shared(
         group,
         name: RefCell::default(),
         hints: Info::hints(hints)?,
-        errhandler: Errhandler::named(ERRORS_ARE_FATAL).into(),
+        errhandler: Rc::new(Errhandler::Unset).into(),
         attributes: Attributes::default(),
     })
 }

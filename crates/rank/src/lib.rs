@@ -50,6 +50,11 @@ pub fn abort(code: i32) -> ! {
     unsafe { libc::_exit(code) }
 }
 
+/// Tells the user of something that this rank did. `text` follows the words "rank N".
+pub fn warn(text: String) {
+    with(|runtime| runtime.tell(Record::Warn(text)));
+}
+
 /// The name of the machine, as recorded.
 pub fn machine_name() -> String {
     with(|runtime| {

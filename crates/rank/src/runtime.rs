@@ -177,7 +177,7 @@ impl Runtime {
         self.milestones.push(milestone);
     }
 
-    fn tell(&mut self, record: Record) {
+    pub fn tell(&mut self, record: Record) {
         if let Some(daemon) = self.link.daemon() {
             daemon.tell(&record);
         }

@@ -10,6 +10,8 @@ static int calls;
 
 static void note(MPI::Comm &, int *code, ...) { calls += MPI::Get_error_class(*code) == MPI_ERR_RANK; }
 
+static void note_file(MPI::File &file, int *, ...) { calls += 100 * (file == MPI::FILE_NULL); }
+
 static int forget(MPI::Comm &, int, void *value, void *) {
     calls += *static_cast<int *>(value);
     return MPI_SUCCESS;
@@ -29,5 +31,11 @@ int main(int argc, char **argv) {
     comm.Set_errhandler(MPI::Comm::Create_errhandler(note));
     MPI_Send(&one, 1, MPI_INT, size, 0, comm);
     CHECK(calls == 11);
+    comm.Send(&one, 1, MPI::INT, size, 0);
+    CHECK(calls == 12);
+
+    MPI::FILE_NULL.Set_errhandler(MPI::File::Create_errhandler(note_file));
+    MPI::File::Open(MPI::COMM_WORLD, "no/such/file", MPI::MODE_RDONLY, MPI::INFO_NULL);
+    CHECK(calls == 112);
     return pass("cxx_bindings");
 }

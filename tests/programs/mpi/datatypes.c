@@ -132,6 +132,14 @@ static void larger_than_an_int(void) {
     MPI_Type_free(&type);
 }
 
+static void an_empty_block_may_have_any_displacement(void) {
+    MPI_Datatype type;
+    MPI_Aint lower, extent;
+    MPI_Type_create_hindexed(2, (int[]){0, 1}, (MPI_Aint[]){INT64_MAX, 8}, MPI_INT, &type);
+    MPI_Type_get_extent(type, &lower, &extent);
+    CHECK(lower == 8 && extent == 4);
+}
+
 static void names(void) {
     char name[MPI_MAX_OBJECT_NAME];
     int length;
@@ -150,6 +158,7 @@ int main(int argc, char **argv) {
     structs();
     portable_packing();
     larger_than_an_int();
+    an_empty_block_may_have_any_displacement();
     names();
     return pass("datatypes");
 }

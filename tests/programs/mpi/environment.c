@@ -63,6 +63,39 @@ static void attributes(void) {
     CHECK(deleted == 211);
 }
 
+static void a_freed_key_lasts_as_long_as_its_attributes(void) {
+    int key, copy, other, total = 0, *value, found;
+    MPI_Comm comm;
+    MPI_Comm_dup(WORLD, &comm);
+    MPI_Comm_create_keyval(copy_next, add_up, &key, &total);
+    MPI_Comm_set_attr(comm, key, &values[1]);
+    copy = key;
+    MPI_Comm_free_keyval(&key);
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &other, NULL);
+    MPI_Comm_get_attr(comm, copy, &value, &found);
+    CHECK(other != copy && found && *value == 10);
+    key = copy;
+    MPI_Comm_free_keyval(&key);
+    MPI_Comm_delete_attr(comm, copy);
+    CHECK(total == 10);
+}
+
+static void a_communicator_reports_only_the_hints_that_it_knows(void) {
+    MPI_Info hints;
+    MPI_Comm comm;
+    char text[8];
+    int found;
+    MPI_Info_create(&hints);
+    MPI_Info_set(hints, "tide", "ebb");
+    MPI_Info_set(hints, "mpi_assert_no_any_tag", "true");
+    MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, hints, &comm);
+    MPI_Comm_get_info(comm, &hints);
+    MPI_Info_get(hints, "tide", 7, text, &found);
+    CHECK(!found);
+    MPI_Info_get(hints, "mpi_assert_no_any_tag", 7, text, &found);
+    CHECK(found && !strcmp(text, "true"));
+}
+
 static void info(void) {
     MPI_Info first, second;
     char text[MPI_MAX_INFO_KEY + 1];
@@ -115,6 +148,8 @@ int main(int argc, char **argv) {
     CHECK(length > 0 && length == (int)strlen(name));
     threads_may_take_turns();
     attributes();
+    a_freed_key_lasts_as_long_as_its_attributes();
+    a_communicator_reports_only_the_hints_that_it_knows();
     info();
     shared_table();
     CHECK(MPI_Wtime() >= began);

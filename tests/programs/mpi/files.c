@@ -213,6 +213,18 @@ static void big_endian(void) {
     close_everywhere(file);
 }
 
+static void a_view_must_rise(void) {
+    MPI_Datatype falling, overlapping;
+    MPI_File file = open_with(FRESH);
+    MPI_Type_indexed(2, (int[]){1, 1}, (int[]){3, 0}, MPI_INT, &falling);
+    MPI_Type_indexed(2, (int[]){3, 1}, (int[]){0, 1}, MPI_INT, &overlapping);
+    MPI_Type_commit(&falling);
+    MPI_Type_commit(&overlapping);
+    FAILS(MPI_ERR_IO, MPI_File_set_view(file, 0, MPI_INT, falling, "native", MPI_INFO_NULL));
+    FAILS(MPI_ERR_IO, MPI_File_set_view(file, 0, MPI_INT, overlapping, "native", MPI_INFO_NULL));
+    close_everywhere(file);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     modes_and_errors();
@@ -221,5 +233,6 @@ int main(int argc, char **argv) {
     shared_pointer();
     atomic_mode();
     big_endian();
+    a_view_must_rise();
     return pass("files");
 }

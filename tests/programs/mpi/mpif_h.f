@@ -8,6 +8,7 @@
       call MPI_Comm_size(MPI_COMM_WORLD, ranks, ierr)
       call types(rank, ranks)
       call cache
+      call generalized
       call MPI_Barrier(MPI_COMM_WORLD, ierr)
       if (rank .eq. 0) print '(a,i0,a)', 'PASS mpif_h on ', ranks,
      &   ' ranks'
@@ -52,4 +53,37 @@
       call MPI_Attr_get(copy, key, value, found, ierr)
       if (.not. found .or. value .ne. -5) error stop 'attribute'
       call MPI_Comm_free(copy, ierr)
+      end
+
+! A generalized request's callbacks get the program's own variable.
+      subroutine generalized
+      implicit none
+      include 'mpif.h'
+      external query, tally, cancel
+      integer(MPI_ADDRESS_KIND), volatile :: calls
+      integer request, ierr
+      calls = 0
+      call MPI_Grequest_start(query, tally, cancel, calls, request,
+     &   ierr)
+      call MPI_Grequest_complete(request, ierr)
+      call MPI_Wait(request, MPI_STATUS_IGNORE, ierr)
+      if (calls .ne. 2) error stop 'extra state'
+      end
+
+      subroutine tally(calls, ierr)
+      integer(8) calls
+      calls = calls + 1
+      ierr = 0
+      end
+
+      subroutine query(calls, status, ierr)
+      integer(8) calls
+      integer status(*)
+      call tally(calls, ierr)
+      end
+
+      subroutine cancel(calls, complete, ierr)
+      integer(8) calls
+      logical complete
+      call tally(calls, ierr)
       end

@@ -26,8 +26,17 @@ static void grid(void) {
     MPI_Cart_sub(cart, (int[]){0, 1}, &row);
     MPI_Cartdim_get(row, &found);
     CHECK(found == 1 && rank_in(row) == at[1] && sum_over(row, at[0]) == at[0] * dims[1]);
+    MPI_Cart_sub(cart, (int[]){0, 0}, &row);
+    CHECK((row == MPI_COMM_NULL) == (rank != 0));
     MPI_Cart_create(WORLD, 1, (int[]){1}, periods, 0, &cart);
     CHECK((cart == MPI_COMM_NULL) == (rank > 0));
+}
+
+/* 20 x 18 x 14 is as balanced, and would give a model other bits than MPICH does. */
+static void a_tie_between_grids(void) {
+    int dims[3] = {0};
+    MPI_Dims_create(5040, 3, dims);
+    CHECK(dims[0] == 21 && dims[1] == 16 && dims[2] == 15);
 }
 
 static void ring_known_to_all(void) {
@@ -69,6 +78,7 @@ static void distributed(void) {
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     grid();
+    a_tie_between_grids();
     ring_known_to_all();
     distributed();
     return pass("topologies");

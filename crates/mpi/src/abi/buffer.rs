@@ -7,7 +7,7 @@ use crate::error::{Result, ensure};
 const IN_PLACE: *mut u8 = std::ptr::without_provenance_mut(usize::MAX);
 
 /// Valid for whatever the count and datatype that came with it describe. Null is `MPI_BOTTOM`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Buffer(*mut u8);
 
 impl Buffer {

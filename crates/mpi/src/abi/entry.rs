@@ -1,35 +1,46 @@
 //! What every entry point does around its implementation.
 
-use crate::constants::{ERR_OTHER, ERR_UNSUPPORTED_OPERATION, SUCCESS, T_ERR_CANNOT_INIT};
+use crate::constants::{ERR_ARG, ERR_OTHER, SUCCESS};
+use crate::entry_lock::EntryLock;
 use crate::environment::{self, Phase};
-use crate::error::{self, Error, Owner, Result};
+use crate::error::{self, Owner, Result, ensure};
 
 #[inline(always)]
-pub fn call(name: &'static str, owner: Owner, implementation: impl FnOnce() -> Result<()>) -> i32 {
+pub fn call<const EXCLUSIVE: bool>(
+    name: &'static str,
+    owner: Owner,
+    implementation: impl FnOnce() -> Result<()>,
+    on_failure: impl FnOnce(),
+) -> i32 {
     if environment::phase() != Phase::Running {
         out_of_phase(name);
     }
-    anytime(name, owner, implementation)
+    anytime::<EXCLUSIVE>(name, owner, implementation, on_failure)
 }
 
 #[inline(always)]
-pub fn anytime(name: &'static str, owner: Owner, implementation: impl FnOnce() -> Result<()>) -> i32 {
-    regrow_rank::apart(|| match implementation() {
-        Ok(()) => SUCCESS,
-        Err(error) => error::raise(name, owner, error),
+pub fn anytime<const EXCLUSIVE: bool>(
+    name: &'static str,
+    owner: Owner,
+    implementation: impl FnOnce() -> Result<()>,
+    on_failure: impl FnOnce(),
+) -> i32 {
+    regrow_rank::apart(|| {
+        let _lock = if EXCLUSIVE { EntryLock::take() } else { None };
+        match implementation() {
+            Ok(()) => SUCCESS,
+            Err(error) => {
+                on_failure();
+                error::raise(name, owner, error)
+            }
+        }
     })
 }
 
-#[cold]
-pub fn unsupported(name: &'static str, owner: Owner, why: &str) -> i32 {
-    match owner {
-        // The standard has the tool interface return its own codes and call no handler.
-        Owner::Tool => T_ERR_CANNOT_INIT,
-        _ => {
-            let detail = format!("Regrow does not support this call. {why}");
-            error::raise(name, owner, Error::new(ERR_UNSUPPORTED_OPERATION, detail))
-        }
-    }
+#[inline(always)]
+pub fn require(parameter: &str, address: *mut u8) -> Result<()> {
+    ensure!(!address.is_null(), ERR_ARG, "The argument `{parameter}` is a null pointer.");
+    Ok(())
 }
 
 #[cold]

@@ -7,7 +7,7 @@ use crate::error::{Result, ensure, natural};
 use crate::handle::{Handle, Object};
 
 /// An array of integers. Its length is given by another argument.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Ints {
     address: *mut u8,
     wide: bool,
@@ -124,6 +124,12 @@ impl<T> Handles<T> {
     #[inline]
     pub fn set(&self, index: usize, handle: Handle<T>) -> Result<()> {
         self.0.set_wrapping(index, handle.raw().into())
+    }
+}
+
+impl<T> PartialEq for Handles<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
     }
 }
 

@@ -8,6 +8,7 @@ mod buffer;
 mod callback;
 mod cxx;
 mod entry;
+mod extensions;
 mod fortran;
 mod integers;
 mod section;
@@ -27,8 +28,8 @@ mod exports {
     use super::*;
     use crate::comm::Comm;
     use crate::datatype::Datatype;
-    use crate::error::Owner;
     use crate::error::handler::Errhandler;
+    use crate::error::{Error, Owner};
     use crate::group::Group;
     use crate::handle::Handle;
     use crate::info::Info;
@@ -37,6 +38,9 @@ mod exports {
     use crate::point::probe::Message;
     use crate::request::Request;
     use crate::window::Win;
+
+    /// No session is ever made.
+    enum Session {}
 
     include!(concat!(env!("OUT_DIR"), "/exports.rs"));
 }

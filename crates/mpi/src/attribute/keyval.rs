@@ -1,12 +1,14 @@
 //! The key of an attribute, with the program's functions for copying and deleting its values.
 
 use std::cell::Cell;
+use std::ops::Deref;
+use std::rc::Rc;
 
 use super::Value;
 use crate::abi::{Callback, Language, Word};
 use crate::constants::{ERR_KEYVAL, KEYVAL_INVALID, SUCCESS};
 use crate::error::{Result, ensure};
-use crate::handle::object;
+use crate::handle::{Handle, Object, object};
 
 type CopyInC = unsafe extern "C" fn(i32, i32, i64, i64, *mut i64, *mut i32) -> i32;
 type DeleteInC = unsafe extern "C" fn(i32, i32, i64, i64) -> i32;
@@ -18,8 +20,11 @@ pub type CopyProxy = unsafe extern "C" fn(*mut u8, i32, i32, i64, i32, i64, *mut
 pub type DeleteProxy = unsafe extern "C" fn(*mut u8, i32, i32, i32, i64, i64) -> i32;
 
 pub struct Keyval {
-    /// The handle, for callbacks, which may outlive it.
-    pub key: Cell<i32>,
+    /// The handle, for callbacks.
+    key: Cell<i32>,
+    /// What its attributes are set on.
+    noun: &'static str,
+    is_freed: Cell<bool>,
     copy: Callback,
     delete: Callback,
     state: Word,
@@ -28,9 +33,70 @@ pub struct Keyval {
 
 object!(Keyval, "attribute key", KEYVAL_INVALID, ERR_KEYVAL, |_| None);
 
+/// A copy of a keyval's handle. Every attribute has one, so the handle stays valid after the program has
+/// freed it, until the last attribute is deleted.
+pub struct Key(Rc<Keyval>);
+
+impl Key {
+    /// The key, if it was made for a `T`.
+    pub fn of<T: Object>(raw: i32) -> Result<Self> {
+        let handle = Handle::<Keyval>::new(raw);
+        let keyval = handle.get()?;
+        ensure!(
+            keyval.noun == T::NOUN,
+            ERR_KEYVAL,
+            "The key was made for a {}, not a {}.",
+            keyval.noun,
+            T::NOUN
+        );
+        handle.retain();
+        Ok(Self(keyval))
+    }
+
+    /// Gives up the program's own copy. Doing so again has no effect, since delete callbacks often do.
+    pub fn free(&self) -> Result<()> {
+        if self.is_freed.replace(true) { Ok(()) } else { self.handle().release() }
+    }
+
+    fn handle(&self) -> Handle<Keyval> {
+        Handle::new(self.key.get())
+    }
+}
+
+impl Deref for Key {
+    type Target = Keyval;
+
+    fn deref(&self) -> &Keyval {
+        &self.0
+    }
+}
+
+impl PartialEq for Key {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Clone for Key {
+    fn clone(&self) -> Self {
+        self.handle().retain();
+        Self(self.0.clone())
+    }
+}
+
+impl Drop for Key {
+    fn drop(&mut self) {
+        self.handle().release().expect("a key is a copy of its handle");
+    }
+}
+
 impl Keyval {
-    pub fn new(copy: Callback, delete: Callback, state: Word) -> Self {
-        Self { key: Cell::new(KEYVAL_INVALID), copy, delete, state, proxies: Cell::new(None) }
+    /// The handle of a new keyval for attributes of a `T`.
+    pub fn create<T: Object>(copy: Callback, delete: Callback, state: Word) -> i32 {
+        let (key, is_freed, proxies) = Default::default();
+        let keyval = Rc::new(Self { key, noun: T::NOUN, is_freed, copy, delete, state, proxies });
+        keyval.key.set(Handle::insert(keyval.clone()).raw());
+        keyval.key.get()
     }
 
     pub fn call_through(&self, copy: CopyProxy, delete: DeleteProxy) {

@@ -7,6 +7,7 @@ pub mod predefined;
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use keyval::Key;
 pub use keyval::{CopyProxy, DeleteProxy, Keyval};
 
 use crate::abi::{Language, Word};
@@ -41,7 +42,7 @@ impl Value {
 
 #[derive(Clone)]
 struct Attribute {
-    keyval: Rc<Keyval>,
+    keyval: Key,
     value: Value,
 }
 
@@ -54,15 +55,15 @@ pub struct Attributes {
 }
 
 impl Attributes {
-    fn find(&self, keyval: &Rc<Keyval>) -> Option<Attribute> {
-        self.set.borrow().iter().find(|attribute| Rc::ptr_eq(&attribute.keyval, keyval)).cloned()
+    fn find(&self, keyval: &Key) -> Option<Attribute> {
+        self.set.borrow().iter().find(|attribute| attribute.keyval == *keyval).cloned()
     }
 
     /// Deletes an attribute if it is set and its callback agrees.
-    fn delete(&self, object: i32, keyval: &Rc<Keyval>) -> Result<()> {
+    fn delete(&self, object: i32, keyval: &Key) -> Result<()> {
         if let Some(attribute) = self.find(keyval) {
             keyval.delete(object, &attribute.value)?;
-            self.set.borrow_mut().retain(|attribute| !Rc::ptr_eq(&attribute.keyval, keyval));
+            self.set.borrow_mut().retain(|attribute| attribute.keyval != *keyval);
         }
         Ok(())
     }

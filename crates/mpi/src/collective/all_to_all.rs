@@ -96,8 +96,9 @@ pub async fn exchange_bytes(link: Link<'_>, outgoing: &[Vec<u8>]) -> Vec<Vec<u8>
     let mut lengths = Relay::new(link);
     wanted().for_each(|(peer, bytes)| lengths.add(peer, &bytes.len().to_le_bytes()));
     let mut incoming = vec![Vec::new(); link.size()];
-    let make_room = |peer: usize, len: &[u8]| {
-        incoming[peer] = vec![0; usize::from_le_bytes(len.try_into().expect("only lengths are relayed"))];
+    let make_room = |peer: usize, len: &[u8]| match len.try_into() {
+        Ok(len) => incoming[peer] = vec![0; usize::from_le_bytes(len)],
+        Err(_) => link.spoil(),
     };
     lengths.run(make_room).await;
     wanted().for_each(|(peer, bytes)| link.send(peer, bytes));

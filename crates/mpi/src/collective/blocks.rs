@@ -7,6 +7,7 @@ use crate::error::{Result, natural};
 use crate::handle::Handle;
 
 /// The arguments that describe such a buffer. They are checked only on a rank where they matter.
+#[derive(PartialEq)]
 pub enum Described {
     Even(Buffer, i64, Handle<Datatype>),
     /// Counts, and displacements in extents.
@@ -53,6 +54,12 @@ impl Described {
 }
 
 impl Blocks {
+    /// Refuses a rank's `own` block if it is its place among these.
+    pub fn check_apart(&self, rank: usize, own: &Data) -> Result<()> {
+        // MPICH looks for the place as if blocks had no gaps, so it misses most that have.
+        if rank == 0 || own.contiguous().is_some() { own.check_apart(&self.of(rank)) } else { Ok(()) }
+    }
+
     pub fn of(&self, peer: usize) -> Data {
         match self {
             Self::Even(first) => first.items(peer * first.count(), first.count()),

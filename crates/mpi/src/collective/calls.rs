@@ -1,6 +1,7 @@
 //! The collectives that only move data.
 
 use super::all_to_all::{Source, all_to_all};
+use super::blocks::Blocks;
 use super::blocks::Described::{self, Even, Typed, Varied};
 use super::plan::{Plan, Steps};
 use super::{rooted, spread};
@@ -46,12 +47,27 @@ impl Role {
     }
 
     /// Whether it has a block of its own, apart from what a root has for everyone.
-    pub fn has_block(self, buffer: Buffer) -> bool {
+    fn has_block(self, buffer: Buffer) -> bool {
         match self {
             Self::Root => !buffer.is_in_place(),
             Self::Member { .. } | Self::RemoteMember { .. } => true,
             Self::RemoteRoot | Self::Bystander => false,
         }
+    }
+
+    /// Those of a gather's or a scatter's buffers that matter on this rank.
+    fn check(
+        self,
+        own: (Buffer, i64, Type),
+        all: Described,
+        comm: &Comm,
+    ) -> Result<(Option<Data>, Option<Blocks>)> {
+        let own = self.has_block(own.0).then(|| Data::new(own.0, own.1, own.2)).transpose()?;
+        let all = self.is_root().then(|| all.check(comm.peers().len())).transpose()?;
+        if let (Some(own), Some(all)) = (&own, &all) {
+            all.check_apart(comm.rank, own)?;
+        }
+        Ok((own, all))
     }
 }
 
@@ -114,8 +130,7 @@ fn gather_blocks(
 ) -> Result<Plan<impl Steps>> {
     let comm = comm.get()?;
     let role = Role::of(&comm, root)?;
-    let own = role.has_block(own.0).then(|| Data::new(own.0, own.1, own.2)).transpose()?;
-    let all = role.is_root().then(|| all.check(comm.peers().len())).transpose()?;
+    let (own, all) = role.check(own, all, &comm)?;
     Ok(Plan::new(comm, async move |link| match (role, &own, &all) {
         (Role::Root, own, Some(all)) => {
             own.iter().for_each(|own| link.deliver(&own.packed(), &all.of(link.rank())));
@@ -139,8 +154,7 @@ fn scatter_blocks(
 ) -> Result<Plan<impl Steps>> {
     let comm = comm.get()?;
     let role = Role::of(&comm, root)?;
-    let own = role.has_block(own.0).then(|| Data::new(own.0, own.1, own.2)).transpose()?;
-    let all = role.is_root().then(|| all.check(comm.peers().len())).transpose()?;
+    let (own, all) = role.check(own, all, &comm)?;
     Ok(Plan::new(comm, async move |link| match (role, &own, &all) {
         (Role::Root, own, Some(all)) => {
             rooted::scatter_as_root(link.rooted_at(link.rank()), all);
@@ -164,6 +178,9 @@ fn allgather_blocks(
     let own =
         (!check_in_place(&comm, own.0.is_in_place())?).then(|| Data::new(own.0, own.1, own.2)).transpose()?;
     let all = all.check(comm.peers().len())?;
+    if let (Some(own), None) = (&own, &comm.remote) {
+        all.check_apart(comm.rank, own)?;
+    }
     Ok(Plan::new(comm, async move |link| match &own {
         Some(own) if link.is_inter() => all_to_all(link, Source::Same(own), &all).await,
         own => spread::allgather(link, own.as_ref(), &all).await,
@@ -172,9 +189,13 @@ fn allgather_blocks(
 
 fn alltoall_blocks(from: Described, to: Described, comm: Handle<Comm>) -> Result<Plan<impl Steps>> {
     let comm = comm.get()?;
+    let are_alike = from == to && comm.remote.is_none();
     let from =
         (!check_in_place(&comm, from.is_in_place())?).then(|| from.check(comm.peers().len())).transpose()?;
     let to = to.check(comm.peers().len())?;
+    if let Some(from) = from.as_ref().filter(|_| are_alike) {
+        (0..comm.group.len()).try_for_each(|peer| from.of(peer).check_apart(&to.of(peer)))?;
+    }
     Ok(Plan::new(comm, async move |link| {
         all_to_all(link, from.as_ref().map_or(Source::InPlace, Source::Each), &to).await
     }))

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use regrow_rank::{Address, Pattern};
 
 use crate::comm::Comm;
+use crate::constants::ERR_OTHER;
 use crate::datatype::Data;
 use crate::error::{Error, Result};
 use crate::group::Group;
@@ -17,6 +18,9 @@ pub struct Channel {
     tag: i32,
     /// A rank whose buffer is too short still plays its part, or the others would wait for ever.
     failure: Cell<Option<Error>>,
+    /// Set once this rank lacks bytes that it may have to pass on. It then sends nothing but empty payloads,
+    /// so every member whose result depends on it fails too.
+    is_spoiled: Cell<bool>,
 }
 
 /// A channel to the members of one group, who are numbered from some root.
@@ -30,7 +34,7 @@ pub struct Link<'a> {
 
 impl Channel {
     pub fn new(context: u64, tag: i32) -> Self {
-        Self { context, tag, failure: Cell::new(None) }
+        Self { context, tag, failure: Cell::new(None), is_spoiled: Cell::new(false) }
     }
 
     /// To this rank's own group.
@@ -78,14 +82,35 @@ impl Link<'_> {
 
     pub fn send(self, to: usize, payload: &[u8]) {
         let Channel { context, tag, .. } = *self.channel;
+        let payload = if self.channel.is_spoiled.get() { &[] } else { payload };
         regrow_rank::send(Address { to: self.peers.world_rank(self.rank_of(to)), context, tag }, payload);
     }
 
+    /// Fills `buffer` exactly, or else the collective fails.
+    pub async fn receive(self, from: usize, buffer: &mut [u8]) {
+        if self.receive_up_to(from, buffer).await < buffer.len() {
+            self.spoil();
+        }
+    }
+
     /// Returns how much of `buffer` was filled.
-    pub async fn receive(self, from: usize, buffer: &mut [u8]) -> usize {
+    pub async fn receive_up_to(self, from: usize, buffer: &mut [u8]) -> usize {
         // SAFETY: `buffer` is borrowed until the receive completes, and operations are never dropped midway.
         let request = unsafe { regrow_rank::receive(self.pattern(from), buffer.as_mut_ptr(), buffer.len()) };
-        self.fit(progress::completion(request).await.len as usize, buffer.len())
+        let len = progress::completion(request).await.len as usize;
+        if len > buffer.len() {
+            self.spoil();
+        }
+        self.fit(len, buffer.len())
+    }
+
+    /// Fails the collective, because what arrived is not what this rank's arguments describe.
+    #[cold]
+    pub fn spoil(self) {
+        if !self.channel.is_spoiled.replace(true) {
+            let detail = "The ranks gave different amounts of data, or are not all in the same collective.";
+            self.channel.failure.set(Some(Error::new(ERR_OTHER, detail)));
+        }
     }
 
     pub fn post(self, from: usize, data: &Data) -> Incoming {

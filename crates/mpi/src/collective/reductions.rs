@@ -15,9 +15,19 @@ use crate::scratch::Scratch;
 
 type Type = Handle<Datatype>;
 
+/// The bytes from which MPICH takes a reduce-scatter to be long.
+const LONG_IN_MPICH: usize = 512 << 10;
+
 /// This rank's operand, which `MPI_IN_PLACE` leaves in the buffer for the result.
 fn operand(from: Buffer, to: Buffer, count: i64, datatype: Type, comm: &Comm) -> Result<Data> {
-    Data::new(if check_in_place(comm, from.is_in_place())? { to } else { from }, count, datatype)
+    if check_in_place(comm, from.is_in_place())? {
+        return Data::new(to, count, datatype);
+    }
+    let operand = Data::new(from, count, datatype)?;
+    if from == to && comm.remote.is_none() {
+        operand.check_apart(&operand)?;
+    }
+    Ok(operand)
 }
 
 /// The reduction of the other group's operands, which each group gets on an intercommunicator.
@@ -40,7 +50,11 @@ pub fn reduce(
     let comm = comm.get()?;
     let role = Role::of(&comm, root)?;
     let result = role.is_root().then(|| Data::new(to, count, datatype)).transpose()?;
-    let own = if role.has_block(from) { Some(Data::new(from, count, datatype)?) } else { result.clone() };
+    let own = match role {
+        Role::Root => Some(operand(from, to, count, datatype, &comm)?),
+        Role::Member { .. } | Role::RemoteMember { .. } => Some(Data::new(from, count, datatype)?),
+        Role::RemoteRoot | Role::Bystander => result.clone(),
+    };
     let own = own.map(|own| Reducer::new(op, datatype).map(|reducer| (own, reducer))).transpose()?;
     Ok(Plan::new(comm, async move |link| {
         let Some((own, reducer)) = own.as_ref().filter(|(own, _)| own.len() > 0) else { return };
@@ -48,7 +62,11 @@ pub fn reduce(
             Role::Root => link.rank(),
             Role::Member { root } => root,
             Role::RemoteMember { .. } => 0,
-            Role::RemoteRoot | Role::Bystander => return link.finish([link.across().post(0, own)]).await,
+            Role::RemoteRoot | Role::Bystander => {
+                let mut bytes = own.room();
+                link.across().receive(0, &mut bytes).await;
+                return bytes.store();
+            }
         };
         let mut bytes = own.to_scratch();
         Tree::new(link, reducer, bytes.len()).reduce(&mut bytes, gatherer).await;
@@ -100,6 +118,7 @@ fn reduce_and_scatter(
     }
     let own = operand(from, to, total as i64, datatype, &comm)?;
     let result = Data::new(to, count_of(comm.rank)?, datatype)?;
+    let first = boundaries[comm.rank] / reducer.item_len().max(1);
     Ok(Plan::new(comm, async move |link| {
         let mut bytes = own.to_scratch();
         if link.is_inter() {
@@ -107,7 +126,12 @@ fn reduce_and_scatter(
         } else {
             Tree::new(link, &reducer, bytes.len()).reduce_scatter(&mut bytes, &boundaries).await;
         }
-        result.unpack(&bytes[boundaries[link.rank()]..]);
+        let block = &bytes[boundaries[link.rank()]..];
+        // MPICH leaves a long result in its place among the operand's blocks too, and programs have come to look there.
+        if from.is_in_place() && bytes.len() >= LONG_IN_MPICH {
+            own.items(first, result.count()).unpack(block);
+        }
+        result.unpack(block);
     }))
 }
 

@@ -52,12 +52,15 @@ impl<'a> Relay<'a> {
             let hops = (reach..size.min(reach * RADIX)).step_by(reach);
             hops.clone().for_each(|hop| link.send(rank + hop, &bundles[hop / reach]));
             for hop in hops {
-                let len = link.receive(rank + size - hop, &mut room).await;
+                let len = link.receive_up_to(rank + size - hop, &mut room).await;
                 self.frames.extend_from_slice(&room[..len]);
             }
         }
         for (distance, frame) in frames(&self.frames) {
-            arrive((rank + size - distance) % size, &frame[HEADER..]);
+            match size.checked_sub(distance) {
+                Some(ahead) => arrive((rank + ahead) % size, &frame[HEADER..]),
+                None => link.spoil(),
+            }
         }
     }
 }

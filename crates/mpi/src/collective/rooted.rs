@@ -30,18 +30,21 @@ fn add_frame(bundle: &mut Vec<u8>, block: &Data) {
 }
 
 /// The block in a bundle's first frame unless it goes directly, and the rest of the bundle.
-fn split_frame(bundle: &[u8]) -> (Option<&[u8]>, &[u8]) {
-    let (header, rest) = bundle.split_first_chunk().expect("all members are in the same collective");
-    match u16::from_le_bytes(*header) {
-        DIRECT => (None, rest),
-        len => (Some(&rest[..len.into()]), &rest[len.into()..]),
-    }
+fn split_frame<'a>(link: Link<'_>, bundle: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
+    let split = bundle.split_first_chunk().and_then(|(header, rest)| match u16::from_le_bytes(*header) {
+        DIRECT => Some((None, rest)),
+        len => rest.split_at_checked(len.into()).map(|(block, rest)| (Some(block), rest)),
+    });
+    split.unwrap_or_else(|| {
+        link.spoil();
+        (Some(&[]), &[])
+    })
 }
 
 /// Receives the frames of `member` and its descendants.
 async fn receive_bundle(link: Link<'_>, from: usize, member: usize) -> Vec<u8> {
     let mut bundle = vec![0; descendants(member, link.size()).len() * (HEADER + LONGEST_BUNDLED)];
-    let len = link.receive(from, &mut bundle).await;
+    let len = link.receive_up_to(from, &mut bundle).await;
     bundle.truncate(len);
     bundle
 }
@@ -73,7 +76,7 @@ pub async fn gather_as_root(link: Link<'_>, all: &Blocks) {
         let mut rest = &bundle[..];
         for member in descendants(child, link.size()) {
             let block;
-            (block, rest) = split_frame(rest);
+            (block, rest) = split_frame(link, rest);
             match block {
                 Some(block) => link.deliver(block, &all.of(link.rank_of(member))),
                 None => direct.push(member),
@@ -105,9 +108,9 @@ pub fn scatter_as_root(link: Link<'_>, all: &Blocks) {
 
 pub async fn scatter_as_member(link: Link<'_>, own: &Data) {
     let bundle = receive_bundle(link, parent(link.rank()).expect("not the root"), link.rank()).await;
-    let (block, mut rest) = split_frame(&bundle);
+    let (block, mut rest) = split_frame(link, &bundle);
     for child in children(link.rank(), link.size()) {
-        let after = descendants(child, link.size()).fold(rest, |rest, _| split_frame(rest).1);
+        let after = descendants(child, link.size()).fold(rest, |rest, _| split_frame(link, rest).1);
         link.send(child, &rest[..rest.len() - after.len()]);
         rest = after;
     }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use super::{Comm, Context};
+use super::{Comm, Context, Hints};
 use crate::abi::Slot;
 use crate::collective::{self, Channel, Link, Plan};
 use crate::constants::*;
@@ -24,7 +24,7 @@ fn duplicate(handle: Handle<Comm>, hints: Handle<Info>) -> Result<Rc<Comm>> {
     let comm = handle.get()?;
     let child = comm.child(comm.context.get(), comm.group.clone()).expect("a member of its own communicator");
     let (remote, topology) = (comm.remote.clone(), comm.topology.clone());
-    let child = Comm { remote, topology, hints: Info::hints(hints)?, ..child };
+    let child = Comm { remote, topology, hints: Hints::of(hints)?, ..child };
     attribute::copy_all(handle, &child)?;
     Ok(Rc::new(child))
 }
@@ -154,7 +154,8 @@ pub fn comm_split_type(
     };
     let alone = || comm.child(Context::fresh(), Rc::new(Group::from_iter([environment::world_rank()])));
     // No domain holds ranks of both groups of an intercommunicator.
-    Comm::give((by_memory && comm.remote.is_none()).then(alone).flatten(), out)
+    let (child, hints) = ((by_memory && comm.remote.is_none()).then(alone).flatten(), Hints::of(hints)?);
+    Comm::give(child.map(|child| Comm { hints, ..child }), out)
 }
 
 pub fn comm_free(comm: Slot<Comm>) -> Result<()> {

@@ -73,7 +73,7 @@ pub fn comm_set_name(comm: Handle<Comm>, name: String) -> Result<()> {
 }
 
 pub fn comm_get_info(comm: Handle<Comm>, hints: Slot<Info>) -> Result<()> {
-    hints.create(comm.get()?.hints.clone())
+    hints.create(comm.get()?.hints.to_info())
 }
 
 pub fn comm_set_info(comm: Handle<Comm>, hints: Handle<Info>) -> Result<()> {

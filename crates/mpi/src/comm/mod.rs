@@ -2,6 +2,7 @@
 
 mod context;
 pub mod create;
+mod hints;
 pub mod inspect;
 pub mod inter;
 
@@ -9,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 pub use context::Context;
+use hints::Hints;
 
 use crate::abi::Slot;
 use crate::attribute::{Attributes, HasAttributes, Value};
@@ -18,7 +20,6 @@ use crate::error::handler::{Errhandler, HasErrhandler};
 use crate::error::{Result, codes, ensure};
 use crate::group::Group;
 use crate::handle::{Handle, object};
-use crate::info::Info;
 use crate::topology::Topology;
 
 pub struct Comm {
@@ -35,7 +36,7 @@ pub struct Comm {
     /// Counts the nonblocking and persistent collectives, which all members make in the same order.
     collectives: Cell<i32>,
     name: RefCell<String>,
-    hints: Info,
+    hints: Hints,
     attributes: Attributes,
 }
 
@@ -52,7 +53,7 @@ impl Comm {
             _ => return None,
         };
         let group = Rc::new(Group::Strided { first, stride: 1, len });
-        let comm = Self::new(context, group, Errhandler::named(ERRORS_ARE_FATAL))?;
+        let comm = Self::new(context, group, Rc::new(Errhandler::Unset))?;
         Some(Self { handle: Cell::new(Handle::new(raw)), name: RefCell::new(name.into()), ..comm })
     }
 
@@ -67,7 +68,7 @@ impl Comm {
             errhandler: RefCell::new(errhandler),
             collectives: Cell::new(0),
             name: RefCell::default(),
-            hints: Info::default(),
+            hints: Hints::default(),
             attributes: Attributes::default(),
         })
     }

@@ -48,8 +48,8 @@ pub fn type_contiguous(count: i64, old: Old, new: New) -> Result<()> {
 
 fn vector(combiner: i32, unit: Unit, count: i64, len: i64, stride: i64, old: Old) -> Result<Datatype> {
     let old = old.get()?;
-    let shape =
-        block(&old, len)?.repeated(natural(count, ERR_COUNT, "The count")?, unit.bytes(stride, &old)?)?;
+    let distance = if count > 1 && len > 0 { unit.bytes(stride, &old)? } else { 0 };
+    let shape = block(&old, len)?.repeated(natural(count, ERR_COUNT, "The count")?, distance)?;
     Ok(Datatype::new(shape, combiner, vec![Count(count), Count(len), unit.argument(stride)], vec![old]))
 }
 
@@ -76,6 +76,8 @@ fn listed(
         Lengths::Each(lengths) => lengths.read(count)?,
     };
     let blocks = places.iter().zip(lengths.iter().cycle()).zip(olds.iter().cycle());
+    // An empty block has no place, so programs leave any number there.
+    let blocks = blocks.filter(|&((_, &len), _)| len != 0);
     let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
     let shape = Shape::joined(&blocks.collect::<Result<Vec<_>>>()?);
     let counts = std::iter::once(count).chain(lengths).map(Count);

@@ -51,6 +51,21 @@ impl Data {
         Self { buffer, count, datatype: self.datatype.clone() }
     }
 
+    /// Refuses a collective's input and output if they are described alike. Other overlaps go unnoticed, as in
+    /// MPICH, whose variable for turning the check off is honoured too.
+    #[inline]
+    pub fn check_apart(&self, other: &Self) -> Result<()> {
+        let is_same = self.buffer == other.buffer
+            && self.count == other.count
+            && Rc::ptr_eq(&self.datatype, &other.datatype);
+        ensure!(
+            !is_same || self.len() == 0 || is_alias_check_off(),
+            ERR_BUFFER,
+            "The buffers for sending and receiving are the same. Use MPI_IN_PLACE."
+        );
+        Ok(())
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -146,6 +161,11 @@ impl Data {
             ControlFlow::Break(())
         });
     }
+}
+
+#[cold]
+fn is_alias_check_off() -> bool {
+    std::env::var("MPIR_CVAR_COLL_ALIAS_CHECK").is_ok_and(|value| value == "0")
 }
 
 /// Returns where the block after the run would be.

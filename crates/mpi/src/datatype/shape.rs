@@ -78,7 +78,7 @@ impl Shape {
 
     /// `MPI_LB` or `MPI_UB`.
     pub fn marker(lower: Option<i64>, upper: Option<i64>) -> Self {
-        Self { natural: Bounds::of(0, 0), marked: Bounds { lower, upper }, ..Self::empty() }
+        Self { marked: Bounds { lower, upper }, ..Self::empty() }
     }
 
     pub fn lower_bound(&self) -> i64 {

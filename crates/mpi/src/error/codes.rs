@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Result, bail, ensure};
+use super::{Error, Result, ensure};
 use crate::abi::{Out, OutText};
 use crate::constants::*;
 use crate::global::Global;
@@ -14,7 +14,8 @@ const CLASS_BITS: i32 = 7;
 const MESSAGES_KEPT: usize = 64;
 
 static RECENT: Global<VecDeque<(i32, String)>> = Global::new(VecDeque::new());
-static ADDED: Global<Vec<Added>> = Global::new(Vec::new());
+/// `None` is a code that the program has removed.
+static ADDED: Global<Vec<Option<Added>>> = Global::new(Vec::new());
 
 struct Added {
     class: i32,
@@ -103,9 +104,13 @@ pub fn remember(class: i32, message: String) -> i32 {
     })
 }
 
-fn with_added<T>(code: i32, visit: impl FnOnce(&mut Added) -> T) -> Option<T> {
+fn with_entry<T>(code: i32, visit: impl FnOnce(&mut Option<Added>) -> Option<T>) -> Option<T> {
     let index = usize::try_from(i64::from(code) - i64::from(ERR_LASTCODE) - 1).ok()?;
-    ADDED.with(|added| added.get_mut(index).map(visit))
+    ADDED.with(|added| visit(added.get_mut(index)?))
+}
+
+fn with_added<T>(code: i32, visit: impl FnOnce(&mut Added) -> T) -> Option<T> {
+    with_entry(code, |entry| entry.as_mut().map(visit))
 }
 
 pub fn class_of(code: i32) -> i32 {
@@ -134,18 +139,33 @@ pub fn error_string(code: i32, text: OutText, len: Out) -> Result<()> {
     text.set_with_len(&describe(code), MAX_ERROR_STRING, len)
 }
 
+/// A new code of `class`, or a new class.
+fn add(class: Option<i32>) -> i32 {
+    ADDED.with(|added| {
+        let index = added.iter().position(Option::is_none).unwrap_or(added.len());
+        added.resize_with(added.len().max(index + 1), || None);
+        let code = ERR_LASTCODE + 1 + index as i32;
+        added[index] = Some(Added { class: class.unwrap_or(code), text: String::new() });
+        code
+    })
+}
+
 pub fn add_error_class(class: Out) -> Result<()> {
-    add_error_code(last_used() + 1, class)
+    class.set(add(None))
 }
 
 pub fn add_error_code(class: i32, code: Out) -> Result<()> {
-    ADDED.with(|added| added.push(Added { class, text: String::new() }));
-    code.set(last_used())
+    code.set(add(Some(class)))
+}
+
+pub fn remove_error_code(code: i32) -> Result<()> {
+    with_entry(code, Option::take).map(drop).ok_or_else(|| not_added(code))
+}
+
+fn not_added(code: i32) -> Error {
+    Error::new(ERR_ARG, format!("{code} did not come from MPI_Add_error_class or MPI_Add_error_code."))
 }
 
 pub fn add_error_string(code: i32, text: String) -> Result<()> {
-    match with_added(code, |added| added.text = text) {
-        Some(()) => Ok(()),
-        None => bail!(ERR_ARG, "{code} did not come from MPI_Add_error_class or MPI_Add_error_code."),
-    }
+    with_added(code, |added| added.text = text).ok_or_else(|| not_added(code))
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use super::{Result, codes, end_job, ensure};
 use crate::abi::{Callback, Slot};
 use crate::constants::*;
-use crate::handle::{Handle, Object, object};
+use crate::handle::{Handle, KIND, Object, object};
 
 /// C++'s way in: the kind of object, its handle, the code, and the program's function.
 pub type ErrhandlerProxy = unsafe extern "C" fn(i32, *mut i64, *mut i32, *mut u8);
@@ -15,9 +15,15 @@ pub type ErrhandlerProxy = unsafe extern "C" fn(i32, *mut i64, *mut i32, *mut u8
 const ERRORS_THROW_EXCEPTIONS: i32 = 0x5400_0002;
 
 pub enum Errhandler {
+    /// Of a communicator or window that has neither been given one nor inherited one. As in MPICH, the program sees
+    /// `MPI_ERRORS_ARE_FATAL`, but errors go to the handler that `MPI_COMM_WORLD` has at the time.
+    Unset,
     Fatal,
     Return,
-    Program { function: Callback, proxy: Cell<Option<ErrhandlerProxy>> },
+    Program {
+        function: Callback,
+        proxy: Cell<Option<ErrhandlerProxy>>,
+    },
 }
 
 object!(Errhandler, "error handler", ERRHANDLER_NULL, ERR_ARG, |raw| match raw {
@@ -37,7 +43,7 @@ impl Errhandler {
     }
 
     pub fn is_fatal(&self) -> bool {
-        matches!(self, Self::Fatal)
+        matches!(self, Self::Fatal | Self::Unset)
     }
 
     pub fn call_through(&self, through: ErrhandlerProxy) {
@@ -46,13 +52,18 @@ impl Errhandler {
         }
     }
 
-    pub fn invoke(&self, object: i32, mut code: i32) {
+    /// Returns the code for the call to return. As in MPICH, the program's function may change it.
+    pub fn invoke(&self, object: i32, mut code: i32) -> i32 {
         let (function, proxy) = match self {
-            Self::Fatal => end_job(codes::class_of(code).clamp(1, 127), &codes::describe(code)),
-            Self::Return => return,
+            Self::Fatal | Self::Unset => end_job(codes::class_of(code).clamp(1, 127), &codes::describe(code)),
+            Self::Return => return code,
             Self::Program { function, proxy } => (function, proxy.get()),
         };
-        let kind_for_proxy = if object & 0x3c00_0000 == WIN_NULL { 2 } else { 0 };
+        let kind_for_proxy = match object & KIND {
+            FILE_NULL => 1,
+            WIN_NULL => 2,
+            _ => 0,
+        };
         // Wide enough for C's MPI_File. Read as an int, it gives any other handle on a little-endian machine.
         let mut object = i64::from(object);
         // SAFETY: a handler takes a handle and a code by reference in every language, and is not null.
@@ -65,6 +76,8 @@ impl Errhandler {
                 ),
             }
         }
+        // C++'s bindings would take any other code for an error that has yet to be handled.
+        if proxy.is_some() { SUCCESS } else { code }
     }
 }
 
@@ -79,7 +92,10 @@ pub fn set_errhandler<T: HasErrhandler>(object: Handle<T>, errhandler: Handle<Er
 }
 
 pub fn get_errhandler<T: HasErrhandler>(object: Handle<T>, errhandler: Slot<Errhandler>) -> Result<()> {
-    errhandler.set(T::with_errhandler(object, |current| Handle::share(current))?)
+    errhandler.set(T::with_errhandler(object, |current| match **current {
+        Errhandler::Unset => Handle::new(ERRORS_ARE_FATAL),
+        _ => Handle::share(current),
+    })?)
 }
 
 pub fn call_errhandler<T: HasErrhandler>(object: Handle<T>, code: i32) -> Result<()> {

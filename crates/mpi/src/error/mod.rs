@@ -6,8 +6,9 @@ pub mod handler;
 use std::rc::Rc;
 
 use crate::comm::Comm;
-use crate::constants::{COMM_SELF, COMM_WORLD};
+use crate::constants::{COMM_SELF, COMM_WORLD, ERR_UNSUPPORTED_OPERATION};
 use crate::environment::{self, Phase};
+use crate::global::Global;
 use crate::handle::Handle;
 use crate::io::File;
 use crate::window::Win;
@@ -25,13 +26,24 @@ struct Failure {
     class: i32,
     detail: String,
     comm: Option<Rc<Comm>>,
+    /// Whether the call is valid MPI that Regrow cannot carry out.
+    is_unsupported: bool,
 }
 
 impl Error {
     /// `detail` is in whole sentences.
     #[cold]
     pub fn new(class: i32, detail: impl Into<String>) -> Self {
-        Self(Box::new(Failure { class, detail: detail.into(), comm: None }))
+        Self(Box::new(Failure { class, detail: detail.into(), comm: None, is_unsupported: false }))
+    }
+
+    /// `why` is in whole sentences.
+    #[cold]
+    pub fn unsupported(why: &str) -> Self {
+        let mut error =
+            Self::new(ERR_UNSUPPORTED_OPERATION, format!("Regrow does not support this call. {why}"));
+        error.0.is_unsupported = true;
+        error
     }
 
     /// Sends the error to `comm`'s handler, though the call that reports it names only a request.
@@ -101,26 +113,45 @@ pub enum Owner {
     Comm(Handle<Comm>),
     Win(Handle<Win>),
     File(Handle<File>),
-    /// The tool interface, which has no handlers.
-    Tool,
 }
 
 /// Tells the right handler that the call `name` failed, and returns the code for the program.
 #[cold]
-pub fn raise(name: &str, owner: Owner, error: Error) -> i32 {
+pub fn raise(name: &'static str, owner: Owner, error: Error) -> i32 {
+    // There is no handler yet. Threads may come here at once, each to start a session, so no state is touched.
+    if environment::phase() == Phase::Unstarted {
+        end_job(error.0.class, &format!("{name} failed: {}", error.0.detail));
+    }
+    if error.0.is_unsupported {
+        warn_once(name, &error.0.detail);
+    }
     let code = codes::remember(error.0.class, format!("{name} failed: {error:?}"));
     let handler = match (&error.0.comm, owner) {
         (Some(comm), _) => Some((comm.errhandler.borrow().clone(), comm.handle.get().raw())),
         (None, Owner::Comm(handle)) => handler_of(handle),
         (None, Owner::Win(handle)) => handler_of(handle),
         (None, Owner::File(handle)) => handler_of(handle).or_else(|| handler_of(Handle::<File>::NULL)),
-        (None, Owner::Nobody | Owner::Tool) => None,
+        (None, Owner::Nobody) => None,
     };
-    match handler.or_else(handler_of_nobody) {
+    let handler = match handler {
+        Some((handler, _)) if matches!(*handler, Errhandler::Unset) => {
+            handler_of(Handle::<Comm>::new(COMM_WORLD))
+        }
+        handler => handler.or_else(handler_of_nobody),
+    };
+    match handler {
         Some((handler, object)) => handler.invoke(object, code),
         None => end_job(error.0.class, &codes::describe(code)),
     }
-    code
+}
+
+/// The call would have worked under MPICH, so the program may well ignore the code and go on without its effect.
+fn warn_once(name: &'static str, detail: &str) {
+    static WARNED: Global<Vec<&str>> = Global::new(Vec::new());
+    if !WARNED.with(|warned| warned.contains(&name)) {
+        WARNED.with(|warned| warned.push(name));
+        regrow_rank::warn(format!("called {name}, which failed. {}", detail.trim_end_matches('.')));
+    }
 }
 
 fn handler_of<T: HasErrhandler>(handle: Handle<T>) -> Option<(Rc<Errhandler>, i32)> {

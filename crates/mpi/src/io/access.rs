@@ -7,7 +7,7 @@ use super::transfer::{Direction, transfer};
 use super::{File, together};
 use crate::abi::{Buffer, Slot, Statuses};
 use crate::collective;
-use crate::constants::{ERR_ARG, ERR_IO, ERR_UNSUPPORTED_OPERATION};
+use crate::constants::{ERR_ARG, ERR_IO};
 use crate::datatype::{Data, Datatype};
 use crate::error::{Error, Result, ensure, natural};
 use crate::handle::Handle;
@@ -141,12 +141,12 @@ pub fn shared<D: Direction>(
     datatype: Type,
     out: impl Report,
 ) -> Result<()> {
-    ensure!(
-        file.get()?.comm.group.len() == 1,
-        ERR_UNSUPPORTED_OPERATION,
-        "Under Regrow ranks cannot race for a shared file pointer, because a rank that failed in its turn \
-         could not be replayed. Use MPI_File_read_ordered and MPI_File_write_ordered, or explicit offsets."
-    );
+    if file.get()?.comm.group.len() > 1 {
+        return Err(Error::unsupported(
+            "Ranks cannot race for a shared file pointer, because a rank that failed in its turn could not be \
+             replayed. Use MPI_File_read_ordered and MPI_File_write_ordered, or explicit offsets.",
+        ));
+    }
     ordered::<D>(file, buffer, count, datatype, out)
 }
 

@@ -42,8 +42,6 @@ pub fn file_open(
     hints: Handle<Info>,
     out: Slot<File>,
 ) -> Result<()> {
-    // Programs test the handle to see whether a file exists.
-    out.set(Handle::NULL)?;
     let parent = Comm::intra(comm)?;
     let comm = parent.child(agree_on_context(&parent)?, parent.group.clone());
     let comm = comm.expect("a member of its own communicator");

@@ -1,5 +1,6 @@
 //! The part of a file that a rank sees, and the form that data has there.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use super::tiling::Tiling;
@@ -90,6 +91,25 @@ impl View {
     }
 }
 
+/// MPI wants a view's blocks to rise from zero, and not to overlap in a file that may be written.
+fn check_order(shape: &Shape, mode: i32) -> Result<()> {
+    let mut earliest = 0;
+    let order = shape.layout.each_run(0, 1, 0, &mut |run| {
+        let step = if mode & MODE_RDONLY == 0 { run.len as i64 } else { 0 };
+        if run.offset < earliest || (run.times > 1 && run.stride < step) {
+            return ControlFlow::Break(());
+        }
+        earliest = run.offset + (run.times as i64 - 1) * run.stride + step;
+        ControlFlow::Continue(())
+    });
+    ensure!(
+        order.is_continue(),
+        ERR_IO,
+        "The displacements in a view may not be negative or fall, and may overlap only if the file is read-only."
+    );
+    Ok(())
+}
+
 pub fn file_set_view(
     file: Handle<File>,
     mut displacement: i64,
@@ -103,6 +123,10 @@ pub fn file_set_view(
         displacement = file.view.borrow().byte_offset(file.shared_pointer.get())? as i64;
     }
     let view = file.hints.update(hints).and(View::new(displacement, elementary, filetype, &representation));
+    let view = view.and_then(|view| {
+        check_order(&view.elementary.shape, file.mode)?;
+        check_order(&view.filetype.shape, file.mode).map(|()| view)
+    });
     file.view.replace(together(&file.comm, view)?);
     file.own_pointer.set(0);
     file.shared_pointer.set(0);

@@ -44,6 +44,10 @@ fn real<T: Real>(op: i32) -> Option<Kernel> {
         PROD => kernel!(T, |a, b| a * b),
         MAX => kernel!(T, |a, b| if a > b { a } else { b }),
         MIN => kernel!(T, |a, b| if a < b { a } else { b }),
+        // MPI defines these for integers only, but MPICH takes reals too.
+        LAND => kernel!(T, |a, b| T::from(a != T::from(false) && b != T::from(false))),
+        LOR => kernel!(T, |a, b| T::from(a != T::from(false) || b != T::from(false))),
+        LXOR => kernel!(T, |a, b| T::from((a != T::from(false)) != (b != T::from(false)))),
         _ => None,
     }
 }

@@ -150,6 +150,7 @@ pub fn reduce_local(
     op: Handle<Op>,
 ) -> Result<()> {
     let (left, right) = (Data::new(left, count, datatype)?, Data::new(right, count, datatype)?);
+    left.check_apart(&right)?;
     let mut result = right.packed();
     Reducer::new(op, datatype)?.combine(&left.packed(), &mut result);
     result.store();

@@ -11,8 +11,11 @@ pub trait Number: Copy {
     fn store(self, bytes: &mut [u8]);
 }
 
-pub trait Real: Number + PartialOrd + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {}
-impl<T: Number + PartialOrd + Add<Output = T> + Sub<Output = T> + Mul<Output = T>> Real for T {}
+pub trait Real:
+    Number + From<bool> + PartialOrd + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self>
+{
+}
+impl<T: Number + From<bool> + PartialOrd + Add<Output = T> + Sub<Output = T> + Mul<Output = T>> Real for T {}
 
 macro_rules! primitives {
     ($($type:ty)*) => {$(
@@ -67,6 +70,12 @@ impl<F: Float> Number for Soft<F> {
 
     fn store(self, bytes: &mut [u8]) {
         bytes[..Self::SIZE].copy_from_slice(&self.0.to_bits().to_le_bytes()[..Self::SIZE]);
+    }
+}
+
+impl<F: Float> From<bool> for Soft<F> {
+    fn from(value: bool) -> Self {
+        Self(F::from_u128(value.into()).value)
     }
 }
 

@@ -33,6 +33,18 @@ impl Incoming {
         self.staged.is_some()
     }
 
+    /// The error if a payload of `len` bytes ends inside an element. As in MPICH, contiguous data is not checked.
+    #[inline]
+    pub fn mismatch(&self, len: u64) -> Option<Error> {
+        let data = &self.staged.as_ref().filter(|_| len < self.capacity as u64)?.1;
+        data.datatype().shape.signature.elements_in(len).is_none().then(|| {
+            Error::new(
+                ERR_TRUNCATE,
+                format!("{len} bytes were sent, which end inside an element of the datatype."),
+            )
+        })
+    }
+
     /// Takes what waiting for the request returned.
     #[inline]
     pub fn finish(self, matched: Status) {

@@ -63,9 +63,14 @@ impl Receiving {
     #[inline(always)]
     pub fn wait(self) -> Outcome {
         let (matched, capacity) = (progress::wait(self.request()), self.incoming.capacity);
+        let status = super::status(&self.comm, matched);
+        let mismatch = self.incoming.mismatch(status.bytes);
         self.incoming.finish(matched);
         super::to_self::note_received(matched.source);
-        Outcome::of_receive(super::status(&self.comm, matched), capacity, &self.comm)
+        match mismatch {
+            Some(error) => Outcome { status, error: Some(error.on(&self.comm)) },
+            None => Outcome::of_receive(status, capacity, &self.comm),
+        }
     }
 
     /// Lets the receive complete with nobody to see its status.

@@ -14,6 +14,7 @@ pub struct Generalized {
     query: Callback,
     free: Callback,
     cancel: Callback,
+    /// In Fortran, the address of the program's variable.
     state: Word,
     complete: Cell<bool>,
     abandoned: Cell<bool>,
@@ -51,26 +52,26 @@ impl Generalized {
 
     pub fn query(&self) -> Outcome {
         type InC = unsafe extern "C" fn(i64, &mut RawStatus) -> i32;
-        type InFortran = unsafe extern "C" fn(&mut i64, &mut RawStatus, &mut i32);
-        let (mut state, mut status, mut code) =
+        type InFortran = unsafe extern "C" fn(i64, &mut RawStatus, &mut i32);
+        let (state, mut status, mut code) =
             (self.state.value, RawStatus::new(Status::EMPTY, SUCCESS), SUCCESS);
         // SAFETY: not null, and these are the signatures that MPI gives the callback.
         unsafe {
             match self.state.language {
                 Language::C => code = self.query.function::<InC>()(state, &mut status),
-                _ => self.query.function::<InFortran>()(&mut state, &mut status, &mut code),
+                _ => self.query.function::<InFortran>()(state, &mut status, &mut code),
             }
         }
         Outcome { status: status.status(), error: check(code).err() }
     }
 
     pub fn free(&self) -> Result<()> {
-        let (mut state, mut code) = (self.state.value, SUCCESS);
+        let (state, mut code) = (self.state.value, SUCCESS);
         // SAFETY: as in `query`.
         unsafe {
             match self.state.language {
                 Language::C => code = self.free.function::<unsafe extern "C" fn(i64) -> i32>()(state),
-                _ => self.free.function::<unsafe extern "C" fn(&mut i64, &mut i32)>()(&mut state, &mut code),
+                _ => self.free.function::<unsafe extern "C" fn(i64, &mut i32)>()(state, &mut code),
             }
         }
         check(code)
@@ -78,13 +79,13 @@ impl Generalized {
 
     pub fn cancel(&self) -> Result<()> {
         type InC = unsafe extern "C" fn(i64, i32) -> i32;
-        type InFortran = unsafe extern "C" fn(&mut i64, &mut i32, &mut i32);
-        let (mut state, mut complete, mut code) = (self.state.value, self.is_complete().into(), SUCCESS);
+        type InFortran = unsafe extern "C" fn(i64, &mut i32, &mut i32);
+        let (state, mut complete, mut code) = (self.state.value, self.is_complete().into(), SUCCESS);
         // SAFETY: as in `query`.
         unsafe {
             match self.state.language {
                 Language::C => code = self.cancel.function::<InC>()(state, complete),
-                _ => self.cancel.function::<InFortran>()(&mut state, &mut complete, &mut code),
+                _ => self.cancel.function::<InFortran>()(state, &mut complete, &mut code),
             }
         }
         check(code)

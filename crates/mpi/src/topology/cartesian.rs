@@ -89,26 +89,54 @@ impl Grid {
     }
 }
 
-/// `count` factors of `product` in falling order, none above `limit`, as close together as they can be.
-fn balanced_factors(product: usize, count: usize, limit: usize, divisors: &[usize]) -> Option<Vec<usize>> {
+/// Extends the rising factors in `chosen` by `count` more, whose product is `rest`, in every way that could be
+/// as balanced as `best`. Of equally balanced ways the last wins, which has the greatest small factors.
+fn balance(rest: usize, count: usize, divisors: &[usize], chosen: &mut Vec<usize>, best: &mut Vec<usize>) {
+    if count == 1 {
+        let smallest = chosen.first().copied().unwrap_or(rest);
+        if best.is_empty() || rest - smallest <= best[0] - best[best.len() - 1] {
+            *best = std::iter::once(rest).chain(chosen.iter().rev().copied()).collect();
+        }
+        return;
+    }
+    for (index, &factor) in divisors.iter().enumerate() {
+        if factor.saturating_pow(count as u32) > rest {
+            break;
+        }
+        if rest.is_multiple_of(factor) {
+            chosen.push(factor);
+            balance(rest / factor, count - 1, &divisors[index..], chosen, best);
+            chosen.pop();
+        }
+    }
+}
+
+/// `count` factors of `product` in falling order, with the first and the last as close as they can be.
+/// They are those that MPICH chooses, since a model's results depend on its grid of ranks.
+fn factorize(product: usize, count: usize) -> Option<Vec<usize>> {
     if product == 1 || count == 0 {
         return (product == 1).then(|| vec![1; count]);
     }
-    let can_lead =
-        |first: usize| product.is_multiple_of(first) && first.saturating_pow(count as u32) >= product;
-    let choices =
-        divisors.iter().copied().filter(|&first| first <= limit && can_lead(first)).filter_map(|first| {
-            Some([vec![first], balanced_factors(product / first, count - 1, first, divisors)?].concat())
-        });
-    choices.min_by_key(|factors| factors[0] - factors[count - 1])
-}
-
-fn factorize(product: usize, count: usize) -> Option<Vec<usize>> {
-    let small = (1..=product.isqrt()).filter(|&divisor| product.is_multiple_of(divisor));
-    let mut divisors: Vec<_> = small.flat_map(|divisor| [divisor, product / divisor]).collect();
-    divisors.sort_unstable();
-    divisors.dedup();
-    balanced_factors(product, count, product, &divisors)
+    let divisors: Vec<_> = (1..=product.isqrt()).filter(|&divisor| product.is_multiple_of(divisor)).collect();
+    let (mut primes, mut rest) = (Vec::new(), product);
+    for &divisor in &divisors[1..] {
+        while rest.is_multiple_of(divisor) {
+            primes.push(divisor);
+            rest /= divisor;
+        }
+    }
+    // What is left is a prime above the square root. It is the first factor, and the others are balanced alone.
+    if rest > 1 && count > 1 {
+        return Some([vec![rest], factorize(product / rest, count - 1)?].concat());
+    }
+    let mut best = Vec::new();
+    if rest == 1 && primes.len() <= count {
+        best.extend(primes.into_iter().rev());
+        best.resize(count, 1);
+    } else {
+        balance(product, count, &divisors, &mut Vec::new(), &mut best);
+    }
+    Some(best)
 }
 
 pub fn dims_create(size: i32, dimensions: i32, lens: Ints) -> Result<()> {
@@ -199,6 +227,10 @@ pub fn cart_sub(comm: Handle<Comm>, keep: Ints, out: Slot<Comm>) -> Result<()> {
     let grid = Grid::of(&comm)?;
     let keep = keep.read(grid.0.len())?;
     let (kept, dropped): (Vec<_>, Vec<_>) = (0..keep.len()).partition(|&axis| keep[axis] != 0);
+    if kept.is_empty() {
+        // As in MPICH, a grid of no dimensions has one rank, and the others get no communicator.
+        return Topology::Cartesian(Grid(Vec::new())).create(&comm, 1, out);
+    }
     let with_us = |&rank: &usize| {
         dropped.iter().all(|&axis| grid.coordinate(rank, axis) == grid.coordinate(comm.rank, axis))
     };
@@ -217,6 +249,7 @@ mod tests {
         assert_eq!(factorize(4096, 2), Some(vec![64, 64]));
         assert_eq!(factorize(72, 2), Some(vec![9, 8]));
         assert_eq!(factorize(1000, 3), Some(vec![10, 10, 10]));
+        assert_eq!(factorize(5040, 3), Some(vec![21, 16, 15]));
         assert_eq!(factorize(7, 3), Some(vec![7, 1, 1]));
         assert_eq!(factorize(2, 0), None);
     }
