@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
+| [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
 | [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
