@@ -128,6 +128,9 @@ fn the_job_keeps_its_regrow_too_on_a_spare_that_joins_later_and_when_it_is_resum
     fs::write(prefix.join("later"), command).unwrap();
     succeed(Command::new("install").args([prefix.join("later"), prefix.join("bin/regrow")]));
     fs::write(prefix.join("lib/libmpi.so.12"), "not a library").unwrap();
+    // Children are given the job's library too. The loader would complain of the other.
+    job.tell("generate").wait_for_line("generated");
+    assert!(!fs::read_to_string(job.path("console.err")).unwrap().contains("preloaded"));
     model.delete();
 
     job.kill_rank(0).wait_for_recovery();
