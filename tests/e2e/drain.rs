@@ -79,9 +79,19 @@ fn it_is_refused_or_called_off_if_too_few_machines_would_be_left() {
 }
 
 #[test]
+fn a_rank_takes_its_locks_with_it() {
+    let mut job = Job::run("-n 12 --machines 6 --checkpoint-every 1h", &Program::new("limits.c", "lock"));
+    job.wait_for_line("under way").expect_restart_of(&[0, 1]).order("drain job m0").ends_with(0);
+    job.wait_for_growth("held");
+    let held = std::fs::File::options().write(true).open(job.path("held")).unwrap();
+    assert!(rustix::fs::fcntl_lock(&held, rustix::fs::FlockOperation::NonBlockingLockExclusive).is_err());
+    let outcome = job.stop();
+    assert_eq!(outcome.read("held").len(), outcome.rounds());
+}
+
+#[test]
 fn it_is_called_off_for_a_rank_that_could_not_be_restored_and_its_neighbour_goes_on() {
-    let cases =
-        [("limits.c", "socket", "socket"), ("limits.c", "lock", "lock"), ("children.c", "linger", "pipe")];
+    let cases = [("limits.c", "socket", "socket"), ("children.c", "linger", "pipe")];
     for (program, doing, reason) in cases {
         let mut job = Job::run("-n 12 --machines 6 --checkpoint-every 1h", &Program::new(program, doing));
         job.wait_for_line("under way").order("drain job m0").is_refused_for(reason);

@@ -93,16 +93,16 @@ fn open_files_are_still_known_by_name_where_their_inodes_differ() {
     let mut job = units(SIX, 0);
     job.wait_for_file("out/2/diagnostics").wait_for_checkpoints(2);
 
-    // The other ranks soon wait for this one, but Regrow does not miss it, since its daemon lives.
-    job.pause_rank(2);
-    succeed(
-        Command::new("sh")
-            .args(["-c", "cp -a 2 copy && mv 2 ../original && mv copy 2"])
-            .current_dir(job.path("out")),
-    );
+    // Only a job that is copied whole may take copies for its files.
+    let printed = job.stop_with_archive();
+    let copy = "for it in job out; do cp -a $it copy && mv $it ../original-$it && mv copy $it; done";
+    succeed(Command::new("sh").args(["-c", copy]).current_dir(job.path(".")));
+    job.resume("--machines 6 --spares 1").wait_for_growth("out/2/diagnostics");
     job.kill_rank(2).wait_for_recovery();
     job.wait_for_growth("out/2/diagnostics");
-    assert_units_are_right(job.stop());
+    let mut outcome = job.stop();
+    outcome.stdout.insert_str(0, &printed);
+    assert_units_are_right(outcome);
 }
 
 #[test]

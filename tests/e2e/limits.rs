@@ -68,10 +68,11 @@ fn a_shared_mapping_is_reported_at_once_and_halts_a_replay() {
 }
 
 #[test]
-fn a_lock_that_was_waited_for_is_reported_at_once_and_halts_a_replay() {
-    let mut job = doing("lock");
-    job.wait_for_warning("waits for a lock on").kill_rank(1);
-    job.assert_halts(&["held a lock on", "/held"]);
+fn a_locked_file_that_a_stranger_changes_while_its_holder_is_down_halts_the_job() {
+    let mut job = doing("guard");
+    fs::write(job.pause_rank(1).path("held"), "a stranger's turn").unwrap();
+    job.kill_rank(1);
+    job.assert_halts(&["holding a lock on", "/held", "no rank"]);
 }
 
 #[test]

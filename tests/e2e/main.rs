@@ -26,6 +26,7 @@ mod random_files;
 mod recovery;
 mod scripts;
 mod sender_log;
+mod shared_files;
 mod ssh;
 mod toolchains;
 mod undoing;

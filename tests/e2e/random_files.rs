@@ -4,7 +4,6 @@ use regrow_tests::cores;
 use regrow_tests::random_files::{Campaign, Settings};
 
 #[test]
-#[ignore = "recovery does not yet get all of these right"]
 fn random_programs_come_out_right_or_halt_where_they_may() {
     let campaign = Campaign {
         settings: Settings { batch: 100, ..Settings::default() },

@@ -37,8 +37,9 @@ static void begin(const char *what) {
     if (!strcmp(what, "map")) {
         REQUIRE(ftruncate(held, 4096) == 0, "the file cannot be extended");
         *(char *)mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, held, 0) = 1;
-    } else if (!strcmp(what, "lock")) {
+    } else if (!strcmp(what, "lock") || !strcmp(what, "guard")) {
         REQUIRE(lockf(held, F_LOCK, 0) == 0, "the file cannot be locked");
+        if (!strcmp(what, "guard")) held = -1;
     } else if (!strcmp(what, "socket")) {
         struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
         REQUIRE(bind(socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address) == 0, "there is no socket");
@@ -46,7 +47,7 @@ static void begin(const char *what) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "hold|thread|lose|visit|leave|read|map|lock|socket");
+    start(&argc, &argv, 1, "hold|thread|lose|visit|leave|read|map|lock|guard|socket");
     if (rank == 1) begin(argv[1]);
     if (rank == 1 && !strcmp(argv[1], "lose")) {
         /* It tells nobody of this write, so nothing has made it last. */

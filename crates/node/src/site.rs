@@ -53,6 +53,8 @@ pub struct Site {
     pub cores: Cores,
     pub tenants: BTreeMap<Rank, Tenant>,
     pub fetched: BTreeMap<Rank, Fetched>,
+    /// What ranks that have stopped left on their boards, for a successor on this machine.
+    pub writes_made: BTreeMap<Rank, u64>,
     pub console: Option<Console>,
     /// When output was last transmitted to a console.
     pub last_output: Time,
@@ -221,6 +223,7 @@ impl World for Surroundings<'_> {
         let undo = regrow_undo::Undo::in_job(site.job.path());
         let premises = Premises {
             undo: undo.directory(),
+            writes_made: site.writes_made.remove(&life.rank).unwrap_or(0),
             job: &site.job,
             machine: &site.name,
             store: &site.store,
@@ -248,6 +251,7 @@ impl World for Surroundings<'_> {
         self.site.fetched.remove(&rank);
         if let Some(mut tenant) = self.site.tenants.remove(&rank) {
             tenant.evict();
+            self.site.writes_made.insert(rank, tenant.writes_made());
             drop_elsewhere(tenant);
         }
     }

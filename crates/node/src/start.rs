@@ -155,6 +155,7 @@ pub fn start(
             cores: Cores::Shared,
             tenants: BTreeMap::new(),
             fetched: BTreeMap::new(),
+            writes_made: BTreeMap::new(),
             console: None,
             last_output: Default::default(),
             totals: Default::default(),

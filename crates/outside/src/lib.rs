@@ -105,9 +105,14 @@ impl Outside {
         self.files.placeholders()
     }
 
-    /// Whether the same goes for the working directory.
-    pub fn has_changed_directory(&self) -> bool {
-        self.files.directory.has_changed()
+    /// The memory that a checkpoint must copy, because the files that are mapped there may be gone by the restore.
+    pub fn recorded_mappings(&self) -> Vec<std::ops::Range<u64>> {
+        self.files.recorded_mappings()
+    }
+
+    /// Whether replay decides what the working directory is.
+    pub fn knows_working_directory(&self) -> bool {
+        self.files.has_working_directory()
     }
 
     /// After [`Session::before_capture`]: why a rank that was restored from the capture would have to halt.
@@ -159,7 +164,7 @@ impl Session<'_> {
     /// Call before a capture, and [`Session::after_capture`] after it.
     pub fn before_capture(&mut self) {
         self.keep_script();
-        self.sync_for_checkpoint();
+        self.prepare_files_for_capture();
         time::freeze();
         threads::forget_process();
     }
@@ -170,7 +175,7 @@ impl Session<'_> {
         if is_restored {
             // It knows file systems by the device numbers of the machine that it was on.
             self.outside.keeper = None;
-            self.outside.files.detach();
+            self.detach_files();
             self.join_leg();
         }
     }

@@ -7,7 +7,7 @@
 
 use crate::children::{Start, pipes};
 use crate::files::{self, Place};
-use crate::syscall::{Returned, Syscall, failure};
+use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::{children, code, identity, script, time, undoing};
 use libc::*;
@@ -43,8 +43,10 @@ enum Kind {
     Pipe,
     Network,
     /// It could reach files behind our back. Its callers have other ways, for older kernels.
-    Refused,
+    Refused(&'static str),
     Descriptor,
+    /// Changes memory, where a file may be mapped.
+    Memory,
     /// Names a file. The arguments are a path, or a directory and a path.
     Path {
         at: Option<usize>,
@@ -87,8 +89,13 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
         SYS_wait4 | SYS_waitid | SYS_rt_sigsuspend => Kind::Wait,
         SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_poll | SYS_ppoll => Kind::Pipe,
+        SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise => Kind::Memory,
         SYS_connect | SYS_bind => Kind::Network,
-        SYS_openat2 | SYS_io_setup | SYS_io_uring_setup => Kind::Refused,
+        SYS_openat2 => Kind::Refused("`openat2` with flags in `resolve`"),
+        SYS_io_setup => Kind::Refused("`io_setup`"),
+        SYS_io_uring_setup => Kind::Refused("`io_uring_setup`"),
+        SYS_open_by_handle_at => Kind::Refused("`open_by_handle_at`"),
+        463..=466 => Kind::Refused("`setxattrat`, `getxattrat`, `listxattrat` and `removexattrat`"),
 
         SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 => Kind::Descriptor,
         SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_lseek => Kind::Descriptor,
@@ -110,7 +117,7 @@ const fn kind(number: i64) -> Option<Kind> {
         }
         SYS_openat | SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 | SYS_readlinkat
         | SYS_mkdirat | SYS_unlinkat | SYS_renameat | SYS_renameat2 | SYS_mknodat | SYS_fchmodat
-        | SYS_fchmodat2 | SYS_fchownat | SYS_utimensat => Kind::Path { at: Some(0), path: 1 },
+        | SYS_fchmodat2 | SYS_fchownat | SYS_utimensat | SYS_futimesat => Kind::Path { at: Some(0), path: 1 },
         // What matters in a link is the name that it makes.
         SYS_link | SYS_symlink => Kind::Path { at: None, path: 1 },
         SYS_symlinkat => Kind::Path { at: Some(1), path: 2 },
@@ -124,7 +131,11 @@ pub fn route(call: Syscall) -> Routed {
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
     }
+    if matches!(kind, Kind::Memory) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0 {
+        files::before_remapping(call);
+    }
     let result = match kind {
+        Kind::Memory => None,
         Kind::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
         Kind::Wait if script::is_watched() => script::route(call, None),
@@ -144,7 +155,7 @@ pub fn route(call: Syscall) -> Routed {
 /// The call's result, or `None` if the C library should go on and make it.
 fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
-        Kind::Loader | Kind::Deadline | Kind::Start | Kind::Pipe => None,
+        Kind::Loader | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         Kind::Clock => time::answer(call),
@@ -154,16 +165,23 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Leave => children::leave(call),
         Kind::Wait => children::wait(call),
         Kind::Network => warn_of_network(call),
-        Kind::Refused => Some(failure(ENOSYS)),
+        Kind::Refused(name) => {
+            match (call.number == SYS_openat2).then(|| files::without_openat2(call)).flatten() {
+                Some(plain) => answer(plain, self::kind(plain.number)?),
+                None => files::refuse(name, rustix::io::Errno::NOSYS),
+            }
+        }
         Kind::Descriptor => files::on_descriptor(call),
-        Kind::Path { path, .. } => {
-            let place = kind.place(call)?;
-            let Some(rest) = identity::in_own_proc(call.path(path)) else {
-                return files::on_path(call, place);
-            };
-            let own = [b"/proc/self", rest, b"\0"].concat();
-            let call = call.with(path, own.as_ptr() as usize);
-            files::on_path(call, place).or_else(|| Some(call.execute()))
+        Kind::Path { .. } => {
+            let (place, mut translated) = (kind.place(call)?, call);
+            let mut paths = Vec::new();
+            for Place { argument, .. } in [Some(place), files::second_place(call)].into_iter().flatten() {
+                if let Some(rest) = identity::in_own_proc(call.path(argument)) {
+                    let own = paths.push_mut([b"/proc/self", rest, b"\0"].concat());
+                    translated = translated.with(argument, own.as_ptr() as usize);
+                }
+            }
+            files::on_path(translated, place).or_else(|| (!paths.is_empty()).then(|| translated.execute()))
         }
     }
 }

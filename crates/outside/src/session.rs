@@ -51,7 +51,7 @@ pub struct Session<'a> {
 
 /// A digest of what was asked. It is recorded with the answer, so that replay cannot take the answer
 /// to one question for that to another.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 pub(crate) struct Question(u32);
 
 impl Question {
@@ -100,6 +100,7 @@ impl Session<'_> {
         match self.recorder.recall() {
             Recalled::Live => {
                 self.attach();
+                self.publish_old_writes();
                 let (answer, len) = find(self, buffer);
                 self.recorder.note(Some(question.encode(&answer, &buffer[..len])));
                 answer

@@ -54,7 +54,8 @@ impl Checkpointer {
         let options = Options {
             ignore_fds: &fd::ALL,
             placeholder_fds: &outside.placeholders(),
-            forgets_directory: outside.has_changed_directory(),
+            copied_memory: &outside.recorded_mappings(),
+            forgets_directory: outside.knows_working_directory(),
             leaves_out_children: false,
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };

@@ -255,6 +255,7 @@ impl Runtime {
         &mut self,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
+        self.attend_to_files();
         self.engine.begin();
         self.drive(poll)
     }
@@ -326,10 +327,15 @@ impl Runtime {
     }
 
     #[inline]
-    fn prepare_to_communicate(&mut self) {
+    fn attend_to_files(&mut self) {
         if self.outside.needs_attention() {
             self.look_outside(true, |session| session.prepare_to_communicate());
         }
+    }
+
+    #[inline]
+    fn prepare_to_communicate(&mut self) {
+        self.attend_to_files();
         self.progress += 1;
         if let Some(daemon) = self.link.daemon() {
             daemon.note_progress(self.progress);

@@ -4,8 +4,8 @@
 //! | turn | has changed files | first process | rank's process | child's status | spans hosts | cut |
 //! 0      4                   8               12               16               20            24    32
 //!
-//! | claims | undo | regrow | code server | complaint |
-//! 32       4128   8224     12320         16416
+//! | writes made | incarnation | claims | undo | regrow | code server | complaint |
+//! 32            40            48       4144   8240     12336         16432
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
@@ -23,7 +23,9 @@ const RANK_PROCESS: u64 = 12;
 const CHILD_STATUS: u64 = 16;
 const SPANS_HOSTS: u64 = 20;
 const CUT: u64 = 24;
-const CLAIMS: u64 = 32;
+const WRITES_MADE: u64 = 32;
+const INCARNATION: u64 = 40;
+const CLAIMS: u64 = 48;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
@@ -123,13 +125,29 @@ impl<F: AsFd> Board<F> {
 
     /// The latest cut that the job has passed. Zero if none.
     pub fn cut(&self) -> u64 {
-        let mut cut = [0; 8];
-        let _ = rustix::io::pread(&self.0, &mut cut[..], CUT);
-        u64::from_ne_bytes(cut)
+        self.long_word(CUT)
     }
 
     pub fn set_cut(&self, cut: u64) {
-        let _ = rustix::io::pwrite(&self.0, &cut.to_ne_bytes(), CUT);
+        self.set_long_word(CUT, cut);
+    }
+
+    /// How many of the rank's writes to files are known to have reached this machine's kernel. A successor on the same
+    /// machine starts with its predecessor's number.
+    pub fn writes_made(&self) -> u64 {
+        self.long_word(WRITES_MADE)
+    }
+
+    pub fn set_writes_made(&self, count: u64) {
+        self.set_long_word(WRITES_MADE, count);
+    }
+
+    pub fn incarnation(&self) -> u32 {
+        self.word(INCARNATION)
+    }
+
+    pub fn set_incarnation(&self, incarnation: u32) {
+        self.set_word(INCARNATION, incarnation);
     }
 
     /// The directory that keeps what files held at each cut.
@@ -182,6 +200,16 @@ impl<F: AsFd> Board<F> {
         let _ = rustix::io::pread(&self.0, &mut path[..], at);
         path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(LONGEST_PATH));
         path
+    }
+
+    fn long_word(&self, at: u64) -> u64 {
+        let mut word = [0; 8];
+        let _ = rustix::io::pread(&self.0, &mut word[..], at);
+        u64::from_ne_bytes(word)
+    }
+
+    fn set_long_word(&self, at: u64, word: u64) {
+        let _ = rustix::io::pwrite(&self.0, &word.to_ne_bytes(), at);
     }
 
     fn word(&self, at: u64) -> u32 {

@@ -47,6 +47,8 @@ pub struct Premises<'a> {
     pub machine: &'a str,
     pub store: &'a Path,
     pub undo: &'a Path,
+    /// See [`Board::writes_made`].
+    pub writes_made: u64,
     pub launcher: &'a Arc<Launcher>,
     pub registry: &'a Arc<Registry>,
     pub workers: &'a Workers,
@@ -135,6 +137,8 @@ impl Tenant {
         let board = Board(private_memory("regrow-board")?);
         board.set_paths(&premises.job.claims(), premises.undo, &premises.launcher.executable);
         board.set_code_server(&premises.launcher.code_server);
+        board.set_incarnation(life.incarnation);
+        board.set_writes_made(premises.writes_made);
         board.set_spans_hosts(
             job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
         );
@@ -257,6 +261,10 @@ impl Tenant {
     /// Its own process, and that of the script around it.
     pub fn processes(&self) -> Vec<u32> {
         self.process.iter().flat_map(Process::pids).collect()
+    }
+
+    pub fn writes_made(&self) -> u64 {
+        self.board.writes_made()
     }
 
     pub fn replayed_percent(&self) -> u8 {

@@ -40,6 +40,7 @@ impl Session<'_> {
                     String::from_utf8_lossy(command)
                 ));
             }
+            session.require_inherited_files();
             let diverted = printing::divert();
             let loan = session.await_lease_for_child();
             let status = run();

@@ -115,8 +115,8 @@ pub fn leave(call: Syscall) -> Option<Returned> {
             unreaped.into_iter().for_each(|pid| session.bury_child(pid));
         }
         session.settle();
+        session.release_all_locks();
         session.recorder.bequeath(call.number == SYS_exit_group);
-        session.leave_files();
         session.outside.children.has_left = session.recorder.has_joined();
         if call.number != SYS_exit_group && session.recorder.has_joined() {
             session.become_another_program();
@@ -156,6 +156,7 @@ impl Session<'_> {
             self.intend(Question::about(START, 0), |_| pipes::has_sockets() || is_a_copy && shares_memory());
         if !unseen.in_doubt {
             pipes::hand_over(false).unwrap_or_else(|| self.halt_for_child());
+            self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
             self.outside.children.loan = self.await_lease_for_child();
             IS_STARTING.store(true, Relaxed);

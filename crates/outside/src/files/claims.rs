@@ -1,195 +1,439 @@
-//! Whose change was it? A rank that fails in the middle of an append, or of making or removing a name, looks
-//! to see whether that happened. But another rank may have done the very same.
+//! What each rank has changed, and is changing, in logs that all of them can read. Only a successor that is in doubt does.
 //!
-//! So every rank writes down each such change before it makes it, and again with its outcome, in a file of
-//! its own in the job directory. Only a successor that is in doubt ever reads those.
+//! ```text
+//! claims/clock     its length is the time
+//! claims/7.2.0     rank 7, incarnation 2, part 0: entries, each between two zero bytes
+//! ```
+//!
+//! Calendars cannot order two changes that are one message apart. The length of a file can, since writing never
+//! shortens it. A rank reads that time when it announces a change, and advances it when it has made one. So a change
+//! that was finished before another was announced has an earlier time, and one that was finished afterwards has not.
 
+use super::{join, sleep};
 use crate::Session;
-use regrow_shm::Board;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
-use rustix::time::{ClockId, clock_gettime};
+use crate::undoing::{LONGEST_OUTAGE, is_outage};
+use regrow_shm::clock;
+use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
+use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-/// Every entry is padded to this length, so that a file can be read from its end.
-const ENTRY: usize = 64;
-/// A file of this size makes way for a new one, and the one before it is dropped.
-const FULL: u64 = 4 << 20;
-/// How far the calendars of two computers may differ.
-const SKEW: Duration = Duration::from_secs(5);
-/// How long another rank is given to finish the change that it is making.
-const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
+/// A part makes way for a new one when it is both this long and this old. The one before it is then dropped.
+const FULL: (u64, Duration) = (1 << 20, Duration::from_secs(600));
+/// How long a rank waits for another's change before it says so.
+const QUIET: Duration = Duration::from_secs(20);
 
-/// A digest of an absolute path.
-pub type Key = u32;
+/// A digest of what is changed: a file's bytes, one of its attributes, or a name in a directory.
+pub type Key = u64;
+/// A reading of `claims/clock`.
+pub type Tick = u64;
 
-pub fn key(path: &[u8]) -> Key {
-    crc32fast::hash(path)
-}
-
-/// The machine's own calendar, which ranks on different machines can compare.
-pub fn now() -> Duration {
-    clock_gettime(ClockId::Realtime).try_into().unwrap_or_default()
+pub fn key(what: &impl Serialize) -> Key {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(what).expect("a Vec has room"))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
-    /// Until it is made, `start` is only the least that it can be.
-    Append { file: Key, start: u64, len: u64, digest: u32 },
-    /// A rename does both.
-    Name { removed: Option<Key>, made: Option<Key> },
+pub enum Action {
+    Write,
+    /// Until it is made, its range is all that follows the end of the file.
+    Append {
+        len: u64,
+        digest: u32,
+    },
+    MakeName,
+    RemoveName,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub key: Key,
+    pub range: Range<u64>,
+    pub action: Action,
+}
+
+impl Claim {
+    pub fn whole(key: Key, action: Action) -> Claim {
+        Claim { key, range: 0..u64::MAX, action }
+    }
+
+    pub fn overlaps(&self, other: &Claim) -> bool {
+        self.key == other.key && self.range.start < other.range.end && other.range.start < self.range.end
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
+    /// It may be made at any moment, and the claims may be wider than it will turn out to be.
     Begun,
-    Made,
-    Failed,
+    /// The rank failed, and its successor is finding out whether it was made.
+    Doubted,
+    /// What was not changed after all is left out of the claims.
+    Ended,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    pub change: Change,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
     pub stage: Stage,
-    time: Duration,
+    tick: Tick,
+    pub claims: Vec<Claim>,
+    /// Which change it was, and its encoded result, which prove to a successor that it was made.
+    pub outcome: Option<(Key, Vec<u8>)>,
 }
 
-impl Claim {
-    pub fn new(change: Change, stage: Stage) -> Claim {
-        Claim { change, stage, time: now() }
-    }
+/// Another rank's claim on what this one was changing.
+pub struct Rival {
+    pub rank: u32,
+    pub claim: Claim,
+    /// Otherwise that rank failed too, and does not know yet.
+    pub is_made: bool,
 }
 
-pub struct Claims {
-    rank: u32,
-    ranks: u32,
-    spans_hosts: bool,
+#[derive(Default)]
+pub struct Log {
+    pub rank: u32,
+    pub ranks: u32,
+    pub directory: Vec<u8>,
+    /// Stands for the latest change that the rank has announced, other than a write.
+    pub change: Key,
+    incarnation: u32,
+    part: u32,
+    part_began: Duration,
+    /// Whether the directory is on a file server, which has only what is synced.
+    is_remote: bool,
+    /// Entries are in the order of their ticks.
+    latest: Tick,
 }
 
-impl Claims {
-    pub fn new((rank, ranks): (u32, u32)) -> Claims {
-        Claims { rank, ranks, spans_hosts: false }
+/// Each rank's incarnations and parts, in order.
+type Parts = BTreeMap<u32, Vec<(u32, u32)>>;
+
+impl Log {
+    pub fn new((rank, ranks): (u32, u32)) -> Log {
+        Log { rank, ranks, ..Log::default() }
     }
 
-    fn path(&self, rank: u32, suffix: &str) -> Vec<u8> {
-        let directory = Board::inherited().map(|board| board.claims()).unwrap_or_default();
-        [&directory[..], format!("/{rank}{suffix}").as_bytes()].concat()
+    /// Lets others see that this rank has started, and shares the directory with them.
+    pub fn begin(&mut self, incarnation: u32) -> Result<()> {
+        (self.incarnation, self.part, self.part_began, self.latest) = (incarnation, 0, clock(), 0);
+        self.is_remote = true;
+        let file = self.open(self.own_part(0).as_bytes(), OFlags::APPEND)?;
+        self.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
+        Ok(())
     }
 
-    fn open(&self) -> rustix::io::Result<OwnedFd> {
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::CLOEXEC;
-        let (path, mode) = (self.path(self.rank, ""), Mode::RUSR | Mode::WUSR);
-        rustix::fs::open(&path[..], flags, mode).or_else(|_| {
+    pub fn path(&self, name: &[u8]) -> Vec<u8> {
+        join(&self.directory, name)
+    }
+
+    /// Opens a file of the directory for writing, and makes whatever is missing.
+    pub fn open(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+        let (path, flags) = (self.path(name), flags | OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
+        let open = || rustix::fs::open(&path[..], flags, Mode::RUSR | Mode::WUSR);
+        open().or_else(|_| {
+            let _ = rustix::fs::mkdir(&self.directory[..], Mode::RWXU);
             let _ = rustix::fs::mkdir(super::parent(&path), Mode::RWXU);
-            rustix::fs::open(&path[..], flags, mode)
+            open()
         })
     }
 
-    /// Lets others see that they share the directory with this rank, even if it never claims anything.
-    pub fn begin(&mut self, spans_hosts: bool) {
-        self.spans_hosts = spans_hosts;
-        if spans_hosts {
-            let _ = self.open();
+    pub fn write(&self, file: &OwnedFd, bytes: &[u8]) -> Result<()> {
+        if rustix::io::write(file, bytes)? != bytes.len() {
+            return Err(Errno::NOSPC);
+        }
+        if self.is_remote { rustix::fs::fdatasync(file) } else { Ok(()) }
+    }
+
+    /// The names in a directory below this one, or in this one.
+    pub fn list(&self, name: &[u8]) -> Result<Vec<String>> {
+        match rustix::fs::open(self.path(name), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+            Err(Errno::NOENT) => Ok(Vec::new()),
+            directory => {
+                Dir::new(directory?)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+            }
         }
     }
 
-    fn write(&self, claim: Claim) -> rustix::io::Result<()> {
-        let (file, mut entry) = (self.open()?, [0; ENTRY]);
-        postcard::to_slice(&claim, &mut entry).expect("an entry has room");
-        if rustix::io::write(&file, &entry)? != ENTRY {
-            return Err(Errno::NOSPC);
+    /// The last `most` bytes of a file of the directory, and whether that is all of it. `None` if it is not there.
+    pub fn read(&self, name: &[u8], most: u64) -> Result<Option<(Vec<u8>, bool)>> {
+        let file = match rustix::fs::open(self.path(name), OFlags::CLOEXEC, Mode::empty()) {
+            Err(Errno::NOENT) => return Ok(None),
+            file => file?,
+        };
+        let size = rustix::fs::fstat(&file)?.st_size as u64;
+        let mut bytes = vec![0; size.min(most) as usize];
+        let len = rustix::io::pread(&file, &mut bytes[..], size.saturating_sub(most))?;
+        if len == bytes.len() { Ok(Some((bytes, size <= most))) } else { Err(Errno::IO) }
+    }
+
+    fn own_part(&self, part: u32) -> String {
+        format!("{}.{}.{part}", self.rank, self.incarnation)
+    }
+
+    fn tick(&mut self, advances: bool) -> Result<Tick> {
+        // Opening it anew makes a network file system ask the server.
+        let file = self.open(b"clock", OFlags::empty())?;
+        self.latest = rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0))?;
+        if advances {
+            self.write(&file, &[0])?;
+            if self.latest % FULL.0 == FULL.0 - 1 {
+                let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                let _ = rustix::fs::fallocate(&file, hole, 0, self.latest);
+            }
         }
-        if claim.stage == Stage::Begun && super::attaching::own_host(file.as_fd()).is_none() {
-            rustix::fs::fdatasync(&file)?;
-        }
-        if claim.stage != Stage::Begun && rustix::fs::tell(&file)? >= FULL {
-            rustix::fs::rename(self.path(self.rank, ""), self.path(self.rank, ".old"))?;
-            self.open()?;
+        Ok(self.latest)
+    }
+
+    fn append(&mut self, entry: &mut Entry) -> Result<()> {
+        let is_news = entry.stage == Stage::Ended && !entry.claims.is_empty();
+        entry.tick = if is_news || self.latest == 0 { self.tick(is_news)? } else { self.latest };
+        let file = self.open(self.own_part(self.part).as_bytes(), OFlags::APPEND)?;
+        // The first zero ends whatever a failed write has left.
+        self.write(&file, &[&[0], &postcard::to_stdvec_cobs(entry).expect("a Vec has room")[..]].concat())?;
+        if rustix::fs::tell(&file)? >= FULL.0 && clock() >= self.part_began + FULL.1 {
+            let _ = self
+                .part
+                .checked_sub(1)
+                .map(|old| rustix::fs::unlink(self.path(self.own_part(old).as_bytes())));
+            (self.part, self.part_began) = (self.part + 1, clock());
         }
         Ok(())
     }
 
-    /// What other ranks have done since `since`, or may be doing. `None` if that cannot be known.
-    fn of_others(&self, since: Duration, is_shared: bool) -> Option<Vec<Claim>> {
-        let since = since.saturating_sub(if self.spans_hosts { SKEW } else { Duration::ZERO });
-        let mut all = Vec::new();
-        for rank in (0..self.ranks).filter(|&rank| rank != self.rank) {
-            let (mut entries, mut is_whole) = (Vec::new(), false);
-            for suffix in ["", ".old"] {
-                is_whole = match rustix::fs::open(self.path(rank, suffix), OFlags::CLOEXEC, Mode::empty()) {
-                    // That rank has a copy of the job directory, and may yet share the file.
-                    Err(Errno::NOENT) if suffix.is_empty() && self.spans_hosts && is_shared => return None,
-                    Err(Errno::NOENT) => !suffix.is_empty(),
-                    file => read_back(&file.ok()?, since, &mut entries)?,
-                };
-                if is_whole {
-                    break;
+    pub fn parts(&self) -> Result<Parts> {
+        let mut parts = Parts::new();
+        for name in self.list(b".")? {
+            if let [Ok(rank), Ok(incarnation), Ok(part)] =
+                name.split('.').map(str::parse).collect::<Vec<_>>()[..]
+            {
+                parts.entry(rank).or_default().push((incarnation, part));
+            }
+        }
+        parts.values_mut().for_each(|parts| parts.sort_unstable());
+        Ok(parts)
+    }
+
+    /// A rank's latest entry, and then those of the changes that it has ended at `since` or later. `None` if some of
+    /// them have been dropped.
+    fn entries(&self, rank: u32, parts: &[(u32, u32)], since: Tick) -> Result<Option<Vec<Entry>>> {
+        let mut found = Vec::new();
+        for (index, &(incarnation, part)) in parts.iter().enumerate().rev() {
+            let (name, mut most) = (format!("{rank}.{incarnation}.{part}"), 16 << 10);
+            let entries = loop {
+                let Some((mut bytes, is_all)) = self.read(name.as_bytes(), most)? else { return Ok(None) };
+                let frames = bytes.split_mut(|&byte| byte == 0).skip(1).filter(|frame| !frame.is_empty());
+                let entries: Vec<Entry> =
+                    frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect();
+                if is_all || entries.first().is_some_and(|entry| entry.tick < since) {
+                    break entries;
+                }
+                most *= 8;
+            };
+            let is_enough = entries.first().is_some_and(|entry| entry.tick < since);
+            for entry in entries.into_iter().rev() {
+                if found.is_empty() || entry.stage == Stage::Ended && entry.tick >= since {
+                    found.push(entry);
                 }
             }
-            all.extend(outcomes(is_whole.then_some(entries)?, since));
-        }
-        Some(all)
-    }
-}
-
-/// Adds entries, latest first, up to the first one before `since`. Says whether there was such a one.
-fn read_back(file: &OwnedFd, since: Duration, entries: &mut Vec<Claim>) -> Option<bool> {
-    let mut block = vec![0; 256 * ENTRY];
-    let mut end = rustix::fs::fstat(file).ok()?.st_size as usize / ENTRY * ENTRY;
-    while end > 0 {
-        let len = end.min(block.len());
-        end -= len;
-        rustix::io::pread(file, &mut block[..len], end as u64).ok().filter(|&read| read == len)?;
-        for entry in block[..len].rchunks(ENTRY) {
-            let claim: Claim = postcard::from_bytes(entry).ok()?;
-            entries.push(claim);
-            if claim.time < since {
-                return Some(true);
+            if is_enough {
+                break;
+            } else if part > 0 && (index == 0 || parts[index - 1] != (incarnation, part - 1)) {
+                return Ok(None);
             }
         }
+        Ok(Some(found))
     }
-    Some(false)
 }
 
-/// Of one rank's entries, latest first: the changes that it has made since `since`, and one that it is making.
-/// Whoever finds one of its own unfinished either finishes it or halts, so only the latest can be.
-fn outcomes(entries: Vec<Claim>, since: Duration) -> impl Iterator<Item = Claim> {
-    entries.into_iter().enumerate().filter_map(move |(index, claim)| match claim.stage {
-        Stage::Begun => (index == 0).then_some(claim),
-        Stage::Made => (claim.time >= since).then_some(claim),
-        Stage::Failed => None,
-    })
+impl Entry {
+    /// Those of its claims that concern one of `own`, unless it had ended before `since`.
+    fn overlapping(&self, own: &[Claim], since: Tick) -> impl Iterator<Item = &Claim> {
+        let is_recent = self.stage != Stage::Ended || self.tick >= since;
+        self.claims.iter().filter(move |claim| is_recent && own.iter().any(|own| own.overlaps(claim)))
+    }
 }
 
 impl Session<'_> {
-    pub(super) fn claim(&mut self, change: Change, stage: Stage) {
-        let claims = &self.outside.files.claims;
-        if claims.ranks > 1
-            && let Err(errno) = claims.write(Claim::new(change, stage))
-        {
-            self.recorder.halt(format!("it cannot write to the job directory: {errno}"));
+    /// Does `action` until it succeeds, if its error is one that a file server gives while it is out of reach.
+    pub(super) fn persist<T>(&mut self, doing: &str, mut action: impl FnMut(&mut Log) -> Result<T>) -> T {
+        let mut deadline = None;
+        loop {
+            let errno = match action(&mut self.outside.files.claims) {
+                Ok(result) => return result,
+                Err(errno) => errno,
+            };
+            if !is_outage(errno) {
+                self.recorder.halt(format!("it cannot {doing}: {errno}"));
+            } else if clock() > *deadline.get_or_insert_with(|| clock() + LONGEST_OUTAGE) {
+                self.recorder.halt(format!(
+                    "it could not {doing} for {} s: {errno}. See to the file server, and resume",
+                    LONGEST_OUTAGE.as_secs()
+                ));
+            }
+            sleep(Duration::from_millis(200));
         }
     }
 
-    /// Settles a doubt about a change that was announced at `since`. `look` examines the file, and `judge`
-    /// weighs that against the claims of other ranks, which are read after it. `None` if it never can.
-    pub(super) fn weigh_claims<S, T>(
-        &mut self,
-        since: Duration,
-        is_shared: bool,
-        mut look: impl FnMut(&mut Self) -> S,
-        judge: impl Fn(S, &[Claim]) -> Option<T>,
-    ) -> Option<T> {
-        // Until then, the earlier incarnation may still be about to make it.
-        self.recorder.await_lease();
-        (0..PATIENCE.0).find_map(|attempt| {
-            if attempt > 0 {
-                let _ = rustix::thread::nanosleep(&PATIENCE.1.try_into().expect("it is short"));
+    pub(super) fn in_job_directory<T>(&mut self, action: impl FnMut(&mut Log) -> Result<T>) -> T {
+        self.persist("use the job directory", action)
+    }
+
+    pub(super) fn read_tick(&mut self) -> Tick {
+        self.in_job_directory(|log| log.tick(false))
+    }
+
+    /// The change must have been announced in a receipt that is saved, so that a successor will end it.
+    pub(super) fn claim(&mut self, stage: Stage, claims: Vec<Claim>, outcome: Option<(Key, Vec<u8>)>) {
+        let mut entry = Entry { stage, tick: 0, claims, outcome };
+        self.in_job_directory(|log| log.append(&mut entry));
+    }
+
+    /// The result of the latest change that was announced, if an earlier incarnation lived to write that down.
+    pub(super) fn logged_outcome(&mut self) -> Option<Vec<u8>> {
+        let latest = self.in_job_directory(|log| {
+            log.entries(log.rank, &log.parts()?.remove(&log.rank).unwrap_or_default(), Tick::MAX)
+        });
+        let (change, outcome) = latest?.into_iter().next()?.outcome?;
+        (change == self.outside.files.claims.change).then_some(outcome)
+    }
+
+    /// Whether any rank, this one included, has claimed any of `what` at `since` or later.
+    pub(super) fn is_claimed(&mut self, what: &[Claim], since: Tick) -> bool {
+        self.in_job_directory(|log| {
+            for (rank, parts) in log.parts()? {
+                let entries = log.entries(rank, &parts, since)?.unwrap_or_default();
+                if entries.iter().any(|entry| entry.overlapping(what, since).next().is_some()) {
+                    return Ok(true);
+                }
             }
-            let seen = look(self);
-            judge(seen, &self.outside.files.claims.of_others(since, is_shared)?)
+            Ok(false)
         })
+    }
+
+    /// What other ranks have done to any of `own` since it was announced. Look at the files first: whatever another
+    /// rank had done to them by then is in the result. `doing` says what this rank was doing when it failed.
+    ///
+    /// This waits for the changes that others have begun. Those wait for nothing, since a rank ends its change before
+    /// it communicates, and a successor marks it as doubted before it comes here.
+    pub(super) fn rivals(&mut self, own: &[Claim], since: Tick, is_shared: bool, doing: &str) -> Vec<Rival> {
+        self.require_logs_of_all(is_shared, doing);
+        let (own_rank, began) = (self.outside.files.claims.rank, clock());
+        let (mut rivals, mut parts) = (Vec::new(), self.in_job_directory(|log| log.parts()));
+        for rank in (0..self.outside.files.claims.ranks).filter(|&rank| rank != own_rank) {
+            let mut awaited = None;
+            let entries = loop {
+                let parts_of_rank = parts.get(&rank).map_or(&[][..], Vec::as_slice);
+                let Some(entries) = self.in_job_directory(|log| log.entries(rank, parts_of_rank, since))
+                else {
+                    self.recorder.halt(format!(
+                        "it failed while {doing}, so long ago that rank {rank} no longer has a record of what it has \
+                         changed since"
+                    ))
+                };
+                let is_open = |entry: &&Entry| {
+                    entry.stage == Stage::Begun && entry.overlapping(own, 0).next().is_some()
+                };
+                // One that begins while we wait comes after our look, unless it continues the same run of writes.
+                let open = entries.first().filter(is_open).map(|_| entries.len());
+                if open.is_none() || *awaited.get_or_insert(open) != open {
+                    break entries;
+                } else if clock() > began + QUIET {
+                    self.warn_once("rival", || {
+                        format!("failed while {doing}, and cannot go on until rank {rank} has finished changing that too")
+                    });
+                }
+                sleep(Duration::from_millis(20));
+                parts = self.in_job_directory(|log| log.parts());
+            };
+            for entry in entries.iter().filter(|entry| entry.stage != Stage::Begun) {
+                let is_made = entry.stage == Stage::Ended;
+                rivals.extend(entry.overlapping(own, since).map(|claim| Rival {
+                    rank,
+                    claim: claim.clone(),
+                    is_made,
+                }));
+            }
+        }
+        rivals
+    }
+
+    /// A rank that has only a copy of the job directory may yet share a file.
+    pub(super) fn require_logs_of_all(&mut self, is_shared: bool, doing: &str) {
+        if is_shared
+            && self.outside.files.own_disk.spans_hosts
+            // An archive needs a shared one, and ranks that had finished before it do not start again.
+            && !self.outside.files.leg.is_resumed
+            && self.in_job_directory(|log| Ok(log.parts()?.len() < log.ranks as usize))
+        {
+            self.recorder.halt(format!(
+                "it failed while {doing}, and cannot see what the other ranks have changed since. Keep the job \
+                 directory on a file system that every machine shares"
+            ));
+        }
+    }
+
+    pub(super) fn halt_for_rival(&mut self, doing: &str, rank: u32) -> ! {
+        self.recorder.halt(format!(
+            "it failed while {doing}, and rank {rank} has changed that too, so which came first cannot be known. \
+             Have ranks take turns by messages or by locks, and not by watching files"
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::ffi::OsStrExt;
+
+    fn log(home: &tempfile::TempDir, incarnation: u32) -> Log {
+        let mut log = Log { directory: home.path().as_os_str().as_bytes().to_vec(), ..Log::new((1, 2)) };
+        log.begin(incarnation).unwrap();
+        log
+    }
+
+    fn add(log: &mut Log, stage: Stage, key: Key) {
+        let claims = vec![Claim::whole(key, Action::Write)];
+        log.append(&mut Entry { stage, tick: 0, claims, outcome: None }).unwrap();
+    }
+
+    fn keys_since(log: &Log, since: Tick) -> Option<Vec<Key>> {
+        let entries = log.entries(1, &log.parts().unwrap()[&1], since).unwrap()?;
+        let all: Vec<_> = (0..5000).map(|key| Claim::whole(key, Action::Write)).collect();
+        Some(entries.iter().flat_map(|entry| entry.overlapping(&all, since)).map(|claim| claim.key).collect())
+    }
+
+    #[test]
+    fn only_what_ended_after_a_tick_or_is_under_way_counts() {
+        let home = tempfile::tempdir().unwrap();
+        let mut log = log(&home, 0);
+        add(&mut log, Stage::Ended, 1);
+        add(&mut log, Stage::Begun, 2);
+        let since = log.tick(false).unwrap();
+        assert_eq!(keys_since(&log, since), Some(vec![2]));
+        (3..2000).for_each(|key| add(&mut log, Stage::Ended, key));
+        assert_eq!(keys_since(&log, since), Some((3..2000).rev().collect()));
+    }
+
+    #[test]
+    fn a_successors_entry_stands_whatever_its_predecessor_writes_late_or_in_part() {
+        let home = tempfile::tempdir().unwrap();
+        let (mut old, mut new) = (log(&home, 0), log(&home, 1));
+        add(&mut new, Stage::Doubted, 1);
+        add(&mut old, Stage::Begun, 2);
+        new.write(&new.open(b"1.1.0", OFlags::APPEND).unwrap(), &[0, 9, 9]).unwrap();
+        assert_eq!(keys_since(&new, 0), Some(vec![1]));
+    }
+
+    #[test]
+    fn a_part_that_was_dropped_is_not_taken_for_silence() {
+        let home = tempfile::tempdir().unwrap();
+        let mut log = log(&home, 0);
+        add(&mut log, Stage::Ended, 1);
+        log.part = 1;
+        (2..4).for_each(|key| add(&mut log, Stage::Ended, key));
+        std::fs::remove_file(home.path().join("1.0.0")).unwrap();
+        assert_eq!((keys_since(&log, 0), keys_since(&log, 2)), (None, Some(vec![3])));
     }
 }

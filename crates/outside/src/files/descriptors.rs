@@ -1,20 +1,25 @@
 //! Calls that take a descriptor: which are recorded, and which module deals with each.
 
-use super::reading::{Asked, Filled};
+use super::read::{Asked, Filled};
 use super::table::{State, is_listed};
-use super::{MOST_RECORDED, in_pieces, show};
+use super::{MOST_RECORDED, copy, in_pieces, refuse};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use crate::threads::{self, Patience};
 use libc::*;
 use regrow_shm::fd;
-use rustix::io::FdFlags;
+use rustix::io::{Errno, FdFlags};
 use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
 
 /// The most that is written under one look at the lease.
 const MOST_WRITTEN: usize = 8 << 20;
+/// The flags of `preadv2` and `pwritev2` that are understood. Those that do not sync or append are only advice.
+const KNOWN_FLAGS: i32 =
+    RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND | RWF_NOAPPEND | RWF_DONTCACHE;
+/// What `F_SETFL` can change.
+const SETTABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
 pub fn concerns_us(call: Syscall) -> bool {
     let listed = |index| is_listed(call.int(index));
@@ -33,13 +38,15 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
     let has_offset = matches!(call.number, SYS_pread64 | SYS_preadv | SYS_pwrite64 | SYS_pwritev)
         || matches!(call.number, SYS_preadv2 | SYS_pwritev2) && call.args[3] as i64 != -1;
     let at = has_offset.then_some(call.args[3] as u64);
+    let flags = if matches!(call.number, SYS_preadv2 | SYS_pwritev2) { call.int(5) } else { 0 };
     match call.number {
         _ if at.is_some_and(|at| at > i64::MAX as u64) => Some(failure(EINVAL)),
-        SYS_preadv2 | SYS_pwritev2 if call.int(5) != 0 => Some(failure(EOPNOTSUPP)),
+        _ if flags & !KNOWN_FLAGS != 0 => refuse("a flag of `preadv2` or `pwritev2`", Errno::OPNOTSUPP),
+        _ if flags & RWF_APPEND != 0 && flags & RWF_NOAPPEND != 0 => Some(failure(EINVAL)),
         // SAFETY: the kernel would fill this buffer.
         SYS_read | SYS_pread64 => read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
         // SAFETY: the kernel would read this buffer, and nothing else is done to it.
-        SYS_write | SYS_pwrite64 => write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
+        SYS_write | SYS_pwrite64 => write(fd, unsafe { buffer(call.args[1], call.args[2]) }, at, 0),
         SYS_readv | SYS_preadv | SYS_preadv2 => {
             let mut whole = vec![0; parts(call).map(|part| part.len()).sum()];
             let result = read(fd, &mut whole, at)?;
@@ -51,11 +58,17 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             }
             Some(result)
         }
-        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &bytes_written_by(call), at),
-        // Whoever uses these falls back on reading and writing.
-        SYS_sendfile | SYS_copy_file_range | SYS_splice => Some(failure(EINVAL)),
+        SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &bytes_written_by(call), at, flags),
+        SYS_sendfile | SYS_copy_file_range | SYS_splice => copy::copy(call),
         SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX | FIONBIO) => None,
-        SYS_ioctl => Some(failure(ENOTTY)),
+        // A file is no terminal.
+        SYS_ioctl if call.args[1] as u64 != FIONREAD && call.int(1) >> 8 & 0xff == b'T'.into() => {
+            Some(failure(ENOTTY))
+        }
+        SYS_ioctl if call.args[1] as u64 != FIONREAD => refuse("`ioctl` on a file", Errno::NOTTY),
+        SYS_fcntl if matches!(call.int(1), F_SETLEASE | F_NOTIFY) => {
+            refuse("`F_SETLEASE` and `F_NOTIFY`", Errno::INVAL)
+        }
         SYS_fcntl if matches!(call.int(1), F_GETFD | F_SETFD) => None,
         SYS_fadvise64 | SYS_readahead | SYS_sync_file_range => {
             call.execute();
@@ -63,12 +76,13 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         }
         SYS_close if !is_listed(fd) => Some(failure(EBADF)),
         SYS_getcwd if !threads::is_recorded_thread() => None,
-        SYS_getcwd => threads::enter(Patience::Endless, |session| session.observe_counted(call, 0)),
+        SYS_getcwd => threads::enter(Patience::Endless, |session| {
+            session.ask(call, Asked::of(Question::about(call.number, 0), AT_FDCWD), Filled::Counted(0))
+        }),
         SYS_close_range => threads::enter(Patience::Endless, |session| session.close_range(call)),
         SYS_dup | SYS_dup2 | SYS_dup3 => threads::enter(Patience::Endless, |session| session.duplicate(call)),
         SYS_fchdir => threads::enter(Patience::Endless, |session| {
-            let question = Question::about(call.number, fd as usize);
-            session.change_directory(call, Asked { question, fd: is_listed(fd).then_some(fd) })
+            session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
         SYS_mmap => with_file(call.int(4), |session| session.map(call)),
         _ => with_file(fd, |session| session.use_descriptor(call)),
@@ -97,10 +111,18 @@ fn read(fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Option<Returned> {
     })
 }
 
-fn write(fd: RawFd, bytes: &[u8], at: Option<u64>) -> Option<Returned> {
-    in_pieces(bytes.len(), MOST_WRITTEN, |done, len| {
-        with_file(fd, |session| session.write(fd, &bytes[done..][..len], at.map(|at| at + done as u64)))
-    })
+fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returned> {
+    let appends = (flags & (RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & RWF_APPEND != 0);
+    let result = in_pieces(bytes.len(), MOST_WRITTEN, |done, len| {
+        with_file(fd, |session| {
+            session.write(fd, &bytes[done..][..len], at.map(|at| at + done as u64), appends)
+        })
+    })?;
+    if result > 0 && flags & (RWF_SYNC | RWF_DSYNC) != 0 {
+        let synced = on_descriptor(Syscall { number: SYS_fsync, args: [fd as usize, 0, 0, 0, 0, 0] });
+        return synced.filter(|&synced| synced < 0).or(Some(result));
+    }
+    Some(result)
 }
 
 fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
@@ -110,8 +132,7 @@ fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option
             return failure(EBADF);
         }
         if !threads::is_recorded_thread() {
-            let path = session.outside.files.table[fd].found.path.clone();
-            session.warn_of_thread(&path);
+            session.warn_of_thread(&session.outside.files.table[fd].name());
         }
         action(session)
     })
@@ -135,7 +156,7 @@ pub fn replace_descriptor(with: RawFd, fd: RawFd) {
 impl Session<'_> {
     fn use_descriptor(&mut self, call: Syscall) -> Returned {
         let fd = call.int(0);
-        let asked = Asked { question: Question::about(call.number, fd as usize), fd: Some(fd) };
+        let asked = Asked::of(Question::about(call.number, fd as usize), fd);
         match (call.number, call.int(1)) {
             (SYS_close, _) => {
                 self.close(fd);
@@ -143,7 +164,24 @@ impl Session<'_> {
             }
             (SYS_fcntl, F_DUPFD | F_DUPFD_CLOEXEC) => self.duplicate(call),
             (SYS_fstat, _) => self.ask(call, asked, Filled::Whole(1, size_of::<stat>())),
+            (SYS_fcntl, F_GETFL) => self.outside.files.table[fd].found.flags.into(),
+            (SYS_fcntl, F_SETFL) => {
+                self.settle();
+                let result = self.ask(call, asked, Filled::Whole(0, 0));
+                if result == 0 {
+                    let flags = &mut self.outside.files.table[fd].found.flags;
+                    *flags = *flags & !SETTABLE | call.int(2) & SETTABLE;
+                    // Replay really writes a scratch file.
+                    call.execute();
+                }
+                result
+            }
+            (SYS_fcntl, F_GETLK | F_OFD_GETLK) => self.test_lock(call, asked),
+            (SYS_flock, _) | (SYS_fcntl, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => {
+                self.lock(call, asked)
+            }
             _ if self.outside.files.table[fd].state == State::Scratch => call.execute(),
+            (SYS_ioctl, _) => self.ask(call, asked, Filled::Whole(2, size_of::<c_int>())),
             (SYS_fstatfs, _) => self.ask(call, asked, Filled::Whole(1, size_of::<statfs>())),
             (SYS_flistxattr, _) => self.ask(call, asked, Filled::Counted(1)),
             (SYS_fgetxattr, _) => self.ask(call, asked, Filled::Counted(2)),
@@ -153,25 +191,8 @@ impl Session<'_> {
                 self.settle();
                 self.ask(call, asked, Filled::Whole(0, 0))
             }
-            (SYS_fcntl, F_GETLK | F_OFD_GETLK) => self.ask(call, asked, Filled::Whole(2, size_of::<flock>())),
-            (SYS_flock, _) | (SYS_fcntl, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => {
-                self.lock(call, asked)
-            }
-            (SYS_fcntl, command) => {
-                let result = self.ask(call, asked, Filled::Whole(0, 0));
-                if command == F_SETFL && result == 0 {
-                    let flags = &mut self.outside.files.table[fd].found.flags;
-                    *flags = *flags & !O_APPEND | call.int(2) & O_APPEND;
-                }
-                result
-            }
-            _ => {
-                let result = self.change(call, asked);
-                if call.number == SYS_ftruncate && result == 0 {
-                    self.resized(fd, call.args[1] as u64);
-                }
-                result
-            }
+            (SYS_fcntl, _) => self.ask(call, asked, Filled::Whole(0, 0)),
+            _ => self.edit(call, None, asked),
         }
     }
 
@@ -194,11 +215,8 @@ impl Session<'_> {
         if !is_listed(fd) {
             return;
         }
-        if self.outside.files.table[fd].is_unsettled {
+        if self.outside.files.table[fd].written.is_some() {
             self.settle();
-        }
-        if self.outside.files.table.duplicates(fd) == [fd] {
-            self.finish_with_script(fd);
         }
         self.release_locks(fd);
         self.outside.files.table.remove(fd);
@@ -217,12 +235,11 @@ impl Session<'_> {
         close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1])
     }
 
-    pub(super) fn warn_of_thread(&mut self, path: &[u8]) {
+    pub(super) fn warn_of_thread(&mut self, path: &str) {
         self.warn_once("thread", || {
             format!(
-                "uses the file {} from a second thread. That can be replayed only if its threads take turns \
-                 in a fixed order. Otherwise the job will halt if this rank fails",
-                show(path)
+                "uses the file {path} from a second thread. That can be replayed only if its threads take turns \
+                 in a fixed order. Otherwise the job will halt if this rank fails"
             )
         });
     }

@@ -20,7 +20,7 @@ fn extent(fd: RawFd) -> Extent {
 /// Where that was is not known, so this takes the file system of the working directory.
 pub fn sync_working_directory() {
     if let Ok(directory) = rustix::fs::open(c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
-        && super::attaching::own_host(directory.as_fd()).is_none()
+        && super::own_disk::own_host(directory.as_fd()).is_none()
     {
         let _ = rustix::fs::syncfs(&directory);
         // That much does reach the server of a FUSE file system.
@@ -33,6 +33,15 @@ pub fn sync_working_directory() {
 pub struct Lent(Vec<(RawFd, Extent)>);
 
 impl Session<'_> {
+    /// Live: a child is about to start.
+    pub(crate) fn require_inherited_files(&mut self) {
+        let table = &self.outside.files.table;
+        let is_inherited =
+            |&fd: &RawFd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.is_empty());
+        let inherited: Vec<_> = table.descriptors().filter(is_inherited).chain([libc::AT_FDCWD]).collect();
+        inherited.into_iter().for_each(|fd| self.require(fd));
+    }
+
     pub(crate) fn lend_files(&self) -> Lent {
         let scratch = self.outside.files.table.select(|file| file.state == State::Scratch);
         Lent(scratch.into_iter().map(|fd| (fd, extent(fd))).collect())
@@ -61,7 +70,7 @@ impl Session<'_> {
                 self.take_back_scratch(question, fd, size, lent.is_none());
                 let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(offset));
             } else {
-                (file.found.offset, file.found.size) = (offset, size);
+                file.found.offset = offset;
                 self.put_off_sync(fd);
             }
         }

@@ -1,57 +1,329 @@
 //! Files that are mapped into memory. What the program reads or writes there passes no system call.
+//!
+//! A mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed meanwhile.
+//! A small one is recorded like any read, and replay maps a copy. A large one is replayed from the real file, which
+//! must still be as it was.
 
-use super::show;
-use super::table::{State, examine};
+use super::location::{THOROUGH, reopen};
+use super::table::{Found, Kind, State, Version, version};
+use super::{Files, MOST_RECORDED, show};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow};
+use crate::syscall::{Returned, Syscall, borrow, buffer};
+use crate::threads::{self, Patience};
+use libc::*;
+use rustix::fs::{MemfdFlags, OFlags};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+const MOST_COPIED: usize = 8 << 20;
+/// Away from the numbers that the program would be given.
+const ASIDE: RawFd = 800;
+const PAGE: usize = 4096;
+/// More than the kernel lets a process have by default.
+const SLOTS: usize = 1 << 16;
+
+/// Where each mapping starts and ends. `malloc` unmaps memory in any thread, and must find that out without a lock.
+static ADDRESSES: [[AtomicUsize; 2]; SLOTS] = [const { [const { AtomicUsize::new(0) }; 2] }; SLOTS];
+/// Greater than every slot that has been used.
+static END: AtomicUsize = AtomicUsize::new(0);
+
+/// By their slots.
+pub type Mappings = BTreeMap<usize, Mapping>;
+
+pub struct Mapping {
+    /// The call that made it, with the address that it got.
+    call: Syscall,
+    file: Found,
+    /// The description that it was made through. The kernel keeps that, and its locks, for as long as the mapping lasts.
+    description: u64,
+    /// A descriptor of our own for that, once the program has closed its last.
+    holder: Option<RawFd>,
+    /// The file when it was mapped, or at the latest capture.
+    seen: Option<Version>,
+    /// Of what was recorded of it.
+    digest: Option<u64>,
+    is_recorded: bool,
+    /// Its file had been deleted by the latest capture, which has all of it.
+    is_orphaned: bool,
+    /// Replay is reading it, so the file may have changed in the program's future.
+    is_replayed: bool,
+}
+
+impl Mapping {
+    fn addresses(&self) -> Range<usize> {
+        addresses(self.call)
+    }
+
+    /// How many of its bytes the file had.
+    fn len_in_file(&self) -> usize {
+        self.seen
+            .map_or(0, |seen| seen.0 as usize)
+            .saturating_sub(self.call.args[5])
+            .min(self.addresses().len())
+    }
+
+    /// Other ranks may write to other parts of the file.
+    fn digest_of(&self, file: BorrowedFd) -> Option<u64> {
+        let (file, mut bytes) = (
+            reopen(file.as_raw_fd(), OFlags::RDONLY).ok()?,
+            vec![0; self.addresses().len().min(MOST_COPIED + 1)],
+        );
+        let len = rustix::io::pread(file, &mut bytes[..], self.call.args[5] as u64).ok()?;
+        Some(xxhash_rust::xxh3::xxh3_64(&bytes[..len]))
+    }
+
+    fn is_unchanged_in(&self, file: BorrowedFd) -> bool {
+        version(file) == self.seen || self.digest.is_some() && self.digest_of(file) == self.digest
+    }
+
+    /// Live. `None` if the file has been deleted.
+    fn file_now(&mut self) -> Option<OwnedFd> {
+        let Range { start, end } = self.addresses();
+        let path = rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new());
+        let is_deleted = path.as_ref().is_ok_and(|path| path.as_bytes().ends_with(b" (deleted)"));
+        path.into_iter().for_each(|path| self.file.at.path = path.into_bytes());
+        self.file.at.find(if is_deleted { Duration::ZERO } else { Duration::from_millis(100) })
+    }
+
+    fn occupy(self, slot: usize, mappings: &mut Mappings) {
+        ADDRESSES[slot][0].store(self.addresses().start, Relaxed);
+        ADDRESSES[slot][1].store(self.addresses().end, Relaxed);
+        END.fetch_max(slot + 1, Relaxed);
+        mappings.insert(slot, self);
+    }
+}
+
+fn addresses(call: Syscall) -> Range<usize> {
+    call.args[0]..call.args[0].saturating_add(call.args[1]).saturating_add(PAGE - 1) / PAGE * PAGE
+}
+
+fn slots_in(range: Range<usize>) -> impl Iterator<Item = usize> {
+    (0..END.load(Relaxed)).filter(move |&slot| {
+        let [start, end] = &ADDRESSES[slot];
+        start.load(Relaxed) < range.end && range.start < end.load(Relaxed)
+    })
+}
+
+/// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
+pub fn before_remapping(call: Syscall) {
+    let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
+    if !is_advice && slots_in(addresses(call)).next().is_some() && threads::is_rank() {
+        threads::enter(Patience::Endless, |session| {
+            slots_in(addresses(call)).for_each(|slot| session.remap(slot, call))
+        });
+    }
+}
+
+/// The addresses of the mappings whose contents a checkpoint must hold.
+pub fn recorded(mappings: &Mappings) -> Vec<Range<u64>> {
+    let recorded = mappings.values().filter(|mapping| mapping.is_recorded).map(Mapping::addresses);
+    recorded.map(|range| range.start as u64..range.end as u64).collect()
+}
 
 impl Session<'_> {
-    /// Replay maps the real file, if that has not changed.
     pub(super) fn map(&mut self, call: Syscall) -> Returned {
         let fd = call.int(4);
-        let file = &self.outside.files.table[fd];
-        if file.state == State::Scratch {
+        if self.outside.files.table[fd].state == State::Scratch {
             return call.execute();
         }
-        let name = show(&file.found.path).into_owned();
-        let can_write = call.int(3) & libc::MAP_SHARED != 0 && file.is_writable();
-        let version = || {
-            let status = examine(borrow(fd), b"").ok()?;
-            Some((status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
-        };
         self.settle();
-        let mut is_live = false;
-        let recorded = self.remember(Question::about(call.number, call.args[1]), |session| {
-            session.require(Some(fd));
-            is_live = true;
-            version()
+        let (question, mut is_replayed) = (Question::about(call.number, call.args[1]), true);
+        let (result, seen) = self.remember(question, |session| {
+            session.require(fd);
+            is_replayed = false;
+            let seen = version(borrow(fd));
+            (call.execute(), seen)
         });
-        if is_live {
-            if can_write {
-                self.warn_once("mapping", || {
-                    format!(
-                        "can write to {name} through a shared mapping, which cannot be replayed. The job will \
-                         halt if this rank fails before a checkpoint without that mapping"
-                    )
-                });
-                self.await_lease_for(call);
-                self.outside.has_writable_mapping = true;
-            }
-            return call.execute();
+        if result < 0 {
+            return result;
         }
-        if can_write {
+        let file = self.outside.files.table[fd].found.clone();
+        let mut mapping = Mapping {
+            call: call.with(0, result as usize),
+            file,
+            seen,
+            description: self.outside.files.table.description(fd),
+            holder: None,
+            digest: None,
+            is_recorded: false,
+            is_orphaned: false,
+            is_replayed,
+        };
+        let (len, mut hasher) = (mapping.len_in_file(), xxhash_rust::xxh3::Xxh3Default::new());
+        mapping.is_recorded = len <= MOST_COPIED && mapping.file.kind == Kind::Regular;
+        self.note_if_writable(&mut mapping, call.int(2));
+        let copy = (mapping.is_recorded && is_replayed)
+            .then(|| rustix::fs::memfd_create("mapped", MemfdFlags::CLOEXEC).ok())
+            .flatten();
+        for start in (0..len).step_by(MOST_RECORDED).filter(|_| mapping.is_recorded) {
+            let mut piece = vec![0; MOST_RECORDED.min(len - start)];
+            self.remember_filling(question, &mut piece, |session, piece| {
+                session.require(fd);
+                let len = rustix::io::pread(borrow(fd), piece, (call.args[5] + start) as u64).unwrap_or(0);
+                ((), len)
+            });
+            copy.iter().for_each(|copy| _ = rustix::io::write(copy, &piece));
+            hasher.update(&piece);
+        }
+        mapping.digest = mapping.is_recorded.then(|| hasher.digest());
+        if is_replayed {
+            let source = match copy {
+                Some(copy) => (
+                    copy,
+                    call.with(3, call.args[3] & !(MAP_TYPE as usize) | MAP_PRIVATE as usize).with(5, 0),
+                ),
+                None => (self.open_mapped(&mapping), call),
+            };
+            // The address is only a hint, since another thread may have taken it.
+            let address = source.1.with(0, result as usize).with(4, source.0.as_raw_fd() as usize).execute();
+            if address < 0 {
+                self.recorder
+                    .halt(format!("{} cannot be mapped into its memory again", show(&mapping.file.at.path)));
+            }
+            mapping.call.args[0] = address as usize;
+            self.outside.files.is_detached = true;
+        }
+        let (range, mappings) = (mapping.addresses(), &mut self.outside.files.mappings);
+        let Some(slot) = (0..SLOTS).find(|&slot| ADDRESSES[slot][1].load(Relaxed) == 0) else {
+            self.recorder.halt(format!(
+                "it has more than {SLOTS} files mapped into its memory, which is too many to follow"
+            ))
+        };
+        mapping.occupy(slot, mappings);
+        range.start as i64
+    }
+
+    fn note_if_writable(&mut self, mapping: &mut Mapping, protection: i32) {
+        let is_shared = mapping.call.int(3) & MAP_SHARED != 0 && mapping.file.flags & O_ACCMODE == O_RDWR;
+        if !is_shared || protection & PROT_WRITE == 0 {
+            return;
+        }
+        let name = show(&mapping.file.at.path);
+        if mapping.is_replayed {
             self.recorder
                 .halt(format!("it wrote to {name} through a shared mapping, which cannot be replayed"));
         }
-        self.reopen(fd);
-        self.require(Some(fd));
-        if version() != recorded {
-            self.recorder.halt(format!("{name} has changed since the rank mapped it into its memory"));
+        self.warn_once("mapping", || {
+            format!(
+                "can write to {name} through a shared mapping, which cannot be replayed. The job will halt if this \
+                 rank fails before a checkpoint without that mapping"
+            )
+        });
+        (mapping.is_recorded, self.outside.has_writable_mapping) = (false, true);
+        let file = mapping.file.at.find(THOROUGH);
+        let (start, len) = (mapping.call.args[5] as u64, mapping.call.args[1] as u64);
+        file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
+    }
+
+    /// The program is about to unmap some of it, or to do something else to it that a copy would not bear.
+    fn remap(&mut self, slot: usize, call: Syscall) {
+        self.settle();
+        let (own, changed) = (self.outside.files.mappings[&slot].addresses(), addresses(call));
+        let is_ended = matches!(call.number, SYS_munmap | SYS_mmap)
+            && changed.start <= own.start
+            && own.end <= changed.end;
+        let was_unchanged = self.remember(Question::about(call.number, 0), |session| {
+            let mapping = session.outside.files.mappings.get_mut(&slot).expect("the slot is in use");
+            mapping.file_now().is_none_or(|file| mapping.is_unchanged_in(file.as_fd()))
+        });
+        let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+        if mapping.is_replayed && !was_unchanged {
+            self.halt_for_mapping(&mapping);
+        } else if mapping.is_replayed && !(is_ended && mapping.is_recorded) {
+            self.map_real_file(&mapping);
         }
-        let result = call.execute();
-        // Replay goes on, and when it ends the file's offset will have to be set.
-        self.outside.files.table[fd].state = State::Detached;
-        result
+        if is_ended {
+            mapping.holder.into_iter().for_each(|fd| self.close_holder(fd));
+            return ADDRESSES[slot][1].store(0, Relaxed);
+        }
+        (mapping.is_recorded, mapping.digest) = (false, None);
+        if call.number == SYS_mprotect {
+            self.note_if_writable(&mut mapping, call.int(2));
+        } else if call.number == SYS_munmap && changed.start <= own.start {
+            mapping.call.args[..2].copy_from_slice(&[changed.end, own.end - changed.end]);
+            mapping.call.args[5] += changed.end - own.start;
+        } else if call.number == SYS_munmap && own.end <= changed.end {
+            mapping.call.args[1] = changed.start - own.start;
+        }
+        mapping.occupy(slot, &mut self.outside.files.mappings);
+    }
+
+    /// `fd` is the last descriptor of a description that has locks, and is about to be closed.
+    pub(super) fn hold_for_mappings(&mut self, fd: RawFd) {
+        let Files { table, mappings, .. } = &mut self.outside.files;
+        let description = table.description(fd);
+        for mapping in mappings.values_mut().filter(|it| it.description == description && it.holder.is_none())
+        {
+            mapping.holder =
+                rustix::io::fcntl_dupfd_cloexec(borrow(fd), ASIDE).ok().map(IntoRawFd::into_raw_fd);
+            mapping.holder.into_iter().for_each(|holder| table.duplicate(fd, holder));
+        }
+    }
+
+    /// The file, if it is as it was.
+    fn open_mapped(&mut self, mapping: &Mapping) -> OwnedFd {
+        let opened = self.open_again(&mapping.file, THOROUGH).ok();
+        let is_unchanged =
+            |file: &OwnedFd| mapping.file.at.is_on_another_host() || mapping.is_unchanged_in(file.as_fd());
+        opened.filter(is_unchanged).unwrap_or_else(|| self.halt_for_mapping(mapping))
+    }
+
+    /// Checks the file, and puts it in the place of a copy. What the program has stored in a private mapping stays.
+    fn map_real_file(&mut self, mapping: &Mapping) {
+        if mapping.is_orphaned {
+            return;
+        }
+        let (file, call) = (self.open_mapped(mapping), mapping.call);
+        if !mapping.is_recorded {
+            return;
+        }
+        let len =
+            if call.int(2) & PROT_WRITE == 0 { 0 } else { mapping.len_in_file().next_multiple_of(PAGE) };
+        // SAFETY: these pages are mapped, writable, and within the file, both before the call and after it.
+        let memory = || unsafe { buffer(call.args[0], len) };
+        let stored = memory().to_vec();
+        let flags = call.int(3) & !MAP_FIXED_NOREPLACE | MAP_FIXED;
+        if call.with(3, flags as usize).with(4, file.as_raw_fd() as usize).execute() < 0 {
+            self.halt_for_mapping(mapping);
+        }
+        let differing =
+            memory().chunks_mut(PAGE).zip(stored.chunks(PAGE)).filter(|(page, stored)| page != stored);
+        differing.for_each(|(page, stored)| page.copy_from_slice(stored));
+    }
+
+    pub(super) fn note_versions_of_mappings(&mut self) {
+        for mapping in self.outside.files.mappings.values_mut().filter(|mapping| !mapping.is_replayed) {
+            match mapping.file_now() {
+                Some(file) if version(file.as_fd()) != mapping.seen => {
+                    mapping.seen = version(file.as_fd());
+                    mapping.digest = mapping.digest.and_then(|_| mapping.digest_of(file.as_fd()));
+                }
+                file => mapping.is_orphaned = file.is_none(),
+            }
+        }
+    }
+
+    /// This process has just been restored.
+    pub(super) fn detach_mappings(&mut self) {
+        self.outside.files.mappings.values_mut().for_each(|mapping| mapping.is_replayed = true);
+    }
+
+    /// Replay has ended.
+    pub(super) fn attach_mappings(&mut self) {
+        let mut mappings = std::mem::take(&mut self.outside.files.mappings);
+        for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed) {
+            self.map_real_file(mapping);
+            mapping.is_replayed = false;
+        }
+        self.outside.files.mappings = mappings;
+    }
+
+    fn halt_for_mapping(&mut self, mapping: &Mapping) -> ! {
+        let name = show(&mapping.file.at.path);
+        self.recorder.halt(format!("{name} has changed or gone since the rank mapped it into its memory"))
     }
 }

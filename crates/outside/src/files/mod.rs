@@ -1,102 +1,112 @@
 //! Files. They are never rolled back for one rank, since others share them. Replay leaves them alone instead.
 //!
+//! **A successor acts only on proof.** It knows a file by its identity, and never by its name or size (`location`).
+//! Each change is announced in a receipt, and claimed in a log that all ranks can read (`claims`). So a successor
+//! knows which one change, or run of writes, was under way. It finishes that only if the logs show that no other
+//! rank has touched the same bytes or name since, and otherwise halts. Its locks outlive it (`locks`).
+//!
 //! | A call that | Live | In replay |
 //! |---|---|---|
-//! | reads, or asks about a file | its answer is a receipt (`reading`) | gets that answer |
-//! | opens | what it found is a receipt (`opening`) | gets a placeholder |
-//! | writes | is synced before another rank can know of it (`writing`) | is dropped, if it had been synced |
-//! | appends, creates, renames, deletes | is announced and claimed first (`appending`, `naming`, `claims`) | is skipped |
+//! | reads, or asks about a file | its answer is a receipt (`read`) | gets that answer |
+//! | opens | what it found is a receipt (`open`) | gets a placeholder |
+//! | writes | is synced before another rank can be told of it (`write`) | is dropped, if it had been synced |
+//! | makes any other change | is made exactly once (`change`, `names`, `append`) | is skipped |
 //!
-//! When replay ends, real files take the placeholders' places (`attaching`), and what may have been
-//! lost with the machine is written again.
+//! When replay ends, real files take the placeholders' places (`attach`).
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-mod appending;
-mod attaching;
+mod append;
+mod attach;
+mod change;
 mod claims;
+mod copy;
 mod descriptors;
-mod directory;
+mod leg;
 mod lending;
-mod locking;
+mod location;
+mod lock_records;
+mod locks;
 mod mapping;
-mod naming;
-mod opening;
+mod names;
+mod open;
+mod own_disk;
 mod paths;
-mod racing;
-mod reading;
-mod resuming;
-mod roots;
+mod read;
 mod scratch;
-mod syncing;
+mod sync;
 mod table;
-mod writing;
+mod write;
 pub mod writing_through;
 
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,
 };
 pub use lending::{Lent, sync_working_directory};
-pub use naming::path_of;
-pub use opening::flags_of;
-pub use paths::{Place, on_path};
+pub use location::path_of;
+pub use mapping::before_remapping;
+pub use open::{flags_of, without_openat2};
+pub use paths::{Place, on_path, second_place};
 
 use crate::syscall::Returned;
+use crate::threads::{self, Patience};
+use rustix::io::Errno;
 use std::os::fd::RawFd;
+use std::time::Duration;
 use table::{State, Table};
-use writing::Unsettled;
 
 /// The most bytes in one receipt.
 pub const MOST_RECORDED: usize = 128 << 10;
 
 pub struct Files {
     table: Table,
-    unsettled: Unsettled,
-    /// Whether any descriptor is a placeholder.
+    run: write::Run,
+    /// Whether replay has left anything out that has to be seen to when it ends.
     is_detached: bool,
-    pub directory: directory::Directory,
-    put_off: syncing::PutOff,
-    claims: claims::Claims,
-    leg: resuming::Leg,
-    own_disk: attaching::OwnDisk,
+    /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
+    unannounced: Vec<table::Inode>,
+    mappings: mapping::Mappings,
+    put_off: sync::PutOff,
+    claims: claims::Log,
+    leg: leg::Leg,
+    own_disk: own_disk::OwnDisk,
 }
 
 impl Files {
     pub fn new(place: (u32, u32)) -> Files {
         Files {
             table: Table::default(),
-            unsettled: Unsettled::default(),
+            run: write::Run::default(),
             is_detached: false,
-            directory: directory::Directory::default(),
-            put_off: syncing::PutOff::default(),
-            claims: claims::Claims::new(place),
-            leg: resuming::Leg::default(),
-            own_disk: attaching::OwnDisk::default(),
+            unannounced: Vec::new(),
+            mappings: mapping::Mappings::new(),
+            put_off: sync::PutOff::default(),
+            claims: claims::Log::new(place),
+            leg: leg::Leg::default(),
+            own_disk: own_disk::OwnDisk::default(),
         }
     }
 
     #[inline]
     pub fn needs_attention(&self) -> bool {
-        self.is_detached | self.unsettled.is_any
+        self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
     }
 
     pub fn placeholders(&self) -> Vec<RawFd> {
         self.table.descriptors().filter(|&fd| self.table[fd].state != State::Scratch).collect()
     }
 
+    pub fn recorded_mappings(&self) -> Vec<std::ops::Range<u64>> {
+        mapping::recorded(&self.mappings)
+    }
+
+    pub fn has_working_directory(&self) -> bool {
+        self.table.contains(libc::AT_FDCWD)
+    }
+
     /// Replay has left something out, which has to be looked at when it ends.
     pub fn expect_attaching(&mut self) {
         self.is_detached = true;
-    }
-
-    /// This process has just been restored.
-    pub fn detach(&mut self) {
-        self.is_detached = true;
-        self.directory.detach();
-        attaching::forget_host();
-        for file in self.table.files().filter(|file| file.state != State::Scratch) {
-            file.state = State::Detached;
-        }
     }
 }
 
@@ -123,10 +133,36 @@ pub fn in_pieces(
     }
 }
 
+/// Fails a call that could change files unseen, as a kernel without it would, and tells the user.
+pub fn refuse(call: &'static str, errno: Errno) -> Option<Returned> {
+    threads::enter(Patience::Brief, |session| {
+        session.warn_once(call, || {
+            format!(
+                "is refused {call}, which cannot be recorded: {errno}. Most programs then find another way"
+            )
+        });
+    });
+    Some(crate::syscall::failure(errno.raw_os_error()))
+}
+
+fn sleep(time: Duration) {
+    let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
+}
+
 fn show(path: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(path)
 }
 
 fn parent(path: &[u8]) -> &[u8] {
     &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0).max(1).min(path.len())]
+}
+
+fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
+    [directory.strip_suffix(b"/").unwrap_or(directory), b"/", name].concat()
+}
+
+/// What `path` is called once `from` has been renamed to `to`, if that changes it.
+fn moved(path: &[u8], from: &[u8], to: &[u8]) -> Option<Vec<u8>> {
+    let rest = path.strip_prefix(from).filter(|rest| matches!(rest, [] | [b'/', ..]))?;
+    Some([to, rest].concat())
 }

@@ -1,17 +1,18 @@
-//! Calls that name a file: which names are recorded, and which module deals with each call.
+//! Calls that name a file: which of them are recorded, and which module deals with each.
+//!
+//! All are, whatever the file is called, except for reading the operating system and looking at devices.
 
-use super::reading::{Asked, Filled};
+use super::read::{Asked, Filled};
 use super::table::is_listed;
-use super::{opening, show};
+use super::{open, refuse, show};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use libc::*;
 use std::os::fd::RawFd;
 
-/// Software, and the system's settings. These do not change while a job runs, and libraries
-/// read them on first use, in whichever thread that happens to be.
-const INSTALLATION: [&[u8]; 11] = [
+/// Libraries read these on first use, in whichever thread that happens to be, so one sequence of receipts cannot hold it.
+const SYSTEM: [&[u8]; 11] = [
     b"/usr/lib",
     b"/usr/share/",
     b"/usr/bin/",
@@ -24,7 +25,6 @@ const INSTALLATION: [&[u8]; 11] = [
     b"/etc/",
     b"/proc/sys/",
 ];
-const PYTHON_INSTALLATION: [&[u8]; 3] = [b"/lib/python3", b"/site-packages/", b"/dist-packages/"];
 /// Exceptions: these tell one machine, or one moment, from another.
 const TELLING: [&[u8]; 5] =
     [b"/etc/hostname", b"/etc/machine-id", b"/proc/sys/kernel/random/", b"/dev/urandom", b"/dev/random"];
@@ -39,32 +39,79 @@ pub struct Place {
     pub argument: usize,
 }
 
-fn is_recorded(path: &[u8], directory: RawFd, is_change: bool) -> bool {
+fn is_in_system(path: &[u8]) -> bool {
+    SYSTEM.iter().any(|prefix| path.starts_with(prefix))
+}
+
+/// The descriptor at which a path starts, and the rest of it. For one that starts at the root there is none.
+fn origin(call: &Syscall, place: Place) -> (Option<RawFd>, &[u8]) {
+    let path = call.path(place.argument);
+    if !path.starts_with(b"/") {
+        return (Some(place.directory), path);
+    }
+    let parts: Vec<&[u8]> =
+        path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, [] | b".")).take(5).collect();
+    let number = |digits| str::from_utf8(digits).ok()?.parse().ok();
+    let (fd, used) = match parts[..] {
+        [b"dev", b"stdin", ..] => (Some(0), 2),
+        [b"dev", b"stdout", ..] => (Some(1), 2),
+        [b"dev", b"stderr", ..] => (Some(2), 2),
+        [b"dev", b"fd", digits, ..] => (number(digits), 3),
+        [b"proc", b"self" | b"thread-self", b"fd", digits, ..] => (number(digits), 4),
+        [b"proc", b"self" | b"thread-self", b"cwd", ..] => (Some(AT_FDCWD), 3),
+        _ => (None, 0),
+    };
+    let rest =
+        parts.get(used).map_or(&[][..], |next| &path[next.as_ptr() as usize - path.as_ptr() as usize..]);
+    (fd, if fd.is_some() { rest } else { path })
+}
+
+/// The descriptor whose own file a path stands for, as `/proc/self/fd/3` does.
+pub fn descriptor_named(call: Syscall, place: Place) -> Option<RawFd> {
+    let (fd, rest) = origin(&call, place);
+    fd.filter(|_| rest.is_empty())
+}
+
+fn is_recorded(call: Syscall, place: Place, is_change: bool) -> bool {
+    let (origin, path) = origin(&call, place);
     let starts = |prefixes: &[&[u8]]| prefixes.iter().any(|prefix| path.starts_with(prefix));
-    let contains = |part: &[u8]| path.windows(part.len()).any(|window| window == part);
-    if starts(&TELLING) {
-        return threads::is_recorded_thread();
+    let has_part = |wanted: &[u8]| path.split(|&byte| byte == b'/').any(|part| part == wanted);
+    match origin {
+        _ if has_part(b"..") => true,
+        Some(fd) if fd == AT_FDCWD || is_listed(fd) => true,
+        // It is a pipe, or a directory of the system's.
+        Some(_) => is_change && !path.is_empty(),
+        None if starts(&[b"/dev/shm/", b"/proc/self/root/"]) => true,
+        None if starts(&TELLING) => threads::is_recorded_thread(),
+        None if starts(&OWN) || starts(&[b"/dev/", b"/sys/"]) => false,
+        // Python fills its caches if it finds them empty, and what it finds there is not recorded.
+        None if is_in_system(path) => is_change && !path.starts_with(b"/proc/") && !has_part(b"__pycache__"),
+        None if path.starts_with(b"/proc/") => !is_change && threads::is_recorded_thread(),
+        None => true,
     }
-    let is_device =
-        path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/") || path.starts_with(b"/sys/");
-    // Python fills its caches if it finds them empty, so what it does to them differs from run to run.
-    if starts(&OWN) || is_device || contains(b"__pycache__") {
-        return false;
-    }
-    if path.starts_with(b"/proc/") {
-        return !is_change && !starts(&INSTALLATION) && threads::is_recorded_thread();
-    }
-    let is_installed = starts(&INSTALLATION)
-        || PYTHON_INSTALLATION.into_iter().any(contains)
-        || path.ends_with(b".py")
-        || !path.starts_with(b"/") && directory != AT_FDCWD && !is_listed(directory);
-    !is_installed || is_change && !path.is_empty()
+}
+
+/// The other path of a call that has two.
+pub fn second_place(call: Syscall) -> Option<Place> {
+    Some(match call.number {
+        SYS_rename => Place { directory: AT_FDCWD, argument: 1 },
+        SYS_renameat | SYS_renameat2 => Place { directory: call.int(2), argument: 3 },
+        SYS_link => Place { directory: AT_FDCWD, argument: 0 },
+        SYS_linkat => Place { directory: call.int(0), argument: 1 },
+        _ => return None,
+    })
+}
+
+/// Whether the path leads through another process, which may have another number by the time that it is used.
+fn is_through_process(path: &[u8]) -> bool {
+    let parts: Vec<&[u8]> = path.split(|&byte| byte == b'/').take(5).collect();
+    matches!(parts[..], [b"", b"proc", [b'0'..=b'9', ..], b"fd" | b"cwd" | b"root", [_, ..]])
 }
 
 pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
     let path = call.path(place.argument);
     let next = place.argument + 1;
-    let flags = opening::flags_of(call, place);
+    let flags = open::flags_of(call, place);
     let filled = match call.number {
         SYS_stat | SYS_lstat | SYS_newfstatat => Some(Filled::Whole(next, size_of::<stat>())),
         SYS_statx => Some(Filled::Whole(4, size_of::<statx>())),
@@ -74,8 +121,10 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         SYS_getxattr | SYS_lgetxattr => Some(Filled::Counted(2)),
         _ => None,
     };
-    let is_change = flags.map_or(filled.is_none(), opening::is_change);
-    if !is_recorded(path, place.directory, is_change) {
+    let is_change = flags.map_or(filled.is_none(), open::is_change);
+    if filled.is_none() && is_through_process(path) {
+        return refuse("opening a file through another process in /proc", rustix::io::Errno::ACCESS);
+    } else if !is_recorded(call, place, is_change) {
         if flags.is_some() && ACCELERATORS.iter().any(|prefix| path.starts_with(prefix)) {
             warn_of_device(path);
         }
@@ -83,17 +132,65 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
     }
     threads::enter(Patience::Endless, |session| {
         if !threads::is_recorded_thread() {
-            session.warn_of_thread(path);
+            session.warn_of_thread(&show(path));
         }
-        let relative_to = Some(place.directory).filter(|&fd| !path.starts_with(b"/") && is_listed(fd));
-        let asked = Asked { question: Question::new(call.number, path), fd: relative_to };
-        match (filled, flags) {
-            (Some(filled), _) => session.ask(call, asked, filled),
-            (_, Some(flags)) => session.open(call, place, flags, asked),
-            _ if call.number == SYS_chdir => session.change_directory(call, asked),
-            _ => session.change_path(call, place, asked),
+        let second = second_place(call);
+        let fds = [Some(place), second].map(|place| origin(&call, place?).0);
+        for place in [Some(place), second].into_iter().flatten() {
+            if let (Some(fd), rest) = origin(&call, place)
+                && rest.split(|&byte| byte == b'/').any(|part| part == b"..")
+            {
+                session.refuse_to_leave_stand_in(fd);
+            }
+        }
+        let asked = Asked { question: Question::new(call.number, path), fds };
+        match (call.number, filled, flags, second) {
+            (_, Some(filled), ..) => session.ask(call, asked, filled),
+            (_, _, Some(flags), _) => session.open(call, place, flags, asked),
+            (SYS_chdir, ..) => session.change_directory(Some(call), asked),
+            (SYS_rename | SYS_renameat | SYS_renameat2, _, _, Some(to)) => {
+                session.rename(call, [place, to], asked)
+            }
+            (SYS_unlink | SYS_unlinkat | SYS_rmdir, ..) => session.remove_name(call, place, asked),
+            (
+                SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_link
+                | SYS_linkat,
+                ..,
+            ) => session.make_name(call, place, second, asked),
+            _ if session.is_scratch(descriptor_named(call, place)) => call.execute(),
+            _ => session.edit(call, Some(place), asked),
         }
     })
+}
+
+/// There once a rank has changed a file of the system's.
+const SYSTEM_CHANGED: &[u8] = b"system-changed";
+
+impl crate::Session<'_> {
+    /// Replay reads the system again, which is right only if the job leaves that as it is.
+    pub(super) fn note_if_in_system(&mut self, changed: &[u8]) {
+        if is_in_system(changed) && !changed.starts_with(b"/proc/") {
+            self.in_job_directory(|log| log.open(SYSTEM_CHANGED, rustix::fs::OFlags::empty()));
+            self.warn_once("system", || {
+                format!(
+                    "changes {}, though what ranks read of the operating system is not recorded. The job will halt if \
+                     any rank fails",
+                    show(changed)
+                )
+            });
+        }
+    }
+
+    /// Replay has ended.
+    pub(super) fn require_unchanged_system(&mut self) {
+        if self.in_job_directory(|log| log.read(SYSTEM_CHANGED, 0)).is_some() {
+            self.recorder.halt(
+                "the job has changed files under /etc, /usr or /lib, so replay may have read other bytes there. Keep \
+                 a job's files elsewhere"
+                    .into(),
+            );
+        }
+    }
 }
 
 fn warn_of_device(path: &[u8]) {

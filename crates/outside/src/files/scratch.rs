@@ -1,64 +1,184 @@
 //! Files that lose their name while they are open, as Fortran's scratch units do at once.
 //!
-//! Such a file dies with the process, so it is treated as memory: checkpoints contain it, and replay
-//! makes it anew, from what it held when its name went.
+//! If no other process has it open, such a file dies with the rank, so it is treated as memory: checkpoints contain
+//! it, and replay makes it anew, from what it held when its name went. One that is shared stays an ordinary file,
+//! which a successor cannot find.
 
+use super::change::Intent;
+use super::claims::{Action, Tick};
 use super::descriptors::replace_descriptor;
-use super::table::{Inode, Kind, State, examine};
-use super::{MOST_RECORDED, parent, show};
+use super::location::{Location, THOROUGH, proc_path, reopen};
+use super::names::{Effect, Name};
+use super::read::Asked;
+use super::table::{File, Inode, Kind, State, examine, inode_of};
+use super::{Files, MOST_RECORDED, parent};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::borrow;
-use rustix::fs::{MemfdFlags, Mode, OFlags, SeekFrom};
+use crate::syscall::{Returned, Syscall, borrow, failure};
+use libc::*;
+use regrow_undo::identity::FileId;
+use rustix::fs::{
+    AtFlags, CWD, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags, Timespec, Timestamps, XattrFlags,
+};
+use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
 
 /// A larger file is most likely an old version that is being replaced, and will not be read again.
 const MOST_KEPT: u64 = 64 << 20;
+/// The kernel's limit on the value of an extended attribute, and on the list of their names.
+const MOST_IN_ATTRIBUTE: usize = 64 << 10;
+const MOST_UNANNOUNCED: usize = 64;
+const F_SETSIG: i32 = 10;
+
+/// What a program can see of a file, besides its contents.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Attributes {
+    mode: u32,
+    times: [(i64, i64); 2],
+    extended: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl Attributes {
+    fn of(fd: RawFd) -> Attributes {
+        let Ok(status) = rustix::fs::stat(proc_path(fd)) else { return Attributes::default() };
+        let filled = |fill: &dyn Fn(&mut [u8]) -> rustix::io::Result<usize>| {
+            let mut bytes = vec![0; MOST_IN_ATTRIBUTE];
+            let len = fill(&mut bytes).unwrap_or(0);
+            bytes[..len].to_vec()
+        };
+        let names = filled(&|list| rustix::fs::listxattr(proc_path(fd), list));
+        let extended = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
+        Attributes {
+            mode: status.st_mode,
+            times: [
+                (status.st_atime, status.st_atime_nsec as i64),
+                (status.st_mtime, status.st_mtime_nsec as i64),
+            ],
+            extended: extended
+                .map(|name| {
+                    (name.to_vec(), filled(&|value| rustix::fs::getxattr(proc_path(fd), name, value)))
+                })
+                .collect(),
+        }
+    }
+
+    fn apply(&self, fd: RawFd) {
+        for (name, value) in &self.extended {
+            let _ = rustix::fs::setxattr(proc_path(fd), &name[..], value, XattrFlags::empty());
+        }
+        let [last_access, last_modification] =
+            self.times.map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec });
+        let _ = rustix::fs::utimensat(
+            CWD,
+            proc_path(fd),
+            &Timestamps { last_access, last_modification },
+            AtFlags::empty(),
+        );
+        let _ = rustix::fs::chmod(proc_path(fd), Mode::from_raw_mode(self.mode));
+    }
+}
+
+pub struct Kept {
+    contents: Vec<u8>,
+    attributes: Attributes,
+}
+
+impl Files {
+    pub(super) fn note_created(&mut self, file: Inode) {
+        self.unannounced.drain(..self.unannounced.len().saturating_sub(MOST_UNANNOUNCED));
+        self.unannounced.push(file);
+    }
+}
 
 impl Session<'_> {
     fn open_as(&self, inode: Option<Inode>) -> Vec<RawFd> {
-        self.outside.files.table.select(|file| {
-            Some(file.found.shown) == inode
-                && file.state != State::Scratch
-                && file.found.kind != Kind::Directory
-        })
+        self.outside
+            .files
+            .table
+            .select(|file| Some(file.found.shown) == inode && file.state != State::Scratch)
     }
 
-    /// Records the contents of the file that is about to lose its name, if the rank has it open.
-    pub(super) fn keep_if_open(&mut self, inode: Option<Inode>) -> Option<Vec<u8>> {
-        let fd = *self.open_as(inode).first()?;
-        let question = Question::about(libc::SYS_unlink, fd as usize);
-        let size = self.remember(question, |session| {
-            let is_there = session.outside.files.table[fd].state == State::Attached;
-            let status = examine(borrow(fd), b"").ok().filter(|it| is_there && it.stx_size <= MOST_KEPT);
-            status.filter(|status| status.stx_nlink == 1).map(|status| status.stx_size)
+    /// Whether no other process has the file open. The kernel knows that for its own disks. On a file server it is
+    /// known only of a file that the rank has created, and has not told anybody of.
+    fn is_private(&self, descriptions: &[RawFd]) -> bool {
+        let (files, fd) = (&self.outside.files, descriptions[0]);
+        if files.table[fd].found.at.host.is_none() {
+            return files.unannounced.contains(&files.table[fd].found.shown);
+        }
+        // A lease is granted only to a file's one description. Whoever breaks it meanwhile causes a harmless signal.
+        let control = |command: i32, argument: i32| {
+            Syscall { number: SYS_fcntl, args: [fd as usize, command as usize, argument as usize, 0, 0, 0] }
+                .execute()
+        };
+        control(F_SETSIG, SIGURG);
+        match control(F_SETLEASE, F_WRLCK) {
+            0 => control(F_SETLEASE, F_UNLCK) == 0,
+            refused if refused == failure(EAGAIN) && descriptions.len() == 1 => false,
+            _ => !is_open_elsewhere(files.table[fd].inode),
+        }
+    }
+
+    /// Records the file that is about to lose a name, if that is its last and only this rank has it open.
+    pub(super) fn keep_if_private(&mut self, inode: Option<Inode>) -> Option<Kept> {
+        let descriptions = self.open_as(inode);
+        let (fd, question) = (*descriptions.first()?, Question::about(SYS_unlink, descriptions[0] as usize));
+        let (size, attributes) = self.remember(question, |session| {
+            for &fd in &descriptions {
+                if session.outside.files.table[fd].state == State::Detached {
+                    session.reattach(fd, THOROUGH).ok()?;
+                }
+            }
+            if session.outside.files.table[fd].found.kind == Kind::Directory {
+                return Some((0, Attributes::of(fd))).filter(|(_, it)| it.mode & S_IFMT == S_IFDIR);
+            }
+            let status = examine(borrow(fd), b"").ok().filter(|status| status.stx_size <= MOST_KEPT)?;
+            (status.stx_nlink == 1 && session.is_private(&descriptions))
+                .then(|| (status.stx_size, Attributes::of(fd)))
         })?;
         let mut contents = vec![0; size as usize];
         let mut is_whole = true;
         for (index, piece) in contents.chunks_mut(MOST_RECORDED).enumerate() {
             is_whole &= self.remember_filling(question, piece, |_, piece| {
+                let at = (index * MOST_RECORDED) as u64;
                 // Our own description can read even if the program's cannot.
-                let read = reopen(fd, OFlags::RDONLY)
-                    .and_then(|own| rustix::io::pread(own, &mut *piece, (index * MOST_RECORDED) as u64));
+                let read = rustix::io::pread(borrow(fd), &mut *piece, at)
+                    .or_else(|_| rustix::io::pread(reopen(fd, OFlags::RDONLY)?, &mut *piece, at));
                 (read == Ok(piece.len()), piece.len())
             });
         }
-        is_whole.then_some(contents)
+        is_whole.then_some(Kept { contents, attributes })
     }
 
-    /// The file's name has gone. Without `contents`, it will be lost if the rank fails.
-    pub(super) fn become_scratch(&mut self, inode: Option<Inode>, contents: Option<Vec<u8>>) {
-        let Some(contents) = contents else { return };
+    /// `fd` has just been opened with `O_TMPFILE`.
+    pub(super) fn begin_scratch(&mut self, fd: RawFd, can_be_linked: bool) {
+        let found = &mut self.outside.files.table[fd].found;
+        found.is_linkable = can_be_linked;
+        let (shown, mode) = (found.shown, found.mode.into());
+        let attributes = Attributes { mode, times: [(0, UTIME_NOW); 2], extended: Vec::new() };
+        self.become_scratch(Some(shown), Some(Kept { contents: Vec::new(), attributes }));
+    }
+
+    /// The file's name has gone. Unless it was `kept`, it will be lost if the rank fails.
+    pub(super) fn become_scratch(&mut self, inode: Option<Inode>, kept: Option<Kept>) {
+        let Some(kept) = kept else { return };
         let mut anew = None;
         for fd in self.open_as(inode) {
+            let file = &mut self.outside.files.table[fd];
+            if file.found.kind == Kind::Directory {
+                (file.found.kind, file.attributes) = (Kind::Removed, Some(kept.attributes.clone()));
+                self.outside.files.is_detached |= file.state == State::Detached;
+                continue;
+            }
             if self.outside.files.table[fd].state != State::Attached
-                && let Err(errno) = self.substitute(fd, &mut anew, &contents)
+                && let Err(errno) = self.substitute(fd, &mut anew, &kept.contents)
             {
-                let path = &self.outside.files.table[fd].found.path;
-                self.recorder.halt(format!("its scratch file {} cannot be made again: {errno}", show(path)));
+                let name = self.outside.files.table[fd].name();
+                self.recorder.halt(format!("its scratch file {name} cannot be made again: {errno}"));
             }
             self.outside.files.table[fd].state = State::Scratch;
         }
+        anew.into_iter().for_each(|anew| kept.attributes.apply(anew.as_raw_fd()));
     }
 
     fn substitute(
@@ -71,27 +191,148 @@ impl Session<'_> {
         let found = &files.table[fd].found;
         let anew = match anew {
             Some(anew) => anew,
-            None => anew.insert(create(parent(&found.path), contents)?),
+            None => anew.insert(create(&found.at.path, contents)?),
         };
-        let flags = OFlags::from_bits_retain(found.flags as u32) & (OFlags::ACCMODE | OFlags::APPEND);
+        let flags =
+            OFlags::from_bits_retain(found.flags as u32) & (OFlags::ACCMODE | OFlags::APPEND | OFlags::PATH);
         let opened = reopen(anew.as_raw_fd(), flags)?;
-        rustix::fs::seek(&opened, SeekFrom::Start(found.offset))?;
+        let _ = rustix::fs::seek(&opened, SeekFrom::Start(found.offset));
         files.table.duplicates(fd).into_iter().for_each(|fd| replace_descriptor(opened.as_raw_fd(), fd));
         // Its new inode has yet to be noted.
-        files.is_detached = true;
+        (files.is_detached, files.table[fd].locks.is_lapsed) = (true, true);
         Ok(())
+    }
+
+    pub(super) fn make_removed_directory(
+        &mut self,
+        fd: RawFd,
+        attributes: &Attributes,
+    ) -> rustix::io::Result<OwnedFd> {
+        let files = &self.outside.files;
+        let (path, found) =
+            (files.claims.path(format!("removed-{}", files.claims.rank).as_bytes()), &files.table[fd].found);
+        let flags = OFlags::from_bits_retain(found.flags as u32) | OFlags::CLOEXEC;
+        // All that the rank has open of one directory must be of one stand-in.
+        let same = files.table.select(|it| it.state == State::Attached && it.found.shown == found.shown);
+        if let [other, ..] = same[..] {
+            return rustix::fs::open(proc_path(other), flags - OFlags::NOFOLLOW, Mode::empty());
+        }
+        let _ = rustix::fs::mkdir(&path[..], Mode::RWXU);
+        let opened = rustix::fs::open(&path[..], flags, Mode::empty())?;
+        attributes.apply(opened.as_raw_fd());
+        rustix::fs::rmdir(&path[..]).map(|()| opened)
+    }
+
+    /// The call may have changed those of a directory that has been removed.
+    pub(super) fn note_attributes_of_removed(&mut self, question: Question) {
+        for fd in self
+            .outside
+            .files
+            .table
+            .select(|file| file.found.kind == Kind::Removed && file.attributes.is_some())
+        {
+            self.outside.files.table[fd].attributes = Some(self.remember(question, |_| Attributes::of(fd)));
+        }
+    }
+
+    /// A stand-in has another parent.
+    pub(super) fn refuse_to_leave_stand_in(&mut self, fd: RawFd) {
+        let files = &self.outside.files;
+        if files.table.contains(fd) && files.table[fd].found.kind == Kind::Removed {
+            let is_stand_in = |session: &mut Self| {
+                session.require(fd);
+                let files = &session.outside.files;
+                files.table[fd].found.at.path.starts_with(&files.claims.directory)
+            };
+            if self.remember(Question::about(SYS_rmdir, 0), is_stand_in) {
+                self.recorder.halt(
+                    "it uses `..` in a directory that has been removed, which cannot be found again".into(),
+                );
+            }
+        }
+    }
+
+    /// Gives a scratch file a name, after which it is an ordinary one.
+    pub(super) fn link_scratch(
+        &mut self,
+        fd: RawFd,
+        call: Syscall,
+        asked: Asked,
+        intent: &Intent<(Tick, Vec<Name>)>,
+    ) -> Returned {
+        let table = &self.outside.files.table;
+        let (shown, name) = (table[fd].found.shown, &intent.before.1[0]);
+        let descriptions = table.select(|file| file.state == State::Scratch && file.found.shown == shown);
+        // One that has been made anew could be linked, though the original could not.
+        if !table[fd].found.is_linkable && name.file.is_none() {
+            return failure(ENOENT);
+        }
+        let (original, claims) = (table[fd].found.at.id, [name.claim(Action::MakeName)]);
+        let (result, at) = self.once(asked, intent.in_doubt, &claims, |session| {
+            let _ = rustix::fs::fsync(borrow(fd));
+            let is_made = intent.in_doubt && session.was_made(name, Effect::Make, intent.before.0, true);
+            let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
+            if result == failure(EXDEV) && FileId::of(borrow(fd)) != Ok(original) {
+                session.recorder.halt("a file that it had opened with O_TMPFILE could not be made again on the same file system".into());
+            }
+            let id = if is_made { session.look_up(AT_FDCWD, &name.path()).file.map(|it| it.0) } else { FileId::of(borrow(fd)).ok() };
+            let at = Location { id: id.unwrap_or_default(), host: super::own_disk::own_host(borrow(fd)), path: name.path() };
+            ((result, at), if result < 0 { Vec::new() } else { claims.to_vec() })
+        });
+        let files = &mut self.outside.files;
+        let is_same = FileId::of(borrow(fd)) == Ok(at.id);
+        for fd in descriptions.into_iter().filter(|_| result == 0) {
+            let file = &mut files.table[fd];
+            (file.found.at, file.found.is_linkable) = (at.clone(), false);
+            file.locks.seen.1 = None;
+            file.found.offset = rustix::fs::tell(borrow(fd)).unwrap_or(0);
+            file.state = if is_same { State::Attached } else { State::Detached };
+            files.is_detached |= !is_same;
+        }
+        result
+    }
+
+    /// A checkpoint has their contents, and nothing else of them.
+    pub(super) fn note_scratch_attributes(&mut self) {
+        let is_nameless = |file: &File| {
+            file.state == State::Scratch || file.state == State::Attached && file.attributes.is_some()
+        };
+        for fd in self.outside.files.table.select(is_nameless) {
+            self.outside.files.table[fd].attributes = Some(Attributes::of(fd));
+        }
+    }
+
+    pub(super) fn restore_scratch_attributes(&mut self) {
+        for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
+            self.outside.files.table[fd].attributes.take().into_iter().for_each(|it| it.apply(fd));
+        }
     }
 }
 
-fn reopen(fd: RawFd, flags: OFlags) -> rustix::io::Result<OwnedFd> {
-    rustix::fs::open(format!("/proc/self/fd/{fd}"), flags | OFlags::CLOEXEC, Mode::empty())
+/// Looks at the descriptors of every process that this user may inspect.
+fn is_open_elsewhere(inode: Inode) -> bool {
+    let list = |path: &std::path::Path| {
+        std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path())
+    };
+    let own = crate::threads::real_pid().to_string();
+    let is_other = |path: &std::path::PathBuf| {
+        path.file_name()
+            .is_some_and(|name| name.as_bytes()[0].is_ascii_digit() && name.as_bytes() != own.as_bytes())
+    };
+    list("/proc".as_ref()).filter(is_other).flat_map(|process| list(&process.join("fd"))).any(|descriptor| {
+        let status = rustix::fs::statx(CWD, descriptor, AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
+        status.is_ok_and(|status| inode_of(&status) == inode)
+    })
 }
 
-/// On the same file system if possible: a scratch file may grow too large for memory.
-fn create(directory: &[u8], mut contents: &[u8]) -> rustix::io::Result<OwnedFd> {
+/// As near to `path` as possible: a scratch file may grow too large for memory, or be linked there.
+fn create(mut path: &[u8], mut contents: &[u8]) -> rustix::io::Result<OwnedFd> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let create_in = |directory: &[u8]| rustix::fs::open(directory, flags, Mode::RUSR | Mode::WUSR);
-    let file = create_in(directory)
+    while path.len() > 1 && examine(CWD, parent(path)).is_err() {
+        path = parent(path);
+    }
+    let file = create_in(parent(path))
         .or_else(|_| create_in(b"/var/tmp"))
         .or_else(|_| rustix::fs::memfd_create("scratch", MemfdFlags::CLOEXEC))?;
     while !contents.is_empty() {

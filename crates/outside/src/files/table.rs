@@ -1,7 +1,10 @@
 //! The files that the rank has open, as the program knows them. Replay keeps this up to date, while
-//! the kernel knows only placeholders.
+//! the kernel knows only placeholders. The working directory is one of them, under the number `AT_FDCWD`.
 
-use super::locking::Lock;
+use super::location::Location;
+use super::locks::Held;
+use super::scratch::Attributes;
+use super::write::Written;
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,26 +23,10 @@ pub fn is_listed(fd: RawFd) -> bool {
 /// A device and an inode number.
 pub type Inode = (u64, u64);
 
-/// What tells a file from another that has since been given its name, and perhaps its inode number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Birth {
-    pub inode: u64,
-    /// Zero if the file system does not say.
-    pub time: (i64, u32),
-}
-
-impl Birth {
-    pub fn of(status: &Statx) -> Birth {
-        let is_known = status.stx_mask & StatxFlags::BTIME.bits() != 0;
-        let time = if is_known { (status.stx_btime.tv_sec, status.stx_btime.tv_nsec) } else { (0, 0) };
-        Birth { inode: status.stx_ino, time }
-    }
-}
-
 /// An empty path means `directory` itself. A symbolic link is not followed.
 pub fn examine(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<Statx> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW;
-    rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)
+    rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS)
 }
 
 pub fn inode_of(status: &Statx) -> Inode {
@@ -52,36 +39,44 @@ pub enum Kind {
     /// Large, and protected against writing. What is read from it is checked, and not recorded.
     Input,
     Directory,
+    /// A directory that has been removed. It will always be empty, so any other such can stand in for it.
+    Removed,
     /// Its contents are made as they are read, like those of `/dev/urandom` and `/proc/meminfo`.
     Generated,
+}
+
+/// Changes whenever a file's contents do.
+pub type Version = (u64, i64, u32);
+
+pub fn version(file: BorrowedFd) -> Option<Version> {
+    let status = examine(file, b"").ok()?;
+    Some((status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
 }
 
 /// What opening a file found. It is a receipt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
     pub kind: Kind,
-    /// Absolute, and without symbolic links.
-    pub path: Vec<u8>,
+    pub at: Location,
+    /// As `F_GETFL` gives them.
     pub flags: i32,
+    /// When it was opened.
+    pub mode: u16,
     pub offset: u64,
-    /// As far as this rank knows.
-    pub size: u64,
     /// What the program is told, in this incarnation and all later ones.
     pub shown: Inode,
-    pub birth: Birth,
-    pub directory_birth: Birth,
-    /// If it is on one machine's own disk, which machine's.
-    pub host: Option<u32>,
+    /// Of the contents, if it is on a machine's own disk and the rank might have to use another machine's copy.
+    pub digest: Option<u128>,
+    /// It has no name yet, and may be given one.
+    pub is_linkable: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     Attached,
-    /// Its descriptors are placeholders.
+    /// Its descriptors are placeholders. After replay that means that it has not been found.
     Detached,
-    /// They will stay so, for this reason. The job halts if the program uses them for anything new.
-    Lost(String),
-    /// It has no name, so it is the rank's alone: checkpoints contain it, and replay really writes it.
+    /// It has no name, and no other process has it open. Checkpoints contain it, and replay really writes it.
     Scratch,
 }
 
@@ -91,23 +86,37 @@ pub struct File {
     pub state: State,
     /// What this machine calls it.
     pub inode: Inode,
-    pub locks: Vec<Lock>,
-    /// It has been changed since the rank last settled.
-    pub is_unsettled: bool,
-    /// Replayed writes that may not have lasted, each with its offset.
-    pub doubtful: Vec<(u64, Vec<u8>)>,
-    /// A script opened it before the program started, and has just done so again, perhaps emptying it.
+    pub locks: Held,
+    /// `None` unless it has been written since the rank last settled.
+    pub written: Option<Written>,
+    /// Of a file or directory that has no name, when it lost that or at the latest capture.
+    pub attributes: Option<Attributes>,
+    /// Its size at the latest capture, if it was then still at its path.
+    pub captured_size: Option<u64>,
+    /// A script opened it before the program started, and has just done so again.
     pub is_reopened_by_script: bool,
 }
 
 impl File {
     pub fn new(found: Found, state: State, inode: Inode) -> File {
-        let (locks, doubtful) = (Vec::new(), Vec::new());
-        File { found, state, inode, locks, is_unsettled: false, doubtful, is_reopened_by_script: false }
+        File {
+            found,
+            state,
+            inode,
+            locks: Held::default(),
+            written: None,
+            attributes: None,
+            captured_size: None,
+            is_reopened_by_script: false,
+        }
     }
 
     pub fn is_writable(&self) -> bool {
         self.found.flags & libc::O_ACCMODE != libc::O_RDONLY
+    }
+
+    pub fn name(&self) -> String {
+        super::show(&self.found.at.path).into_owned()
     }
 }
 
@@ -132,19 +141,29 @@ impl Table {
     fn list(&mut self, fd: RawFd, file: u64) {
         self.remove(fd);
         self.descriptors.insert(fd, file);
-        LISTED[fd as usize / 64].fetch_or(1 << (fd % 64), Relaxed);
+        LISTED.get(fd as usize / 64).map(|word| word.fetch_or(1 << (fd % 64), Relaxed));
     }
 
     pub fn remove(&mut self, fd: RawFd) {
         let Some(file) = self.descriptors.remove(&fd) else { return };
-        LISTED[fd as usize / 64].fetch_and(!(1 << (fd % 64)), Relaxed);
+        LISTED.get(fd as usize / 64).map(|word| word.fetch_and(!(1 << (fd % 64)), Relaxed));
         if !self.descriptors.values().any(|&other| other == file) {
             self.files.remove(&file);
         }
     }
 
+    pub fn contains(&self, fd: RawFd) -> bool {
+        self.descriptors.contains_key(&fd)
+    }
+
+    /// A number that duplicates share, and that no other description ever has.
+    pub fn description(&self, fd: RawFd) -> u64 {
+        self.descriptors[&fd]
+    }
+
+    /// All but the working directory.
     pub fn descriptors(&self) -> impl Iterator<Item = RawFd> {
-        self.descriptors.keys().copied()
+        self.descriptors.range(0..).map(|(&fd, _)| fd)
     }
 
     /// `fd` and its duplicates.

@@ -11,16 +11,14 @@ use crate::Session;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
-use regrow_undo::identity::FileId;
-use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
 /// How long a file server may be out of reach before the job halts. It is as long as lost machines are waited for.
-const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
+pub const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
 /// Runs `keep` with the keeper of `cut`. One that has failed is not used again.
 fn with_keeper(
@@ -43,7 +41,7 @@ fn with_keeper(
 }
 
 /// What network file systems say while their server is away, and for a moment after it has come back.
-fn is_outage(errno: Errno) -> bool {
+pub fn is_outage(errno: Errno) -> bool {
     use libc::*;
     let network = [ENOTCONN, ETIMEDOUT, EHOSTDOWN, EHOSTUNREACH, ENETDOWN, ENETUNREACH, ESHUTDOWN, ECOMM];
     let connection = [ECONNABORTED, ECONNRESET, ECONNREFUSED, EPIPE, EINTR];
@@ -81,15 +79,6 @@ fn complaint(errno: Errno) -> String {
         "what a file held at the latest archive cannot be kept in the job directory: {errno}. The file was not \
          changed, so the archive is still good. {advice}, and resume"
     )
-}
-
-/// Whether `regrow resume` put the file at `path`, which has this inode number, in the place of the archive's.
-pub fn was_remade(path: &[u8], inode: u64) -> bool {
-    let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let (Some(board), Ok(now)) = (Board::inherited(), file.and_then(|it| FileId::of(it.as_fd()))) else {
-        return false;
-    };
-    now.inode == inode && regrow_undo::predecessors(&board.undo(), now).next().is_some()
 }
 
 impl Session<'_> {

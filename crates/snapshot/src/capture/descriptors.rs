@@ -29,7 +29,7 @@ pub fn save(
 ) -> Result<()> {
     let Options { ignore_fds: ignored, placeholder_fds: placeholders, .. } = *options;
     for &fd in placeholders {
-        let (close_on_exec, source) = (closes_on_exec(fd), Source::Path(b"/dev/null"));
+        let (close_on_exec, source) = (closes_on_exec(fd), Source::Placeholder);
         writer.record(&Record::Descriptor(Descriptor { fd, close_on_exec, flags: 0, offset: 0, source }))?;
     }
     for (index, &fd) in ignored.iter().enumerate() {

@@ -18,13 +18,14 @@ use crate::sys::{USER_TOP, syscall};
 enum Treatment<'a> {
     /// Map it again, and copy the pages that the process has written to its own copy.
     Remap(Backing<'a>),
-    /// Its file is gone, so copy all of it. It comes back as anonymous memory.
+    /// Its file is gone or may go, so copy all of it. It comes back as anonymous memory.
     CopyWhole,
     Refuse(&'static str),
 }
 
 pub fn save(
     writer: &mut Writer,
+    copied: &[std::ops::Range<u64>],
     open: &[OpenFile],
     identities: &mut Identities,
     text: &mut Table<u8>,
@@ -45,7 +46,9 @@ pub fn save(
                 backing,
             })
         };
-        match treatment(&area, open, identities) {
+        let is_copied =
+            area.name.starts_with(b"/") && copied.iter().any(|it| it.start < area.end && area.start < it.end);
+        match if is_copied { Treatment::CopyWhole } else { treatment(&area, open, identities) } {
             Treatment::Refuse(what) => writer.refuse(format_args!("{what} ({})", Lossy(area.name)))?,
             _ if writer.has_refused() => {}
             Treatment::Remap(backing) => {

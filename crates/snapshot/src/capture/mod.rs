@@ -34,8 +34,10 @@ pub struct Options<'a> {
     /// Descriptors that a restored process inherits, at the same numbers, from the restoring one.
     /// The launcher's stdin, stdout and stderr are inherited too, wherever the program has moved them.
     pub ignore_fds: &'a [RawFd],
-    /// Descriptors that come back as `/dev/null`, for the caller to put the right files in their places.
+    /// Descriptors that come back as empty files in memory, for the caller to put the right files in their places.
     pub placeholder_fds: &'a [RawFd],
+    /// Mappings of files that lie within these come back as anonymous memory, whatever has become of the files.
+    pub copied_memory: &'a [std::ops::Range<u64>],
     /// Come back in `/`, for the caller to enter the right working directory.
     pub forgets_directory: bool,
     /// Come back without any children, for the caller to make up for that.
@@ -173,7 +175,8 @@ fn write_image(
         writer.refuse(name).doing("list the timers")?;
     }
     descriptors::save(&mut writer, options, files, text).doing("save the open files")?;
-    memory::save(&mut writer, files, identities, text).doing("copy memory into staging")?;
+    memory::save(&mut writer, options.copied_memory, files, identities, text)
+        .doing("copy memory into staging")?;
     save_process(&mut writer, host, options, parked, text).doing("describe the process")?;
     if writer.has_refused() && !options.force {
         return Ok(Outcome::Refused);

@@ -172,6 +172,8 @@ pub enum Source<'a> {
         count: u64,
         semaphore: bool,
     },
+    /// An empty file in memory, so that nothing done to it can reach a real one.
+    Placeholder,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

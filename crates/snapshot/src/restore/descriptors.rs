@@ -98,6 +98,9 @@ impl<'a> Descriptors<'a> {
         };
         Ok(Some(match descriptor.source {
             Source::Inherited => return Ok(None),
+            Source::Placeholder => {
+                fs::memfd_create("placeholder", MemfdFlags::empty()).doing("create a placeholder")?
+            }
             Source::Launcher(stream) => numbers.copy_aside(sys::borrow(stream.into()))?,
             Source::Duplicate(of) => numbers.copy_aside(&self.opened[&of])?,
             Source::Sibling(of) => {
@@ -197,7 +200,9 @@ fn reopen(nameless: &impl AsRawFd, descriptor: &Descriptor) -> Result<OwnedFd, E
 /// On the same file system if possible: a scratch file may grow too large for memory.
 fn create_unlinked(directory: &[u8], size: u64) -> Result<OwnedFd, Errno> {
     let create_in = |directory| fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR);
-    let fd = create_in(as_path(directory))
+    // Its directory may have been moved or removed since.
+    let nearest = as_path(directory).ancestors().find(|path| path.is_dir());
+    let fd = create_in(nearest.unwrap_or(as_path(directory)))
         .or_else(|_| create_in(as_path(b"/var/tmp")))
         .or_else(|_| fs::memfd_create("unlinked", MemfdFlags::empty()))?;
     fs::ftruncate(&fd, size)?;

@@ -4,9 +4,8 @@
 //! machine's own disk has nothing to gain from that: its cache survives a crashed rank, and its files
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
-use super::naming::moved;
 use super::table::State;
-use super::{parent, show};
+use super::{moved, parent, show};
 use crate::Session;
 use crate::syscall::borrow;
 use rustix::fs::{Mode, OFlags};
@@ -40,8 +39,8 @@ impl PutOff {
 impl Session<'_> {
     /// Live: makes sure that what was written to `fd` is there for the rank's successor.
     pub(super) fn sync(&mut self, fd: RawFd) {
-        self.require(Some(fd));
-        if self.outside.files.table[fd].found.host.is_none() {
+        self.require(fd);
+        if self.outside.files.table[fd].found.at.host.is_none() {
             self.sync_now(fd);
         }
     }
@@ -49,13 +48,14 @@ impl Session<'_> {
     /// Live or in replay: notes what `sync` has left undone.
     pub(super) fn put_off_sync(&mut self, fd: RawFd) {
         let found = &self.outside.files.table[fd].found;
-        if found.host.is_some() && !self.outside.files.put_off.0.contains(&found.path) {
-            self.put_off(found.path.clone());
+        if found.at.host.is_some() && !self.outside.files.put_off.0.contains(&found.at.path) {
+            self.put_off(found.at.path.clone());
         }
     }
 
     /// The name `path` has been made or removed.
     pub(super) fn note_changed(&mut self, path: &[u8]) {
+        self.note_if_in_system(path);
         self.put_off(parent(path).to_vec());
     }
 
@@ -75,14 +75,16 @@ impl Session<'_> {
     }
 
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
-    pub(crate) fn sync_for_checkpoint(&mut self) {
+    pub(super) fn sync_for_checkpoint(&mut self) {
         let mut paths = std::mem::take(&mut self.outside.files.put_off.0);
         // An open file is synced through its own descriptor, since closing another would drop its locks.
         let open = self.outside.files.table.select(|file| {
-            file.state == State::Attached && (file.is_unsettled || paths.contains(&file.found.path))
+            file.state == State::Attached
+                && file.found.flags & libc::O_PATH == 0
+                && (file.written.is_some() || paths.contains(&file.found.at.path))
         });
         for fd in open {
-            paths.remove(&self.outside.files.table[fd].found.path);
+            paths.remove(&self.outside.files.table[fd].found.at.path);
             self.sync_now(fd);
         }
         for path in paths {
@@ -95,7 +97,7 @@ impl Session<'_> {
     }
 
     fn sync_now(&mut self, fd: RawFd) {
-        let path = self.outside.files.table[fd].found.path.clone();
+        let path = self.outside.files.table[fd].found.at.path.clone();
         self.check_synced(rustix::fs::fsync(borrow(fd)), &path);
     }
 

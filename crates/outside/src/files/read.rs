@@ -1,20 +1,31 @@
 //! Calls that change nothing outside. What they find is a receipt, because the file may be another by
 //! the time of the replay: this rank or any other may have rewritten it.
 
+use super::MOST_RECORDED;
+use super::location::{THOROUGH, path_of, reopen};
 use super::table::{Kind, State};
-use super::{MOST_RECORDED, show};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, returned};
 use libc::*;
 use rustix::fs::{Mode, OFlags};
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
-/// A question, and the open file that has to be there for it to be asked live.
+/// A question, and the open files that have to be there for it to be asked live.
 #[derive(Clone, Copy)]
 pub struct Asked {
     pub question: Question,
-    pub fd: Option<RawFd>,
+    pub fds: [Option<RawFd>; 2],
+}
+
+impl Asked {
+    pub fn plain(question: Question) -> Asked {
+        Asked { question, fds: [None; 2] }
+    }
+
+    pub fn of(question: Question, fd: RawFd) -> Asked {
+        Asked { question, fds: [Some(fd), None] }
+    }
 }
 
 /// What a call writes in the program's memory.
@@ -29,14 +40,12 @@ pub enum Filled {
 impl Session<'_> {
     /// Records a call that fills `len` bytes at `argument`.
     pub(crate) fn observe(&mut self, call: Syscall, argument: usize, len: usize) -> Returned {
-        let asked = Asked { question: Question::about(call.number, 0), fd: None };
-        self.ask(call, asked, Filled::Whole(argument, len))
+        self.ask(call, Asked::plain(Question::about(call.number, 0)), Filled::Whole(argument, len))
     }
 
     /// Records a call that fills as many bytes at `argument` as it returns.
     pub(crate) fn observe_counted(&mut self, call: Syscall, argument: usize) -> Returned {
-        let asked = Asked { question: Question::about(call.number, 0), fd: None };
-        self.ask(call, asked, Filled::Counted(argument))
+        self.ask(call, Asked::plain(Question::about(call.number, 0)), Filled::Counted(argument))
     }
 
     pub(super) fn ask(&mut self, call: Syscall, asked: Asked, filled: Filled) -> Returned {
@@ -50,7 +59,7 @@ impl Session<'_> {
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
         let mut answer = vec![0; room];
         let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
-            session.require(asked.fd);
+            session.require_all(asked);
             let result = if call.number == SYS_fcntl || answer.is_empty() || call.args[argument] == 0 {
                 let result = call.execute();
                 // SAFETY: the kernel has just used this buffer.
@@ -114,7 +123,7 @@ impl Session<'_> {
         let question = Question::new(SYS_read, asked.as_flattened());
         let mut is_live = false;
         let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
-            session.require(Some(fd));
+            session.require(fd);
             is_live = true;
             let result = read(buffer);
             let len = result.max(0) as usize;
@@ -131,14 +140,24 @@ impl Session<'_> {
     }
 
     fn read_again(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, digest: u32) {
-        let path = &self.outside.files.table[fd].found.path;
-        let read = rustix::fs::open(&path[..], OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
-            .and_then(|file| rustix::io::pread(file, &mut *buffer, start));
-        if read != Ok(buffer.len()) || crc32fast::hash(buffer) != digest {
+        let at = self.outside.files.table[fd].found.at.clone();
+        let mut is_in = |file: OwnedFd| {
+            rustix::io::pread(file, &mut *buffer, start) == Ok(buffer.len())
+                && crc32fast::hash(buffer) == digest
+        };
+        // The digest is the proof, so any file will do that has these bytes.
+        if !rustix::fs::open(&at.path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+            .is_ok_and(&mut is_in)
+        {
+            let moved = at.find(THOROUGH).and_then(|file| reopen(file.as_raw_fd(), OFlags::RDONLY).ok());
+            if let Some(path) = moved.and_then(|file| Some(path_of(file.as_raw_fd())).filter(|_| is_in(file)))
+            {
+                return self.outside.files.table[fd].found.at.path = path;
+            }
             self.recorder.halt(format!(
                 "{} is not what it was when the rank read it. It was protected against writing, so its \
                  contents were not recorded",
-                show(path)
+                super::show(&at.path)
             ));
         }
     }
@@ -161,7 +180,11 @@ impl Session<'_> {
         let fd = call.int(0);
         let file = &self.outside.files.table[fd];
         let known = match call.int(2) {
-            _ if !matches!(file.found.kind, Kind::Regular | Kind::Input) => None,
+            _ if !matches!(file.found.kind, Kind::Regular | Kind::Input)
+                || file.found.flags & O_PATH != 0 =>
+            {
+                None
+            }
             SEEK_SET => Some(call.args[1] as i64),
             SEEK_CUR => (file.found.offset as i64).checked_add(call.args[1] as i64),
             _ => None,

@@ -1,0 +1,229 @@
+//! Writes at the end of a file.
+//!
+//! Other ranks may append too, so where the bytes will land is not known. Each is announced with the size of the
+//! file, and synced at once. A successor in doubt looks beyond that size, at the bytes that no other rank claims.
+
+use super::change::Intent;
+use super::claims::{Action, Claim, Rival, Stage, Tick};
+use super::location::reopen;
+use super::read::Asked;
+use super::write::write_with;
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, borrow};
+use rustix::fs::{OFlags, SeekFrom};
+use rustix::io::Result;
+use std::ops::Range;
+use std::os::fd::{OwnedFd, RawFd};
+use std::time::Duration;
+
+/// How much is searched at a time, beyond the length of what is looked for.
+const WINDOW: usize = 1 << 20;
+/// A longer append that another rank is in doubt of is taken to contain anything.
+const LONGEST_EXAMINED: u64 = 16 << 10;
+/// How long such a rank is given to find out which bytes are its own.
+const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
+
+/// Where some or all of the bytes were found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Copy {
+    start: u64,
+    len: usize,
+}
+
+impl Session<'_> {
+    pub(super) fn append(&mut self, fd: RawFd, bytes: &[u8], moves_offset: bool) -> Returned {
+        let asked = Asked::of(Question::new(libc::SYS_write, bytes), fd);
+        let Intent { before: (since, size), in_doubt } = self.announce(asked, |session| {
+            session.persist("find the end of a file", |_| Ok(rustix::fs::fstat(borrow(fd))?.st_size as u64))
+        });
+        let found = &self.outside.files.table[fd].found;
+        let action = Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
+        let claim = Claim { key: found.at.key(), range: size..u64::MAX, action };
+        let flag = (found.flags & libc::O_APPEND == 0).then_some(true);
+        let (result, end) = self.once(asked, in_doubt, std::slice::from_ref(&claim), |session| {
+            let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
+            let (mut result, mut end) = (made.len as i64, made.start + made.len as u64);
+            if made.len < bytes.len() {
+                session.await_lease_to_write(fd, 0..0);
+                session.claim(Stage::Begun, vec![claim.clone()], None);
+                session.recorder.await_lease();
+                let written = write_with(fd, &bytes[made.len..], None, flag);
+                let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
+                if made.len > 0 && (written < 0 || reached != end + written as u64) {
+                    let name = session.outside.files.table[fd].name();
+                    session.recorder.halt(format!(
+                        "it failed half way through appending to {name}, and the rest can no longer follow that"
+                    ));
+                }
+                (result, end) = (result + written, reached);
+            }
+            session.sync(fd);
+            let range = end.saturating_sub(result.max(0) as u64)..end;
+            ((result, end), Vec::from_iter((result > 0).then(|| Claim { range, ..claim.clone() })))
+        });
+        self.put_off_sync(fd);
+        let found = &mut self.outside.files.table[fd].found;
+        if result > 0 && moves_offset {
+            found.offset = end;
+        }
+        let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(found.offset));
+        result
+    }
+
+    /// What an earlier incarnation appended of `bytes`.
+    fn find_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, since: Tick) -> Copy {
+        let file = &self.outside.files.table[fd];
+        let (doing, is_shared) = (format!("appending to {}", file.name()), file.found.at.host.is_none());
+        let (reading, mut attempts) =
+            (format!("read {}, to see how far it had got in appending", file.name()), 0);
+        // Opening it anew makes a network file system ask the server.
+        let file = self.persist(&reading, |_| reopen(fd, OFlags::RDONLY));
+        loop {
+            let size = self.persist(&reading, |_| Ok(rustix::fs::fstat(&file)?.st_size as u64));
+            let rivals = self.rivals(std::slice::from_ref(claim), since, is_shared, &doing);
+            let region = claim.range.start..size;
+            attempts += 1;
+            match (self.persist(&reading, |_| own_copy(&file, bytes, region.clone(), &rivals)), rivals.last())
+            {
+                (Some(copy), _) => return copy,
+                (None, _) if attempts < PATIENCE.0 => super::sleep(PATIENCE.1),
+                (None, Some(rival)) => self.halt_for_rival(&doing, rival.rank),
+                (None, None) => self.recorder.halt(format!(
+                    "it failed while {doing}, and a process that is no rank has shortened that since"
+                )),
+            }
+        }
+    }
+}
+
+/// Every copy of `bytes` in `gap`, or else their beginning if that is all there is.
+fn search(file: &OwnedFd, bytes: &[u8], gap: Range<u64>) -> Result<Vec<Copy>> {
+    let (mut buffer, mut copies) = (Vec::new(), Vec::new());
+    for start in gap.clone().step_by(WINDOW) {
+        buffer.resize((bytes.len() + WINDOW - 1).min((gap.end - start) as usize), 0);
+        let len = rustix::io::pread(file, &mut buffer[..], start)?;
+        let found = buffer[..len].windows(bytes.len()).zip(start..).filter(|(window, _)| *window == bytes);
+        copies.extend(found.map(|(_, start)| Copy { start, len: bytes.len() }));
+        if start == gap.start && (1..bytes.len()).contains(&len) && bytes.starts_with(&buffer[..len]) {
+            copies.push(Copy { start, len });
+        }
+    }
+    Ok(copies)
+}
+
+/// The copy in `region` that no other rank made, which is empty if there is none. `None` if that is not certain.
+fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) -> Result<Option<Copy>> {
+    let (mut taken, mut doubted) = (Vec::new(), Vec::new());
+    for Rival { claim, is_made, .. } in rivals {
+        match claim.action {
+            Action::Append { .. } if *is_made => taken.push(claim.range.clone()),
+            Action::Append { len, digest } => doubted.push((claim.range.start, len, digest)),
+            _ => return Ok(None),
+        }
+    }
+    if region.end < region.start {
+        return Ok(None);
+    }
+    taken.sort_by_key(|range| range.start);
+    let (mut copies, mut from) = (Vec::new(), region.start);
+    for range in taken.into_iter().chain(std::iter::once(region.end..region.end)) {
+        copies.extend(search(file, bytes, from..range.start.min(region.end))?);
+        from = from.max(range.end);
+    }
+    let may_overlap = |copy: &Copy, &(least, len, digest): &(u64, u64, u32)| {
+        if len > LONGEST_EXAMINED || copy.len < bytes.len() {
+            return least < copy.start + copy.len as u64;
+        }
+        let first = (copy.start + 1).saturating_sub(len).max(least);
+        let mut around = vec![0; (copy.start + copy.len as u64 + len - 1).saturating_sub(first) as usize];
+        let read = rustix::io::pread(file, &mut around[..], first).unwrap_or(0);
+        around[..read].windows(len as usize).any(|window| crc32fast::hash(window) == digest)
+    };
+    let own = copies.iter().find(|copy| !doubted.iter().any(|other| may_overlap(copy, other))).copied();
+    // With ranks that failed together, each has made its own if there are enough for all.
+    let is_whole = |copy: &Copy| doubted.iter().all(|&(_, len, _)| len == copy.len as u64);
+    let are_apart = copies.windows(2).all(|pair| pair[0].start + pair[0].len as u64 <= pair[1].start);
+    let spare = copies.get(doubted.len()).copied().filter(|copy| are_apart && is_whole(copy));
+    Ok(own.or(spare).or(copies.is_empty().then(Copy::default)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn other(is_made: bool, start: u64, bytes: &[u8]) -> Rival {
+        let (len, digest) = (bytes.len() as u64, crc32fast::hash(bytes));
+        let range = start..if is_made { start + len } else { u64::MAX };
+        Rival { rank: 0, claim: Claim { key: 1, range, action: Action::Append { len, digest } }, is_made }
+    }
+
+    /// The start and length of this rank's own copy.
+    fn own(contents: &[u8], bytes: &[u8], from: u64, others: &[Rival]) -> Option<(u64, usize)> {
+        let file = rustix::fs::memfd_create("log", rustix::fs::MemfdFlags::empty()).unwrap();
+        rustix::io::write(&file, contents).unwrap();
+        own_copy(&file, bytes, from..contents.len() as u64, others)
+            .unwrap()
+            .map(|copy| (copy.start, copy.len))
+    }
+
+    #[test]
+    fn a_file_that_has_been_cut_short_or_written_over_proves_nothing() {
+        assert_eq!(own(b"", b"mine\n", 4, &[]), None);
+        let emptied = Rival { rank: 0, claim: Claim::whole(1, Action::Write), is_made: true };
+        assert_eq!(own(b"", b"mine\n", 0, &[emptied]), None);
+    }
+
+    #[test]
+    fn a_write_that_was_cut_short_is_found_between_those_of_others() {
+        let others = [other(true, 0, b"one\n"), other(true, 6, b"two\n")];
+        assert_eq!(own(b"one\nmitwo\n", b"mine\n", 0, &others), Some((4, 2)));
+    }
+
+    #[test]
+    fn a_line_is_found_among_those_of_other_ranks() {
+        assert_eq!(own(b"old\nother\nmine\nother\n", b"mine\n", 4, &[]), Some((10, 5)));
+    }
+
+    #[test]
+    fn the_same_line_from_before_the_announcement_does_not_count() {
+        assert_eq!(own(b"mine\nother\n", b"mine\n", 5, &[]), Some((0, 0)));
+    }
+
+    #[test]
+    fn a_write_that_was_cut_short_is_continued() {
+        assert_eq!(own(b"old\nmi", b"mine\n", 4, &[]), Some((4, 2)));
+    }
+
+    #[test]
+    fn a_line_is_found_across_the_edge_of_a_window() {
+        let contents = [&vec![b'.'; WINDOW - 2][..], b"mine\n", &vec![b'.'; WINDOW]].concat();
+        assert_eq!(own(&contents, b"mine\n", 0, &[]), Some((WINDOW as u64 - 2, 5)));
+    }
+
+    #[test]
+    fn the_same_line_from_another_rank_does_not_count() {
+        let others = [other(true, 0, b"done\n")];
+        assert_eq!(own(b"done\n", b"done\n", 0, &others), Some((0, 0)));
+        assert_eq!(own(b"done\ndone\n", b"done\n", 0, &others), Some((5, 5)));
+    }
+
+    #[test]
+    fn the_end_of_a_longer_line_does_not_count() {
+        assert_eq!(own(b"15\n", b"5\n", 0, &[other(true, 0, b"15\n")]), Some((0, 0)));
+        assert_eq!(own(b"15\n", b"5\n", 0, &[other(false, 0, b"15\n")]), None);
+    }
+
+    #[test]
+    fn two_ranks_that_failed_with_one_copy_between_them_cannot_tell_whose_it_is() {
+        let others = [other(false, 0, b"done\n")];
+        assert_eq!(own(b"", b"done\n", 0, &others), Some((0, 0)));
+        assert_eq!(own(b"done\n", b"done\n", 0, &others), None);
+        assert_eq!(own(b"done\ndone\n", b"done\n", 0, &others), Some((5, 5)));
+    }
+
+    #[test]
+    fn another_line_that_is_in_doubt_does_not_matter() {
+        assert_eq!(own(b"mine\n", b"mine\n", 0, &[other(false, 0, b"ours\n")]), Some((0, 5)));
+    }
+}

@@ -1,0 +1,199 @@
+//! A capture leaves files out, and replay works on placeholders. When it ends, real files take their places.
+
+use super::descriptors::replace_descriptor;
+use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
+use super::read::Asked;
+use super::table::{Found, Kind, State, examine, inode_of};
+use super::{claims, own_disk};
+use crate::Session;
+use crate::syscall::borrow;
+use libc::AT_FDCWD;
+use regrow_shm::clock;
+use regrow_undo::identity::FileId;
+use rustix::fs::{CWD, Mode, OFlags, RawDir, SeekFrom};
+use rustix::io::Errno;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::time::Duration;
+
+/// How long to search for all the files that have moved, before it is known whether the program will use them again.
+const BRIEF: Duration = Duration::from_secs(1);
+
+impl Session<'_> {
+    /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
+    pub(crate) fn prepare_files_for_capture(&mut self) {
+        self.publish_writes();
+        self.sync_for_checkpoint();
+        self.note_scratch_attributes();
+        self.note_versions_of_mappings();
+        for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
+            self.prepare_locks_for_capture(fd);
+            let file = &mut self.outside.files.table[fd];
+            if file.found.kind != Kind::Generated {
+                let at = &mut file.found.at;
+                at.path = path_of(fd);
+                let status = at.find(Duration::ZERO).and_then(|found| examine(found.as_fd(), b"").ok());
+                file.captured_size = status.map(|status| status.stx_size);
+            }
+        }
+    }
+
+    /// This process has just been restored.
+    pub(crate) fn detach_files(&mut self) {
+        own_disk::forget_host();
+        let files = &mut self.outside.files;
+        (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
+        for file in files.table.files().filter(|file| file.state != State::Scratch) {
+            (file.state, file.is_reopened_by_script) = (State::Detached, false);
+        }
+        self.restore_scratch_attributes();
+        self.lose_locks();
+        self.detach_mappings();
+        self.follow_working_directory();
+    }
+
+    /// In replay: goes there if it can, for the sake of what is not recorded.
+    pub(super) fn follow_working_directory(&self) {
+        if self.outside.files.has_working_directory() {
+            let _ = rustix::process::chdir(&self.outside.files.table[AT_FDCWD].found.at.path[..]);
+        }
+    }
+
+    /// Call before anything is done live.
+    #[inline]
+    pub(crate) fn attach(&mut self) {
+        if std::mem::take(&mut self.outside.files.is_detached) {
+            self.attach_all();
+        }
+    }
+
+    #[cold]
+    fn attach_all(&mut self) {
+        self.require_children();
+        self.require_unchanged_system();
+        self.report_left_behind();
+        self.attach_mappings();
+        for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
+            self.outside.files.table[fd].inode = examine(borrow(fd), b"").as_ref().map_or((0, 0), inode_of);
+        }
+        let deadline = clock() + BRIEF;
+        for fd in self.outside.files.table.select(|file| file.state == State::Detached) {
+            let _ = self.reattach(fd, deadline.saturating_sub(clock()));
+        }
+        self.finish_writes();
+        // Closing any descriptor of a file drops its locks, so these come after all the opening.
+        self.retake_locks();
+    }
+
+    pub(super) fn require_all(&mut self, asked: Asked) {
+        asked.fds.into_iter().flatten().for_each(|fd| self.require(fd));
+    }
+
+    /// Halts if the program is about to use a file that cannot be found again.
+    pub(super) fn require(&mut self, fd: RawFd) {
+        let table = &self.outside.files.table;
+        if table.contains(fd)
+            && table[fd].state == State::Detached
+            && let Err(reason) = self.reattach(fd, THOROUGH)
+        {
+            let name = self.outside.files.table[fd].name();
+            let had = if fd == AT_FDCWD { "as its working directory" } else { "open" };
+            self.recorder.halt(format!("it had {name} {had}, and that cannot be opened again: {reason}"));
+        }
+    }
+
+    /// The error is a reason, for the user.
+    pub(super) fn reattach(&mut self, fd: RawFd, patience: Duration) -> Result<(), String> {
+        self.outside.files.table[fd].inode = (0, 0);
+        let file = &self.outside.files.table[fd];
+        let opened = match file.attributes.clone().filter(|_| file.found.kind == Kind::Removed) {
+            Some(attributes) => {
+                self.make_removed_directory(fd, &attributes).map_err(|errno| errno.to_string())?
+            }
+            None => self.open_again(&file.found.clone(), patience)?,
+        };
+        let table = &mut self.outside.files.table;
+        if fd == AT_FDCWD {
+            rustix::process::fchdir(&opened).map_err(|errno| errno.to_string())?;
+        }
+        table.duplicates(fd).into_iter().for_each(|fd| replace_descriptor(opened.as_raw_fd(), fd));
+        let file = &mut table[fd];
+        if file.found.kind == Kind::Directory && file.found.offset != 0 {
+            // Unless a listing has begun, ext4 does not notice a later return to its start.
+            let _ = RawDir::new(&opened, &mut [MaybeUninit::uninit(); 512]).next();
+        }
+        let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
+        if file.found.kind != Kind::Generated {
+            let at = &mut file.found.at;
+            (at.id, at.path) = (FileId::of(opened.as_fd()).unwrap_or(at.id), path_of(opened.as_raw_fd()));
+            at.host = at.host.map(|_| own_disk::this_host());
+        }
+        file.inode = examine(opened.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
+        (file.state, file.is_reopened_by_script, file.locks.is_lapsed) = (State::Attached, false, true);
+        Ok(())
+    }
+
+    /// Opens the file that was `found`, and no other.
+    pub(super) fn open_again(&mut self, found: &Found, patience: Duration) -> Result<OwnedFd, String> {
+        const SHARE: &str = "Keep a job's files on a file system that every machine shares";
+        let mut flags = OFlags::from_bits_retain(found.flags as u32) - (OFlags::DIRECT | OFlags::NOFOLLOW);
+        flags.set(OFlags::TMPFILE, false);
+        let is_copy = found.at.is_on_another_host();
+        let file = match found.kind {
+            Kind::Generated => {
+                return rustix::fs::open(&found.at.path[..], flags | OFlags::CLOEXEC, Mode::empty())
+                    .map_err(|errno| errno.to_string());
+            }
+            _ if !is_copy => found.at.find(patience).ok_or("another process has deleted or replaced it")?,
+            // Each machine has its own, and what the rank had written there is missed when it is needed.
+            Kind::Directory => open_path(CWD, &found.at.path).map_err(|errno| format!("{errno}. {SHARE}"))?,
+            _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))
+                .ok_or(format!("it was on the lost machine's own disk. {SHARE}"))?,
+        };
+        if flags.contains(OFlags::PATH) {
+            return Ok(file);
+        }
+        let opened =
+            self.open_despite_mode(&file, found.at.key(), flags).map_err(|errno| errno.to_string())?;
+        let digest = |own_disk: &mut own_disk::OwnDisk| {
+            own_disk.digest(FileId::of(file.as_fd()).ok()?, opened.as_fd())
+        };
+        if is_copy
+            && found.kind != Kind::Directory
+            && digest(&mut self.outside.files.own_disk) != found.digest
+        {
+            return Err(format!(
+                "it was on the lost machine's own disk, and the copy on this one differs. {SHARE}"
+            ));
+        }
+        Ok(opened)
+    }
+
+    /// A program may create a file that nobody may write, and go on writing it. Its owner can lift that for a moment.
+    /// The true mode is written down first, in case this incarnation fails too.
+    fn open_despite_mode(
+        &mut self,
+        file: &OwnedFd,
+        key: claims::Key,
+        flags: OFlags,
+    ) -> rustix::io::Result<OwnedFd> {
+        let log = &self.outside.files.claims;
+        let (note, path) = (log.path(format!("mode-{key:x}").as_bytes()), proc_path(file.as_raw_fd()));
+        let noted = rustix::fs::readlink(&note[..], Vec::new())
+            .ok()
+            .and_then(|mode| mode.to_str().ok()?.parse().ok());
+        let mode = match (reopen(file.as_raw_fd(), flags), noted) {
+            (_, Some(mode)) => mode,
+            (Err(Errno::ACCESS), None) => rustix::fs::fstat(file)?.st_mode & 0o7777,
+            (opened, None) => return opened,
+        };
+        self.recorder.await_lease();
+        let _ = rustix::fs::symlink(mode.to_string(), &note[..]);
+        let opened = rustix::fs::chmod(&path, Mode::from_raw_mode(mode | 0o600)).and_then(|()| {
+            let opened = reopen(file.as_raw_fd(), flags);
+            rustix::fs::chmod(&path, Mode::from_raw_mode(mode)).and(opened)
+        });
+        let _ = rustix::fs::unlink(&note[..]);
+        opened
+    }
+}

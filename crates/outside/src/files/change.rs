@@ -1,0 +1,212 @@
+//! Makes a change exactly once, though the rank may fail at any moment of it.
+//!
+//! ```text
+//! receipt: how things stand  ->  claim: begun  ->  the call  ->  claim: ended, with the result  ->  receipt: the result
+//! ```
+//!
+//! A successor that has the first receipt and not the last looks in its predecessor's claims. Only a failure within
+//! the call leaves no result there. It then looks at the files, and at the claims of the other ranks.
+
+use super::claims::{Action, Claim, Stage, Tick, key};
+use super::location::{Location, proc_path, reopen};
+use super::paths::Place;
+use super::read::Asked;
+use super::show;
+use super::table::State;
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow};
+use libc::*;
+use rustix::fs::{Mode, OFlags};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::os::fd::{AsFd, AsRawFd};
+
+/// What claims call a file's times, among its attributes.
+pub const TIMES: &[u8] = b"times";
+
+pub struct Intent<T> {
+    /// How things stood when the change was announced.
+    pub before: T,
+    /// An earlier incarnation announced it, and may have gone on to make it.
+    pub in_doubt: bool,
+}
+
+/// What a call is about to do to a file that exists.
+#[derive(Serialize, Deserialize)]
+pub struct Edit {
+    pub file: Location,
+    pub claim: Claim,
+    /// Differs afterwards, if the call would not do the same a second time.
+    witness: u64,
+    /// The call would change nothing.
+    is_void: bool,
+}
+
+impl Edit {
+    /// `None` if the call names no file, and so will fail.
+    pub fn of(call: Syscall, place: Option<Place>) -> Option<Edit> {
+        let opened = match place.map(|place| (place.directory, call.path(place.argument))) {
+            None => reopen(call.int(0), OFlags::PATH),
+            Some((directory, [])) => reopen(directory, OFlags::PATH),
+            Some((directory, path)) => {
+                let follow = if follows_links(call) { OFlags::empty() } else { OFlags::NOFOLLOW };
+                rustix::fs::openat(
+                    at(directory),
+                    path,
+                    OFlags::PATH | OFlags::CLOEXEC | follow,
+                    Mode::empty(),
+                )
+            }
+        };
+        let opened = opened.ok()?;
+        let (file, size) =
+            (Location::of(opened.as_fd()).ok()?, rustix::fs::fstat(&opened).ok()?.st_size as u64);
+        let bytes = |range| Claim { key: file.key(), range, action: Action::Write };
+        let attribute = |name: &[u8]| Claim::whole(key(&(file.id, name)), Action::Write);
+        let [_, second, start, len, ..] = call.args.map(|argument| argument as u64);
+        let (end, mode) = (start.saturating_add(len), call.int(1) & !FALLOC_FL_KEEP_SIZE);
+        let (claim, witness, is_void) = match call.number {
+            SYS_open | SYS_openat | SYS_creat => (bytes(0..u64::MAX), 0, size == 0),
+            SYS_truncate | SYS_ftruncate => (bytes(second..u64::MAX), 0, size == second),
+            SYS_fallocate if mode == 0 => (bytes(end..end.saturating_add(1)), 0, size >= end),
+            SYS_fallocate if mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE) != 0 => {
+                (bytes(start..u64::MAX), size, false)
+            }
+            SYS_fallocate => (bytes(start..end), 0, false),
+            SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr | SYS_removexattr | SYS_lremovexattr
+            | SYS_fremovexattr => {
+                let value = rustix::fs::getxattr(proc_path(opened.as_raw_fd()), call.path(1), &mut [0; 0]);
+                (attribute(call.path(1)), value.is_ok().into(), false)
+            }
+            SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => (attribute(TIMES), 0, false),
+            _ => (attribute(b"owner and mode"), 0, false),
+        };
+        Some(Edit { file, claim, witness, is_void })
+    }
+}
+
+/// The directory that a path is relative to.
+pub fn at(directory: i32) -> std::os::fd::BorrowedFd<'static> {
+    if directory < 0 { rustix::fs::CWD } else { borrow(directory) }
+}
+
+fn follows_links(call: Syscall) -> bool {
+    match call.number {
+        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => false,
+        SYS_utimensat | SYS_fchmodat2 => call.int(3) & AT_SYMLINK_NOFOLLOW == 0,
+        SYS_fchownat => call.int(4) & AT_SYMLINK_NOFOLLOW == 0,
+        _ => true,
+    }
+}
+
+impl Session<'_> {
+    /// Announces a change, with what `look` finds beforehand.
+    pub(crate) fn intend<T: Serialize + DeserializeOwned>(
+        &mut self,
+        question: Question,
+        look: impl FnOnce(&mut Self) -> T,
+    ) -> Intent<T> {
+        self.settle();
+        let mut in_doubt = true;
+        let before = self.remember(question, |session| {
+            in_doubt = false;
+            look(session)
+        });
+        Intent { before, in_doubt }
+    }
+
+    /// The same for a change that will be claimed, with the time.
+    pub(super) fn announce<T: Serialize + DeserializeOwned>(
+        &mut self,
+        asked: Asked,
+        look: impl FnOnce(&mut Self) -> T,
+    ) -> Intent<(Tick, T)> {
+        let intent = self.intend(asked.question, |session| {
+            session.require_all(asked);
+            (session.read_tick(), look(session))
+        });
+        let log = &mut self.outside.files.claims;
+        log.change = key(&(log.change, asked.question, intent.before.0));
+        intent
+    }
+
+    /// The result of a change that has been announced. Unless that is known, `make` finds it, and says what was changed.
+    pub(super) fn once<T: Serialize + DeserializeOwned>(
+        &mut self,
+        asked: Asked,
+        in_doubt: bool,
+        claims: &[Claim],
+        make: impl FnOnce(&mut Self) -> (T, Vec<Claim>),
+    ) -> T {
+        self.remember(asked.question, |session| {
+            // Until then, an earlier incarnation may still be about to make it.
+            session.recorder.await_lease();
+            if in_doubt {
+                if let Some(outcome) = session.logged_outcome() {
+                    return postcard::from_bytes(&outcome).unwrap_or_else(|_| session.stray());
+                }
+                session.claim(Stage::Doubted, claims.to_vec(), None);
+            }
+            session.require_all(asked);
+            let (result, changed) = make(session);
+            let outcome = postcard::to_stdvec(&result).expect("a Vec has room");
+            session.claim(Stage::Ended, changed, Some((session.outside.files.claims.change, outcome)));
+            result
+        })
+    }
+
+    /// Live, within [`once`](Self::once).
+    pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
+        // This may take long, so others are not made to wait for it.
+        self.await_lease_for(call);
+        self.claim(Stage::Begun, claims.to_vec(), None);
+        self.recorder.await_lease();
+        call.execute()
+    }
+
+    /// A change to a file's length, its contents or its attributes, other than by writing.
+    pub(super) fn edit(&mut self, call: Syscall, place: Option<Place>, asked: Asked) -> Returned {
+        let Intent { before: (since, edit), in_doubt } = self.announce(asked, |_| Edit::of(call, place));
+        let claims = Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
+        let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
+        let result = self.once(asked, in_doubt, &claims, |session| {
+            let is_made =
+                in_doubt && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
+            let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
+            resized.into_iter().for_each(|fd| session.sync(fd));
+            // Even one that fails may have changed the file's times.
+            (result, claims.clone())
+        });
+        resized.into_iter().for_each(|fd| self.put_off_sync(fd));
+        self.note_attributes_of_removed(asked.question);
+        result
+    }
+
+    /// Whether an earlier incarnation made the call, and it must not be made again. Otherwise that does no harm.
+    pub(super) fn was_edited(
+        &mut self,
+        call: Syscall,
+        place: Option<Place>,
+        before: &Edit,
+        since: Tick,
+    ) -> bool {
+        let doing = format!("changing {}", show(&before.file.path));
+        let Some(now) = Edit::of(call, place).filter(|now| now.file.id == before.file.id) else {
+            self.recorder.halt(format!("it failed while {doing}, and that name is no longer the same file's"))
+        };
+        if !now.is_void
+            && let [rival, ..] =
+                &self.rivals(std::slice::from_ref(&before.claim), since, now.file.host.is_none(), &doing)[..]
+        {
+            self.halt_for_rival(&doing, rival.rank);
+        }
+        now.witness != before.witness
+    }
+
+    /// Whether a change concerns a file that is as much the rank's own as its memory.
+    pub(super) fn is_scratch(&self, fd: Option<i32>) -> bool {
+        let table = &self.outside.files.table;
+        fd.is_some_and(|fd| table.contains(fd) && table[fd].state == State::Scratch)
+    }
+}

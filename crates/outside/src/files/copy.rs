@@ -1,0 +1,113 @@
+//! `sendfile`, `copy_file_range` and `splice`. What they copy must be recorded, so each becomes reads and writes.
+
+use super::read::{Asked, Filled};
+use super::table::is_listed;
+use crate::route::{Routed, route};
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::threads::{self, Patience};
+use libc::*;
+
+/// What a pipe holds.
+const PIECE: usize = 64 << 10;
+
+/// One end of the copy: a descriptor, and the argument that may point to an offset in it.
+#[derive(Clone, Copy)]
+struct End {
+    fd: i32,
+    offset: Option<usize>,
+}
+
+impl End {
+    fn at(self, call: Syscall) -> Option<i64> {
+        call.input(self.offset?)
+    }
+
+    /// `numbers` are the calls without an offset and with one. `ahead` is added to the offset.
+    fn transfer(self, call: Syscall, numbers: [i64; 2], bytes: &mut [u8], ahead: usize) -> Returned {
+        let (at, start) = (self.at(call), bytes.as_mut_ptr() as usize);
+        let args =
+            [self.fd as usize, start, bytes.len(), (at.unwrap_or(0) as usize).wrapping_add(ahead), 0, 0];
+        as_program(Syscall { number: numbers[usize::from(at.is_some())], args })
+    }
+}
+
+fn as_program(call: Syscall) -> Returned {
+    if let Routed::Answered(result) = route(call) { result } else { call.execute() }
+}
+
+pub fn copy(call: Syscall) -> Option<Returned> {
+    let end = |fd, offset| End { fd: call.int(fd), offset };
+    let (from, to, len_at) = match call.number {
+        SYS_sendfile => (end(1, Some(2)), end(0, None), 3),
+        _ => (end(0, Some(1)), end(2, Some(3)), 4),
+    };
+    let (len, are_files) = (call.args[len_at].min(i32::MAX as usize), is_listed(from.fd) && is_listed(to.fd));
+    let refusal = threads::enter(Patience::Endless, |session| {
+        // Asked to copy nothing, the kernel still says whether it would, except in a `splice`.
+        let fds = [Some(from.fd), Some(to.fd)];
+        let asked = Asked { question: Question::about(call.number, len), fds };
+        let refusal = session.ask(call.with(len_at, 0), asked, Filled::Whole(0, 0));
+        refusal.min(session.remember(asked.question, |session| {
+            session.require_all(asked);
+            further_refusal(call, from, to, len)
+        }))
+    })?;
+    if refusal < 0 || len == 0 {
+        return Some(refusal);
+    }
+    let (mut piece, mut done) = (vec![0; len.min(PIECE)], 0);
+    let last = loop {
+        let wanted = piece.len().min(len - done);
+        let read = from.transfer(call, [SYS_read, SYS_pread64], &mut piece[..wanted], done);
+        let (mut left, mut written) = (&mut piece[..read.max(0) as usize], 0);
+        while !left.is_empty() && written >= 0 {
+            written = to.transfer(call, [SYS_write, SYS_pwrite64], left, done);
+            done += written.max(0) as usize;
+            left = &mut left[written.max(0) as usize..];
+        }
+        if !left.is_empty() && from.at(call).is_none() {
+            let back = left.len().wrapping_neg();
+            as_program(Syscall {
+                number: SYS_lseek,
+                args: [from.fd as usize, back, SEEK_CUR as usize, 0, 0, 0],
+            });
+        }
+        // A pipe might not give or take more until the program has seen to its other end.
+        if read < wanted as i64 || written < 0 || done == len || !are_files && call.number == SYS_splice {
+            break read.min(written);
+        }
+    };
+    for end in [from, to] {
+        end.offset.zip(end.at(call)).into_iter().for_each(|(index, at)| call.output(index, at + done as i64));
+    }
+    Some(if done > 0 { done as i64 } else { last })
+}
+
+/// Live: the errors that the kernel gives only if there is something to copy.
+fn further_refusal(call: Syscall, from: End, to: End, len: usize) -> Returned {
+    let look = |end: End| {
+        let file = (end.fd >= 0).then(|| borrow(end.fd))?;
+        let start = end.at(call).unwrap_or_else(|| rustix::fs::tell(file).unwrap_or(0) as i64);
+        Some((rustix::fs::fstat(file).ok()?, rustix::fs::fcntl_getfl(file).ok()?.bits() as i32, start))
+    };
+    let (Some((source, source_flags, read_at)), Some((target, target_flags, written_at))) =
+        (look(from), look(to))
+    else {
+        return failure(EBADF);
+    };
+    let is_pipe = |status: &rustix::fs::Stat| status.st_mode & S_IFMT == S_IFIFO;
+    let len = (len as i64).min(source.st_size.saturating_sub(read_at));
+    let overlap = (source.st_dev, source.st_ino) == (target.st_dev, target.st_ino)
+        && read_at.abs_diff(written_at) < len.max(0) as u64;
+    match call.number {
+        SYS_copy_file_range if overlap => failure(EINVAL),
+        SYS_splice if source_flags & O_ACCMODE == O_WRONLY || target_flags & O_ACCMODE == O_RDONLY => {
+            failure(EBADF)
+        }
+        SYS_splice if !is_pipe(&source) && !is_pipe(&target) || target_flags & O_APPEND != 0 => {
+            failure(EINVAL)
+        }
+        _ => 0,
+    }
+}

@@ -1,0 +1,82 @@
+//! A rank that is restored from an archive is in another leg of the job, perhaps on other computers, or on the same
+//! one after it has been started again.
+
+use super::location::open_path;
+use super::own_disk::own_host;
+use super::table::{Kind, State, examine, inode_of};
+use crate::Session;
+use regrow_shm::Board;
+use regrow_undo::identity::FileId;
+use rustix::fs::CWD;
+use std::os::fd::AsFd;
+
+/// Where the rank last was.
+#[derive(Default)]
+pub struct Leg {
+    /// The name of the computer, if the whole job was on one.
+    only_computer: Option<Vec<u8>>,
+    job_directory: Option<FileId>,
+    pub is_resumed: bool,
+    /// Other ranks may hold locks from the last leg that they have not yet written down in this one.
+    pub has_unknown_locks: bool,
+}
+
+fn computer() -> Vec<u8> {
+    rustix::system::uname().nodename().to_bytes().to_vec()
+}
+
+impl Session<'_> {
+    /// Call as each incarnation begins.
+    pub(crate) fn join_leg(&mut self) {
+        let Some(board) = Board::inherited() else { return };
+        let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
+        if last != board.claims() {
+            self.enter_leg(&board, !last.is_empty());
+        }
+        self.outside.files.run.made_here = board.writes_made();
+        // A rank that changes no file can do without the directory.
+        let _ = self.outside.files.claims.begin(board.incarnation());
+    }
+
+    fn enter_leg(&mut self, board: &Board<impl AsFd>, is_resumed: bool) {
+        let (files, spans_hosts) = (&mut self.outside.files, board.spans_hosts());
+        let job = open_path(CWD, super::parent(&board.undo())).ok();
+        let job_directory = job.as_ref().and_then(|job| FileId::of(job.as_fd()).ok());
+        let leg = Leg {
+            only_computer: (!spans_hosts).then(computer),
+            job_directory,
+            is_resumed,
+            has_unknown_locks: is_resumed,
+        };
+        let last = std::mem::replace(&mut files.leg, leg);
+        let (is_same_computer, is_copied) =
+            (last.only_computer == Some(computer()), last.job_directory != job_directory);
+
+        // What was on a computer's own disk was synced for the archive. It is here if that disk is, and has been put
+        // back. Otherwise a new boot id would make it look lost.
+        let device = |file: &std::os::fd::OwnedFd| Some(inode_of(&examine(file.as_fd(), b"").ok()?).0);
+        let job_device = job.as_ref().and_then(device);
+        let host_now = |path: &[u8]| {
+            let file = open_path(CWD, path).ok()?;
+            (is_same_computer || job_device == device(&file)).then(|| own_host(file.as_fd()))
+        };
+        for file in files.table.files().filter(|file| file.state != State::Scratch) {
+            let at = &mut file.found.at;
+            at.host = at.host.and_then(|host| host_now(&at.path).unwrap_or(Some(host)));
+            // Whoever resumes a copy of the job directory vouches that the files were copied with it.
+            if is_copied
+                && let (Some(size), Ok(copy)) = (file.captured_size, open_path(CWD, &at.path))
+                && examine(copy.as_fd(), b"")
+                    .is_ok_and(|it| it.stx_size == size || file.found.kind == Kind::Directory)
+            {
+                at.id = FileId::of(copy.as_fd()).unwrap_or(at.id);
+            }
+        }
+        files.own_disk.resume(spans_hosts, host_now);
+        // This leg's clock starts again.
+        files.run.since = files.run.since.map(|_| 0);
+        if is_resumed {
+            self.carry_locks_over();
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Which file this is, and how to find it again. Its path only says where to look first: another rank may have
+//! moved it or any directory above it, and given its name to something else.
+
+use super::claims::{Key, key};
+use super::own_disk::{own_host, this_host};
+use super::table::{examine, inode_of};
+use super::{join, parent};
+use regrow_shm::{Board, clock};
+use regrow_undo::identity::FileId;
+use rustix::fs::{CWD, Dir, FileType, Mode, OFlags};
+use rustix::io::Result;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::time::Duration;
+
+/// How long to search for a file without which the job would halt.
+pub const THOROUGH: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Location {
+    pub id: FileId,
+    /// If it is on one machine's own disk, which machine's.
+    pub host: Option<u32>,
+    /// Where it was last seen: absolute, and without symbolic links.
+    pub path: Vec<u8>,
+}
+
+impl Location {
+    pub fn of(file: BorrowedFd) -> Result<Location> {
+        Ok(Location { id: FileId::of(file)?, host: own_host(file), path: path_of(file.as_raw_fd()) })
+    }
+
+    /// What claims call its bytes.
+    pub fn key(&self) -> Key {
+        key(&self.id)
+    }
+
+    pub fn is_on_another_host(&self) -> bool {
+        self.host.is_some_and(|host| host != this_host())
+    }
+
+    /// Opens it with `O_PATH`. Another rank's rename can hide it from one search, so each is followed by a longer one.
+    pub fn find(&self, patience: Duration) -> Option<OwnedFd> {
+        let (deadline, mut allowed) = (clock() + patience, Duration::from_millis(50));
+        loop {
+            if let found @ Some(_) = self.at(&self.path) {
+                return found;
+            } else if clock() >= deadline {
+                return None;
+            }
+            let until = deadline.min(clock() + allowed);
+            if let found @ Some(_) = self.search(until) {
+                return found;
+            }
+            super::sleep(until.saturating_sub(clock()));
+            allowed *= 2;
+        }
+    }
+
+    fn at(&self, path: &[u8]) -> Option<OwnedFd> {
+        let file = open_path(CWD, path).ok()?;
+        let id = FileId::of(file.as_fd()).ok()?;
+        // `regrow resume` brings a deleted file back as a copy.
+        let is_remade =
+            |board: Board<_>| regrow_undo::predecessors(&board.undo(), id).any(|it| it == self.id);
+        (id == self.id || Board::inherited().is_some_and(is_remade)).then_some(file)
+    }
+
+    /// Looks through everything below its last directory, then below that one's parent, and so on up its file system.
+    fn search(&self, deadline: Duration) -> Option<OwnedFd> {
+        let (mut top, mut searched, mut device) = (&self.path[..], &b""[..], None);
+        let last = self.path.rsplit(|&byte| byte == b'/').next()?;
+        while top.len() > 1 {
+            top = parent(top);
+            let mut queue = VecDeque::from([top.to_vec()]);
+            while let Some(path) = queue.pop_front().filter(|_| clock() < deadline) {
+                let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+                let Ok(status) = examine(CWD, &path) else { continue };
+                if *device.get_or_insert(inode_of(&status).0) != inode_of(&status).0 {
+                    continue;
+                }
+                let entries = rustix::fs::open(&path[..], flags, Mode::empty()).and_then(Dir::new);
+                for entry in entries.into_iter().flatten().map_while(Result::ok) {
+                    let name = entry.file_name().to_bytes();
+                    let is_directory = matches!(entry.file_type(), FileType::Directory | FileType::Unknown);
+                    let is_likely = entry.ino() == self.id.inode || name == last;
+                    if matches!(name, b"." | b"..") || !is_likely && !is_directory {
+                        continue;
+                    }
+                    let path = join(&path, name);
+                    if is_likely && let found @ Some(_) = self.at(&path) {
+                        return found;
+                    } else if is_directory && path != searched {
+                        queue.push_back(path);
+                    }
+                }
+            }
+            searched = top;
+        }
+        None
+    }
+}
+
+/// A symbolic link is not followed. Closing the result drops no locks.
+pub fn open_path(directory: BorrowedFd, path: &[u8]) -> Result<OwnedFd> {
+    rustix::fs::openat(directory, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// Another description of the same file, whatever its name is now.
+pub fn reopen(fd: RawFd, flags: OFlags) -> Result<OwnedFd> {
+    rustix::fs::open(proc_path(fd), flags | OFlags::CLOEXEC, Mode::empty())
+}
+
+pub fn proc_path(fd: RawFd) -> String {
+    if fd == libc::AT_FDCWD { "/proc/self/cwd".into() } else { format!("/proc/self/fd/{fd}") }
+}
+
+pub fn path_of(fd: RawFd) -> Vec<u8> {
+    rustix::fs::readlink(proc_path(fd), Vec::new()).unwrap_or_default().into_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn a_file_is_found_wherever_it_has_gone_and_another_is_not_taken_for_it() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |path: &str| home.path().join(path);
+        let make = || fs::create_dir_all(at("a/b")).and_then(|()| fs::write(at("a/b/file"), "same")).unwrap();
+        make();
+        let location = Location::of(fs::File::open(at("a/b/file")).unwrap().as_fd()).unwrap();
+
+        fs::create_dir_all(at("c/d")).unwrap();
+        fs::rename(at("a"), at("c/d/e")).unwrap();
+        fs::rename(at("c/d/e/b/file"), at("c/d/e/b/other")).unwrap();
+        make();
+        assert!(path_of(location.find(THOROUGH).unwrap().as_raw_fd()).ends_with(b"/c/d/e/b/other"));
+
+        fs::remove_dir_all(at("c")).unwrap();
+        assert!(location.find(Duration::from_millis(100)).is_none());
+    }
+}

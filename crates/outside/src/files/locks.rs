@@ -1,0 +1,409 @@
+//! Locks on files. The kernel drops them when a rank fails, but the other ranks go on respecting its record of them
+//! (`lock_records`), and its successor takes them again. So no rank has a turn in the middle of another's.
+
+use super::change::TIMES;
+use super::claims::{Action, Claim, Tick, key};
+use super::lock_records::{Lock, Owner, Strength};
+use super::read::{Asked, Filled};
+use super::sleep;
+use super::table::{Kind, State, Version, version};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, failure};
+use libc::*;
+use regrow_shm::clock;
+use rustix::fs::OFlags;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+/// How often to ask again for a lock that a recovering rank holds.
+const RETRY: Duration = Duration::from_millis(10);
+/// How long a successor waits for the kernel's lock. An NFS server keeps that of a lost client for 90 s.
+const RETAKING: Duration = Duration::from_secs(300);
+/// How long the ranks of a resumed job are given to write down the locks that they hold.
+const RESUMING: Duration = Duration::from_secs(30);
+/// There once a rank has taken a lock without having heard from them all.
+const IMPATIENT: &[u8] = b"locks/impatient";
+
+/// The locks that were taken through one description.
+#[derive(Default)]
+pub struct Held {
+    locks: Vec<Lock>,
+    /// How the file was when it was locked, or at the latest capture.
+    pub seen: (Tick, Option<Version>),
+    /// The kernel does not know of them.
+    pub is_lapsed: bool,
+}
+
+impl Held {
+    /// Cuts `range` out of the locks that `wanted` would replace, and returns the pieces.
+    fn cut(&mut self, wanted: &Lock) -> Vec<Lock> {
+        let met: Vec<_> =
+            self.locks.extract_if(.., |it| it.owner == wanted.owner && it.meets(wanted)).collect();
+        let (start, end) = (wanted.range.start, wanted.range.end);
+        for lock in &met {
+            let rest =
+                [lock.range.start..start, end..lock.range.end].into_iter().filter(|range| !range.is_empty());
+            self.locks.extend(rest.map(|range| Lock { range, ..lock.clone() }));
+        }
+        met.into_iter()
+            .map(|it| Lock { range: it.range.start.max(start)..it.range.end.min(end), ..it })
+            .collect()
+    }
+}
+
+fn everything(owner: Owner) -> Lock {
+    Lock { owner, strength: Strength::None, range: 0..u64::MAX }
+}
+
+fn to_flock(lock: &Lock) -> flock {
+    let len = if lock.range.end == u64::MAX { 0 } else { lock.range.end - lock.range.start };
+    let l_type = [F_UNLCK, F_RDLCK, F_WRLCK][lock.strength as usize] as i16;
+    flock { l_type, l_whence: SEEK_SET as i16, l_start: lock.range.start as i64, l_len: len as i64, l_pid: 0 }
+}
+
+/// Asks the kernel, and does not wait.
+fn set(fd: RawFd, lock: &Lock) -> Returned {
+    let range = to_flock(lock);
+    let (number, command) = match lock.owner {
+        Owner::Flock => (SYS_flock, [LOCK_UN, LOCK_SH, LOCK_EX][lock.strength as usize] | LOCK_NB),
+        Owner::Process => (SYS_fcntl, F_SETLK),
+        Owner::Description => (SYS_fcntl, F_OFD_SETLK),
+    };
+    Syscall { number, args: [fd as usize, command as usize, &raw const range as usize, 0, 0, 0] }.execute()
+}
+
+fn is_taken(result: Returned) -> bool {
+    result == failure(EAGAIN) || result == failure(EACCES)
+}
+
+impl Session<'_> {
+    /// What the call asks for. `None` if the kernel will refuse it.
+    fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
+        let (fd, command) = (call.int(0), call.int(1));
+        let flags = self.outside.files.table[fd].found.flags;
+        if flags & O_PATH != 0 {
+            return None;
+        } else if call.number == SYS_flock {
+            let strength = [LOCK_UN, LOCK_SH, LOCK_EX].iter().position(|&it| it == command & !LOCK_NB)?;
+            return Some(Lock { strength: STRENGTHS[strength], ..everything(Owner::Flock) });
+        }
+        let asking: flock = call.input(2)?;
+        let strength =
+            STRENGTHS[[F_UNLCK, F_RDLCK, F_WRLCK].iter().position(|&it| it == asking.l_type.into())?];
+        let forbidden = [-1, O_WRONLY, O_RDONLY][strength as usize];
+        let origin = match asking.l_whence.into() {
+            _ if flags & O_ACCMODE == forbidden && !matches!(command, F_GETLK | F_OFD_GETLK) => return None,
+            SEEK_SET => 0,
+            whence @ (SEEK_CUR | SEEK_END) => self.remember(asked.question, |session| {
+                session.require(fd);
+                let size = || rustix::fs::fstat(borrow(fd)).map(|status| status.st_size as u64);
+                (if whence == SEEK_CUR { rustix::fs::tell(borrow(fd)) } else { size() }).unwrap_or(0) as i64
+            }),
+            _ => return None,
+        };
+        let here = origin.checked_add(asking.l_start)?;
+        let there = here.checked_add(asking.l_len)?;
+        let end = if asking.l_len == 0 { u64::MAX } else { here.max(there) as u64 };
+        let owner =
+            if matches!(command, F_GETLK | F_SETLK | F_SETLKW) { Owner::Process } else { Owner::Description };
+        let is_valid = owner == Owner::Process || asking.l_pid == 0;
+        Some(Lock { owner, strength, range: here.min(there).try_into().ok().filter(|_| is_valid)?..end })
+    }
+
+    /// `F_GETLK`.
+    pub(super) fn test_lock(&mut self, call: Syscall, asked: Asked) -> Returned {
+        let wanted = self.requested(call, asked);
+        if !self.outside.files.is_detached {
+            self.renew_locks(call.int(0));
+        }
+        let result = self.ask(call, asked, Filled::Whole(2, size_of::<flock>()));
+        let is_free =
+            result == 0 && call.input(2).is_some_and(|found: flock| i32::from(found.l_type) == F_UNLCK);
+        if let Some(wanted) = wanted.filter(|_| is_free)
+            && let Some(held) =
+                self.remember(asked.question, |session| session.obstacle(call.int(0), &wanted))
+        {
+            call.output(2, flock { l_pid: -1, ..to_flock(&held) });
+        }
+        result
+    }
+
+    pub(super) fn lock(&mut self, call: Syscall, asked: Asked) -> Returned {
+        let Some(wanted) = self.requested(call, asked) else {
+            return self.ask(call, asked, Filled::Whole(0, 0));
+        };
+        let fd = call.int(0);
+        // The kernel gives up a `flock` before it tries for one of the other strength.
+        let is_converted = |held: &Lock| held.owner == Owner::Flock && held.strength != wanted.strength;
+        if wanted.owner == Owner::Flock && self.outside.files.table[fd].locks.locks.iter().any(is_converted) {
+            self.weaken(fd, &everything(Owner::Flock), true);
+        }
+        self.weaken(fd, &wanted, true);
+        if wanted.strength == Strength::None {
+            // A child may have taken it, through the same description.
+            return self.ask(call, asked, Filled::Whole(0, 0));
+        }
+        self.settle();
+        let waits = if call.number == SYS_flock {
+            call.int(1) & LOCK_NB == 0
+        } else {
+            matches!(call.int(1), F_SETLKW | F_OFD_SETLKW)
+        };
+        let mut is_live = false;
+        let (result, seen) = self.remember(asked.question, |session| {
+            session.require(fd);
+            is_live = true;
+            let result = session.acquire(call, &wanted, waits);
+            (result, (result == 0).then(|| (session.read_tick(), version(borrow(fd)))))
+        });
+        if let Some(seen) = seen {
+            self.add_lock(fd, wanted);
+            let files = &mut self.outside.files;
+            let held = &mut files.table[fd].locks;
+            (held.seen, held.is_lapsed) = (seen, held.is_lapsed || !is_live);
+            files.is_detached |= !is_live;
+        }
+        result
+    }
+
+    fn acquire(&mut self, call: Syscall, wanted: &Lock, waits: bool) -> Returned {
+        let (fd, key) = (call.int(0), self.outside.files.table[call.int(0)].found.at.key());
+        self.recorder.await_lease();
+        self.renew_locks(fd);
+        let result = loop {
+            let result = call.execute();
+            if result == 0 && self.obstacle(fd, wanted).is_some() {
+                set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
+                for (fd, held) in self.locks_replaced_by(fd, wanted) {
+                    set(fd, &held);
+                }
+                if !waits {
+                    break failure(EAGAIN);
+                }
+            } else if !is_taken(result)
+                // If an earlier incarnation got it, whoever is in the way is about to find that out.
+                || !self.in_job_directory(|log| log.recorded_locks(key, log.rank)).contains(wanted)
+                || self.locks_on(fd).contains(wanted)
+            {
+                break result;
+            }
+            sleep(RETRY);
+        };
+        if result == 0 {
+            self.add_lock(fd, wanted.clone());
+            self.record_locks(fd);
+        }
+        result
+    }
+
+    fn obstacle(&mut self, fd: RawFd, wanted: &Lock) -> Option<Lock> {
+        if std::mem::take(&mut self.outside.files.leg.has_unknown_locks) {
+            self.await_all_ranks();
+        }
+        let key = self.outside.files.table[fd].found.at.key();
+        self.in_job_directory(|log| log.obstacle(key, wanted))
+    }
+
+    fn add_lock(&mut self, fd: RawFd, lock: Lock) {
+        for owner in self.owners(fd, lock.owner) {
+            self.outside.files.table[owner].locks.cut(&lock);
+        }
+        self.outside.files.table[fd].locks.locks.push(lock);
+    }
+
+    /// Gives up whatever the rank holds beyond `wanted` in that range. The table changes between the two receipts, so a
+    /// successor never asks again for a lock that its predecessor may have released.
+    fn weaken(&mut self, fd: RawFd, wanted: &Lock, tells_kernel: bool) {
+        if self.locks_replaced_by(fd, wanted).iter().all(|(_, held)| held.strength <= wanted.strength) {
+            return;
+        }
+        let question = Question::about(SYS_flock, fd as usize);
+        self.intend(question, |_| ());
+        let mut weakened = Vec::new();
+        for owner in self.owners(fd, wanted.owner) {
+            let held = &mut self.outside.files.table[owner].locks;
+            let pieces = held.cut(wanted).into_iter().map(|it| Lock { strength: wanted.strength, ..it });
+            weakened.extend(pieces);
+        }
+        let kept = weakened.iter().filter(|it| it.strength != Strength::None).cloned();
+        let files = &mut self.outside.files;
+        let held = &mut files.table[fd].locks;
+        held.locks.extend(kept);
+        held.is_lapsed |= files.is_detached;
+        self.remember(question, |session| {
+            session.record_locks(fd);
+            weakened.iter().filter(|_| tells_kernel).for_each(|lock| _ = set(fd, lock));
+        });
+    }
+
+    /// `fd` is about to be closed. The kernel is left to release what it will, since a child may have the description too.
+    pub(super) fn release_locks(&mut self, fd: RawFd) {
+        if self.outside.files.table[fd].found.flags & O_PATH == 0 {
+            self.weaken(fd, &everything(Owner::Process), false);
+        }
+        let table = &self.outside.files.table;
+        if !table[fd].locks.locks.is_empty() && table.duplicates(fd) == [fd] {
+            self.hold_for_mappings(fd);
+        }
+        self.release_description(fd);
+    }
+
+    fn release_description(&mut self, fd: RawFd) {
+        if self.outside.files.table.duplicates(fd) == [fd] {
+            [Owner::Description, Owner::Flock]
+                .into_iter()
+                .for_each(|owner| self.weaken(fd, &everything(owner), false));
+        }
+    }
+
+    /// The mapping that kept `fd` open is ending.
+    pub(super) fn close_holder(&mut self, fd: RawFd) {
+        if self.outside.files.table.contains(fd) {
+            self.release_description(fd);
+            self.outside.files.table.remove(fd);
+            Syscall { number: SYS_close, args: [fd as usize, 0, 0, 0, 0, 0] }.execute();
+        }
+    }
+
+    /// The program is about to end.
+    pub(crate) fn release_all_locks(&mut self) {
+        for fd in self.locked_files() {
+            [Owner::Process, Owner::Description, Owner::Flock]
+                .into_iter()
+                .for_each(|owner| self.weaken(fd, &everything(owner), false));
+        }
+    }
+
+    fn locked_files(&self) -> Vec<RawFd> {
+        self.outside.files.table.select(|file| !file.locks.locks.is_empty())
+    }
+
+    /// The descriptions whose locks of this kind are one with those of `fd`.
+    fn owners(&self, fd: RawFd, owner: Owner) -> Vec<RawFd> {
+        let table = &self.outside.files.table;
+        match owner {
+            Owner::Process => {
+                table.select(|it| !it.locks.locks.is_empty() && it.found.shown == table[fd].found.shown)
+            }
+            _ => vec![fd],
+        }
+    }
+
+    fn locks_replaced_by(&self, fd: RawFd, wanted: &Lock) -> Vec<(RawFd, Lock)> {
+        let of =
+            |fd: RawFd| self.outside.files.table[fd].locks.locks.iter().map(move |lock| (fd, lock.clone()));
+        let all = self.owners(fd, wanted.owner).into_iter().flat_map(of);
+        all.filter(|(_, held)| held.owner == wanted.owner && held.meets(wanted)).collect()
+    }
+
+    /// All that the rank holds on the file, through any description.
+    fn locks_on(&self, fd: RawFd) -> Vec<Lock> {
+        let table = &self.outside.files.table;
+        self.owners(fd, Owner::Process).into_iter().flat_map(|fd| table[fd].locks.locks.clone()).collect()
+    }
+
+    fn record_locks(&mut self, fd: RawFd) {
+        let (key, locks) = (self.outside.files.table[fd].found.at.key(), self.locks_on(fd));
+        self.recorder.await_lease();
+        self.in_job_directory(|log| log.record_locks(key, &locks));
+    }
+
+    /// The kernel drops a process's own locks on a file when it closes any descriptor of that, as Regrow sometimes must.
+    fn renew_locks(&self, fd: RawFd) {
+        self.locks_replaced_by(fd, &everything(Owner::Process))
+            .iter()
+            .for_each(|(fd, lock)| _ = set(*fd, lock));
+    }
+
+    pub(super) fn prepare_locks_for_capture(&mut self, fd: RawFd) {
+        let held = &self.outside.files.table[fd].locks;
+        if !held.locks.is_empty() && !held.is_lapsed {
+            self.renew_locks(fd);
+            self.outside.files.table[fd].locks.seen = (self.read_tick(), version(borrow(fd)));
+        }
+    }
+
+    /// This process has just been restored.
+    pub(super) fn lose_locks(&mut self) {
+        self.outside.files.table.files().for_each(|file| file.locks.is_lapsed = true);
+    }
+
+    /// Replay has ended.
+    pub(super) fn retake_locks(&mut self) {
+        let lapsed =
+            self.outside.files.table.select(|file| file.locks.is_lapsed && !file.locks.locks.is_empty());
+        self.outside.files.table.files().for_each(|file| file.locks.is_lapsed = false);
+        for fd in lapsed {
+            self.require(fd);
+            let file = &self.outside.files.table[fd];
+            let (doing, (since, seen)) = (format!("holding a lock on {}", file.name()), file.locks.seen);
+            let (locks, at, is_ordinary) = (
+                file.locks.locks.clone(),
+                file.found.at.clone(),
+                file.state != State::Scratch && file.found.kind == Kind::Regular,
+            );
+            self.require_logs_of_all(at.host.is_none(), &doing);
+            let began = clock();
+            while locks.iter().any(|lock| is_taken(set(fd, lock))) {
+                if clock() > began + RETAKING {
+                    self.recorder
+                        .halt(format!("it failed while {doing}, and another process has had that since"));
+                } else if clock() > began + RETAKING / 30 {
+                    self.warn_once("lock", || {
+                        format!("failed while {doing}, and waits for another process to release it")
+                    });
+                }
+                sleep(RETRY);
+            }
+            // Only ranks respect the record.
+            let changes = [at.key(), key(&(at.id, TIMES))].map(|key| Claim::whole(key, Action::Write));
+            if is_ordinary
+                && seen.is_some()
+                && version(borrow(fd)) != seen
+                && !self.is_claimed(&changes, since)
+            {
+                self.recorder.halt(format!(
+                    "it failed while {doing}, and a process that is no rank has changed that since"
+                ));
+            }
+        }
+    }
+
+    /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
+    pub(super) fn carry_locks_over(&mut self) {
+        self.outside.files.table.files().for_each(|file| file.locks.seen.0 = 0);
+        let locked = self.locked_files();
+        if locked.is_empty() || self.in_job_directory(|log| Ok(log.parts()?.contains_key(&log.rank))) {
+            return;
+        }
+        for fd in locked {
+            self.require(fd);
+            let (key, locks) = (self.outside.files.table[fd].found.at.key(), self.locks_on(fd));
+            if self
+                .in_job_directory(|log| log.record_locks(key, &locks).and_then(|()| log.read(IMPATIENT, 0)))
+                .is_some()
+            {
+                let name = self.outside.files.table[fd].name();
+                self.recorder.halt(format!(
+                    "it held a lock on {name}, and came back so late that another rank may have taken it"
+                ));
+            }
+        }
+    }
+
+    /// A rank that had finished before the archive never starts.
+    fn await_all_ranks(&mut self) {
+        let deadline = clock() + RESUMING;
+        while self.in_job_directory(|log| {
+            Ok(log.parts()?.len() < log.ranks as usize && log.read(IMPATIENT, 0)?.is_none())
+        }) {
+            if clock() > deadline {
+                self.in_job_directory(|log| log.open(IMPATIENT, OFlags::empty()));
+            }
+            sleep(10 * RETRY);
+        }
+    }
+}
+
+const STRENGTHS: [Strength; 3] = [Strength::None, Strength::Shared, Strength::Exclusive];

@@ -1,0 +1,287 @@
+//! Calls that make, move or remove a name. Whether one was made shows in which file each name stands for.
+
+use super::change::{Intent, at};
+use super::claims::{Action, Claim, Key, Rival, Tick, key};
+use super::location::{Location, THOROUGH, open_path};
+use super::paths::{Place, descriptor_named};
+use super::read::Asked;
+use super::table::{Inode, State, examine, inode_of};
+use super::{join, moved, show, sleep};
+use crate::Session;
+use crate::syscall::{Returned, Syscall};
+use crate::undoing::is_outage;
+use libc::*;
+use regrow_undo::identity::FileId;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Result;
+use serde::{Deserialize, Serialize};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+/// How long a rank that failed in the same race is given to find out whether it won.
+const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Name {
+    /// The default, if there is no such directory.
+    directory: Location,
+    last: Vec<u8>,
+    /// What it stands for, and what the program is told that that is.
+    pub file: Option<(FileId, Inode)>,
+}
+
+impl Name {
+    pub fn path(&self) -> Vec<u8> {
+        join(&self.directory.path, &self.last)
+    }
+
+    fn key(&self) -> Key {
+        key(&(self.directory.id, &self.last))
+    }
+
+    pub fn claim(&self, action: Action) -> Claim {
+        Claim::whole(self.key(), action)
+    }
+
+    fn id(&self) -> Option<FileId> {
+        self.file.map(|(id, _)| id)
+    }
+
+    fn shown(&self) -> Option<Inode> {
+        self.file.map(|(_, shown)| shown)
+    }
+}
+
+/// What a call does to the name that shows whether it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Make,
+    Remove,
+    /// It is to stand for this file instead.
+    Exchange(Option<FileId>),
+}
+
+/// Only an outage is an error. Anything else will make the program's own call fail too.
+fn unless_absent<T>(result: Result<T>) -> Result<Option<T>> {
+    result.map(Some).or_else(|errno| if is_outage(errno) { Err(errno) } else { Ok(None) })
+}
+
+fn file_called(directory: BorrowedFd, last: &[u8]) -> Result<Option<(FileId, Inode)>> {
+    let identify =
+        |file: std::os::fd::OwnedFd| Ok((FileId::of(file.as_fd())?, inode_of(&examine(file.as_fd(), b"")?)));
+    unless_absent(open_path(directory, last).and_then(identify))
+}
+
+impl Session<'_> {
+    pub(super) fn look_up(&mut self, directory: i32, mut path: &[u8]) -> Name {
+        while let [rest @ .., b'/'] = path {
+            path = rest;
+        }
+        let (above, last) = path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
+        let (directory, file) = self.persist(&format!("look up {}", show(path)), |_| {
+            let flags = OFlags::PATH | OFlags::CLOEXEC;
+            match unless_absent(rustix::fs::openat(
+                at(directory),
+                [above, b"."].concat(),
+                flags,
+                Mode::empty(),
+            ))? {
+                Some(opened) => Ok((Location::of(opened.as_fd())?, file_called(opened.as_fd(), last)?)),
+                None => Ok((Location::default(), None)),
+            }
+        });
+        let file = file.map(|(id, inode)| (id, self.outside.files.table.shown(inode)));
+        Name { directory, last: last.to_vec(), file }
+    }
+
+    fn announce_names<const N: usize>(
+        &mut self,
+        call: Syscall,
+        places: [Place; N],
+        asked: Asked,
+    ) -> Intent<(Tick, Vec<Name>)> {
+        let intent = self.announce(asked, |session| {
+            places
+                .iter()
+                .map(|place| session.look_up(place.directory, call.path(place.argument)))
+                .collect::<Vec<_>>()
+        });
+        intent.before.1.iter().for_each(|name| self.note_changed(&name.path()));
+        intent
+    }
+
+    /// `source` is where the path of the file is, in a call that links one.
+    pub(super) fn make_name(
+        &mut self,
+        call: Syscall,
+        place: Place,
+        source: Option<Place>,
+        asked: Asked,
+    ) -> Returned {
+        let intent = self.announce_names(call, [place], asked);
+        let name = &intent.before.1[0];
+        let scratch =
+            source.and_then(|source| descriptor_named(call, source)).filter(|&fd| self.is_scratch(Some(fd)));
+        if let Some(fd) = scratch {
+            return self.link_scratch(fd, call, asked, &intent);
+        }
+        self.change_names(call, asked, &intent, Effect::Make, vec![name.claim(Action::MakeName)])
+    }
+
+    pub(super) fn remove_name(&mut self, call: Syscall, place: Place, asked: Asked) -> Returned {
+        let intent = self.announce_names(call, [place], asked);
+        let name = &intent.before.1[0];
+        let kept = self.keep_if_private(name.shown());
+        let result =
+            self.change_names(call, asked, &intent, Effect::Remove, vec![name.claim(Action::RemoveName)]);
+        if result == 0 {
+            self.become_scratch(name.shown(), kept);
+            self.outside.files.own_disk.forget(&name.path());
+            self.outside.files.put_off.forget(&name.path());
+        }
+        result
+    }
+
+    pub(super) fn rename(&mut self, call: Syscall, places: [Place; 2], asked: Asked) -> Returned {
+        let flags = if call.number == SYS_renameat2 { call.args[4] as u32 } else { 0 };
+        let intent = self.announce_names(call, places, asked);
+        let (from, to, swaps) = (&intent.before.1[0], &intent.before.1[1], flags & RENAME_EXCHANGE != 0);
+        let (old, new, is_void) = (from.path(), to.path(), from.id() == to.id());
+        let kept = self.keep_if_private(to.shown().filter(|_| flags == 0 && !is_void));
+        let mut claims = vec![from.claim(Action::RemoveName), to.claim(Action::MakeName)];
+        claims.extend((to.file.is_some() || flags == 0).then(|| to.claim(Action::RemoveName)));
+        claims.extend(swaps.then(|| from.claim(Action::MakeName)));
+        let effect = if swaps { Effect::Exchange(to.id()) } else { Effect::Remove };
+        let result = self.change_names(call, asked, &intent, effect, claims);
+        if result != 0 || is_void {
+            return result;
+        }
+        self.become_scratch(to.shown(), kept);
+        self.note_renamed(&new);
+        let files = &mut self.outside.files;
+        if !swaps {
+            files.own_disk.rename(&old, &new);
+            files.put_off.rename(&old, &new);
+        }
+        for file in files.table.files().filter(|file| file.state != State::Scratch) {
+            let path = &mut file.found.at.path;
+            if let Some(now) = moved(path, &old, &new).or_else(|| moved(path, &new, &old).filter(|_| swaps)) {
+                *path = now;
+            }
+        }
+        if swaps {
+            self.note_renamed(&old);
+        }
+        result
+    }
+
+    pub(super) fn change_names(
+        &mut self,
+        call: Syscall,
+        asked: Asked,
+        intent: &Intent<(Tick, Vec<Name>)>,
+        effect: Effect,
+        claims: Vec<Claim>,
+    ) -> Returned {
+        let (since, names) = &intent.before;
+        self.once(asked, intent.in_doubt, &claims, |session| {
+            let is_made = intent.in_doubt && session.was_made(&names[0], effect, *since, true);
+            let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
+            (result, if result < 0 { Vec::new() } else { claims.clone() })
+        })
+    }
+
+    /// Whether an earlier incarnation made the change. Unless it `is_race`, it does not matter who else made the same.
+    pub(super) fn was_made(&mut self, name: &Name, effect: Effect, since: Tick, is_race: bool) -> bool {
+        if name.directory.path.is_empty() {
+            return false;
+        }
+        let verb = if effect == Effect::Make { "creating" } else { "removing or renaming" };
+        let (doing, mut attempts) = (format!("{verb} {}", show(&name.path())), 0);
+        let Some(directory) = name.directory.find(THOROUGH) else {
+            self.recorder.halt(format!("it failed while {doing}, and that directory cannot be found again"))
+        };
+        loop {
+            let now = self.persist(&format!("look up {}", show(&name.path())), |_| {
+                file_called(directory.as_fd(), &name.last)
+            });
+            let mut rivals =
+                self.rivals(&[name.claim(Action::Write)], since, name.directory.host.is_none(), &doing);
+            rivals.retain(|rival| is_race || rival.claim.action != Action::MakeName);
+            attempts += 1;
+            match (judge(effect, name.id(), now.map(|(id, _)| id), &rivals), rivals.first()) {
+                (Some(is_made), _) => return is_made,
+                (None, _) if attempts < PATIENCE.0 => sleep(PATIENCE.1),
+                (None, Some(rival)) => self.halt_for_rival(&doing, rival.rank),
+                (None, None) => self.recorder.halt(format!(
+                    "it failed while {doing}, and a process that is no rank has given that name to another file"
+                )),
+            }
+        }
+    }
+}
+
+/// Whether this rank made the change, given what the name stood for before, and what it stands for now.
+fn judge(effect: Effect, before: Option<FileId>, now: Option<FileId>, rivals: &[Rival]) -> Option<bool> {
+    let (alike, could, is_as_if_made) = match effect {
+        Effect::Make => (Some(Action::MakeName), before.is_none(), now.is_some()),
+        Effect::Remove => (Some(Action::RemoveName), before.is_some(), now.is_none()),
+        Effect::Exchange(other) => (None, before.is_some() && other.is_some(), now == other),
+    };
+    // Each time that a rival cleared the way, and no other took it, this rank may have.
+    if rivals.iter().any(|rival| Some(rival.claim.action) != alike) {
+        None
+    } else if !could || now == before || rivals.iter().any(|rival| rival.is_made) {
+        Some(false)
+    } else {
+        (is_as_if_made && rivals.is_empty()).then_some(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ONE: Option<FileId> =
+        Some(FileId { inode: 1, generation: regrow_undo::identity::Generation::Unknown });
+    const TWO: Option<FileId> =
+        Some(FileId { inode: 2, generation: regrow_undo::identity::Generation::Unknown });
+
+    fn rival(action: Action, is_made: bool) -> [Rival; 1] {
+        [Rival { rank: 0, claim: Claim::whole(1, action), is_made }]
+    }
+
+    #[test]
+    fn a_name_that_nobody_else_claims_is_the_ranks_own() {
+        assert_eq!(judge(Effect::Make, None, ONE, &[]), Some(true));
+        assert_eq!(judge(Effect::Make, None, None, &[]), Some(false));
+    }
+
+    #[test]
+    fn a_race_that_another_rank_won_is_lost() {
+        assert_eq!(judge(Effect::Make, None, ONE, &rival(Action::MakeName, true)), Some(false));
+    }
+
+    #[test]
+    fn two_ranks_that_failed_in_the_race_cannot_tell_who_won() {
+        assert_eq!(judge(Effect::Make, None, ONE, &rival(Action::MakeName, false)), None);
+        assert_eq!(judge(Effect::Make, None, None, &rival(Action::MakeName, false)), Some(false));
+    }
+
+    #[test]
+    fn a_name_that_another_rank_has_removed_may_have_been_made() {
+        assert_eq!(judge(Effect::Make, None, None, &rival(Action::RemoveName, true)), None);
+    }
+
+    #[test]
+    fn a_name_that_stands_for_an_unknown_file_proves_nothing() {
+        assert_eq!(judge(Effect::Remove, ONE, TWO, &[]), None);
+    }
+
+    #[test]
+    fn an_exchange_shows_in_which_file_has_the_name() {
+        assert_eq!(judge(Effect::Exchange(TWO), ONE, TWO, &[]), Some(true));
+        assert_eq!(judge(Effect::Exchange(TWO), ONE, ONE, &[]), Some(false));
+        assert_eq!(judge(Effect::Exchange(TWO), ONE, ONE, &rival(Action::MakeName, true)), None);
+    }
+}

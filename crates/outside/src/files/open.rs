@@ -1,0 +1,353 @@
+//! Opening a file. Replay gets a placeholder with the same number, since by then the file may be gone.
+
+use super::change::{Edit, Intent, at};
+use super::claims::Action;
+use super::descriptors::replace_descriptor;
+use super::location::{Location, open_path, reopen};
+use super::names::{Effect, Name};
+use super::paths::Place;
+use super::read::Asked;
+use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
+use super::{parent, show};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, failure};
+use libc::*;
+use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags};
+use rustix::io::FdFlags;
+use serde::{Deserialize, Serialize};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
+
+/// A file that nobody may write is checked instead of recorded, if it is at least this large.
+const LARGE: u64 = 1 << 20;
+/// The kernel's limit on a chain of symbolic links.
+const MOST_LINKS: usize = 40;
+
+/// `None` if the call does not open anything.
+pub fn flags_of(call: Syscall, place: Place) -> Option<i32> {
+    match call.number {
+        SYS_open | SYS_openat => Some(call.int(place.argument + 1)),
+        SYS_creat => Some(O_CREAT | O_WRONLY | O_TRUNC),
+        _ => None,
+    }
+}
+
+pub fn is_change(flags: i32) -> bool {
+    flags & (O_ACCMODE | O_CREAT | O_TRUNC) != 0 && flags & O_PATH == 0
+}
+
+/// The same call as `openat`, unless it restricts how the path is resolved.
+pub fn without_openat2(call: Syscall) -> Option<Syscall> {
+    let [flags, mode, resolve] =
+        call.input::<[usize; 3]>(2).filter(|_| call.args[3] == size_of::<open_how>())?;
+    (resolve == 0).then_some(Syscall { number: SYS_openat, ..call.with(2, flags).with(3, mode) })
+}
+
+/// What an open is about to change.
+#[derive(Serialize, Deserialize)]
+enum Target {
+    Nothing,
+    /// With whether the path is a symbolic link to it.
+    New(Name, bool),
+    Emptied(Edit),
+}
+
+/// The call's result, and what it opened unless that is a pipe or a device.
+type Opened = (Returned, Option<Found>);
+
+impl Session<'_> {
+    pub(super) fn open(&mut self, call: Syscall, place: Place, flags: i32, asked: Asked) -> Returned {
+        let mode = call.args[place.argument + if call.number == SYS_creat { 1 } else { 2 }];
+        let args = [place.directory as usize, call.args[place.argument], flags as usize, mode, 0, 0];
+        let (call, place) = (Syscall { number: SYS_openat, args }, Place { argument: 1, ..place });
+        // Known only if this incarnation has opened it.
+        let mut inode = None;
+        let (result, found) = loop {
+            if flags & (O_CREAT | O_TRUNC) == 0 || flags & O_PATH != 0 {
+                break self.remember(asked.question, |session| {
+                    session.require_all(asked);
+                    session.refuse_if_left_behind(call, place, flags);
+                    session.opened(call.execute(), &mut inode)
+                });
+            } else if let Some(opened) = self.open_changing(call, place, asked, &mut inode) {
+                break opened;
+            }
+        };
+        if result < 0 {
+            return result;
+        }
+        let fd = result as RawFd;
+        if inode.is_none() {
+            self.open_placeholder(fd, flags);
+        }
+        let Some(found) = found else {
+            let name = show(call.path(place.argument));
+            if inode.is_none() {
+                self.recorder.halt(format!("it used the pipe or device {name}, which cannot be replayed"));
+            }
+            self.warn_once("pipe", || {
+                format!("opens the pipe or device {name}. The job will halt if that has to be replayed")
+            });
+            return result;
+        };
+        let shown = found.shown;
+        let scratch =
+            self.outside.files.table.select(|file| file.state == State::Scratch && file.found.shown == shown);
+        let is_new_scratch = flags & O_TMPFILE == O_TMPFILE;
+        if is_change(flags) && !is_new_scratch && scratch.is_empty() {
+            self.note_written(&found);
+        }
+        self.list(fd, found, inode);
+        if is_new_scratch {
+            self.begin_scratch(fd, flags & O_EXCL == 0);
+        } else if let [other, ..] = scratch[..] {
+            if inode.is_none() {
+                let flags = OFlags::from_bits_retain((flags & !(O_CREAT | O_NOFOLLOW)) as u32);
+                replace_descriptor(reopen(other, flags).unwrap_or_else(|_| self.stray()).as_raw_fd(), fd);
+            }
+            let table = &mut self.outside.files.table;
+            (table[fd].state, table[fd].found.is_linkable) = (State::Scratch, table[other].found.is_linkable);
+        } else if flags & (O_CREAT | O_TRUNC) != 0 {
+            self.put_off_sync(fd);
+        }
+        result
+    }
+
+    /// Others must be able to tell who created a file, so the call is made either as one that must create it or as one
+    /// that cannot. `None` if another process has been quicker, and it must be tried again.
+    fn open_changing(
+        &mut self,
+        call: Syscall,
+        place: Place,
+        asked: Asked,
+        inode: &mut Option<Inode>,
+    ) -> Option<Opened> {
+        let flags = call.int(2);
+        let Intent { before: (since, target), in_doubt } = self.announce(asked, |session| {
+            session.refuse_if_left_behind(call, place, flags);
+            session.target_of(call, place)
+        });
+        let (made_with, claims) = match &target {
+            Target::Nothing => (flags, Vec::new()),
+            Target::New(name, is_link) => {
+                (if *is_link { flags } else { flags | O_EXCL }, vec![name.claim(Action::MakeName)])
+            }
+            Target::Emptied(edit) => (flags, vec![edit.claim.clone()]),
+        };
+        let is_new = matches!(target, Target::New(..));
+        let is_directory = || {
+            examine(at(place.directory), call.path(1))
+                .is_ok_and(|it| mode_t::from(it.stx_mode) & S_IFMT == S_IFDIR)
+        };
+        let mut open = |session: &mut Self| {
+            // A directory is refused to a call that could create a file.
+            let call = call
+                .with(2, (if is_new || is_directory() { made_with } else { made_with & !O_CREAT }) as usize);
+            let result = match &target {
+                Target::New(name, _)
+                    if in_doubt && session.was_made(name, Effect::Make, since, flags & O_EXCL != 0) =>
+                {
+                    return session.adopt_created(call, flags);
+                }
+                Target::Emptied(edit) if in_doubt && session.was_edited(call, Some(place), edit, since) => {
+                    unreachable!("emptying a file has no witness")
+                }
+                Target::Nothing => call.execute(),
+                _ => session.execute_claimed(call, &claims),
+            };
+            session.opened(result, inode)
+        };
+        let opened = match target {
+            Target::Nothing => self.remember(asked.question, open),
+            _ => self.once(asked, in_doubt, &claims, |session| {
+                let opened: Opened = open(session);
+                let changed = if opened.0 < 0 { Vec::new() } else { claims.clone() };
+                (opened, changed)
+            }),
+        };
+        if let (Target::New(name, _), Some(found)) = (&target, &opened.1) {
+            self.note_changed(&name.path());
+            self.outside.files.note_created(found.shown);
+        }
+        let overtaken = failure(if is_new { EEXIST } else { ENOENT });
+        (opened.0 != overtaken || flags & (O_CREAT | O_EXCL) != O_CREAT).then_some(opened)
+    }
+
+    fn target_of(&mut self, call: Syscall, place: Place) -> Target {
+        let (flags, directory, path) = (call.int(2), at(place.directory), call.path(1));
+        let follows = flags & O_NOFOLLOW == 0 && flags & (O_CREAT | O_EXCL) != O_CREAT | O_EXCL;
+        let status = rustix::fs::statat(
+            directory,
+            path,
+            if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW },
+        );
+        if flags & O_CREAT != 0 && (flags & O_EXCL != 0 || status.is_err()) {
+            let mut name = self.look_up(place.directory, path);
+            let mut links = 0;
+            while follows
+                && links < MOST_LINKS
+                && let Ok(next) = rustix::fs::readlink(name.path(), Vec::new())
+            {
+                let next = next.into_bytes();
+                let next =
+                    if next.starts_with(b"/") { next } else { super::join(parent(&name.path()), &next) };
+                (name, links) = (self.look_up(AT_FDCWD, &next), links + 1);
+            }
+            return Target::New(name, links > 0);
+        }
+        let is_emptied =
+            flags & O_TRUNC != 0 && status.is_ok_and(|status| status.st_mode & S_IFMT == S_IFREG);
+        is_emptied.then(|| Edit::of(call, Some(place))).flatten().map_or(Target::Nothing, Target::Emptied)
+    }
+
+    /// An earlier incarnation created the file. Its mode may forbid what its creator could do, so it is attached as after replay.
+    fn adopt_created(&mut self, call: Syscall, flags: i32) -> Opened {
+        let Ok(file) =
+            rustix::fs::openat(at(call.int(0)), call.path(1), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        else {
+            self.recorder
+                .halt(format!("it failed while creating {}, which has gone since", show(call.path(1))))
+        };
+        let flags =
+            flags & !(O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC) | OFlags::LARGEFILE.bits() as i32;
+        (file.as_raw_fd().into(), self.describe(file.as_fd()).map(|(found, _)| Found { flags, ..found }))
+    }
+
+    fn opened(&mut self, result: Returned, inode: &mut Option<Inode>) -> Opened {
+        let described = (result >= 0).then(|| self.describe(borrow(result as RawFd))).flatten();
+        *inode = (result >= 0).then(|| described.as_ref().map_or((0, 0), |&(_, inode)| inode));
+        (result, described.map(|(found, _)| found))
+    }
+
+    /// `inode` is `None` in replay.
+    fn list(&mut self, fd: RawFd, found: Found, inode: Option<Inode>) {
+        let files = &mut self.outside.files;
+        files.is_detached |= inode.is_none();
+        let state = if inode.is_some() { State::Attached } else { State::Detached };
+        let same = files.table.select(|file| found.kind == Kind::Removed && file.found.shown == found.shown);
+        let attributes = same.first().and_then(|&other| files.table[other].attributes.clone());
+        files.table.insert(fd, File { attributes, ..File::new(found, state, inode.unwrap_or_default()) });
+    }
+
+    /// `None` for a pipe, a socket, or a device with a state of its own.
+    fn describe(&mut self, file: BorrowedFd) -> Option<(Found, Inode)> {
+        let (status, flags) = (examine(file, b"").ok()?, rustix::fs::fcntl_getfl(file).ok()?.bits() as i32);
+        let path = super::path_of(file.as_raw_fd());
+        let is_protected = || {
+            status.stx_mode & 0o222 == 0
+                || rustix::fs::access(&path[..], rustix::fs::Access::WRITE_OK).is_err()
+        };
+        let kind = match mode_t::from(status.stx_mode) & S_IFMT {
+            S_IFDIR | S_IFREG
+                if rustix::fs::fstatfs(file)
+                    .is_ok_and(|it| matches!(it.f_type, PROC_SUPER_MAGIC | SYSFS_MAGIC)) =>
+            {
+                Kind::Generated
+            }
+            S_IFDIR if status.stx_nlink == 0 => Kind::Removed,
+            S_IFDIR | S_IFLNK => Kind::Directory,
+            S_IFREG if status.stx_size >= LARGE && !is_change(flags) && is_protected() => Kind::Input,
+            S_IFREG => Kind::Regular,
+            // Null, zero, full and the random ones.
+            S_IFCHR if status.stx_rdev_major == 1 => Kind::Generated,
+            _ => return None,
+        };
+        let own = format!("/proc/{}/", crate::threads::real_pid());
+        let at = match (kind, path.strip_prefix(own.as_bytes())) {
+            (_, Some(rest)) => Location { path: [b"/proc/self/", rest].concat(), ..Location::default() },
+            (Kind::Generated, _) => Location { path, ..Location::default() },
+            _ => self.persist(&format!("identify {}", show(&path)), |_| Location::of(file)),
+        };
+        let files = &mut self.outside.files;
+        let may_be_copied = files.own_disk.spans_hosts
+            && at.host.is_some()
+            && matches!(kind, Kind::Regular | Kind::Input)
+            && !is_change(flags);
+        let digest = may_be_copied.then(|| files.own_disk.digest(at.id, file)).flatten();
+        let found = Found {
+            kind,
+            at,
+            flags,
+            mode: status.stx_mode,
+            offset: 0,
+            shown: files.table.shown(inode_of(&status)),
+            digest,
+            is_linkable: false,
+        };
+        Some((found, inode_of(&status)))
+    }
+
+    fn open_placeholder(&mut self, fd: RawFd, flags: i32) {
+        // Another thread may have the number for a moment, for a file that is not recorded.
+        for _ in 0..1000 {
+            let placed = rustix::fs::memfd_create("placeholder", MemfdFlags::CLOEXEC).and_then(|empty| {
+                if empty.as_raw_fd() == fd { Ok(empty) } else { rustix::io::fcntl_dupfd_cloexec(empty, fd) }
+            });
+            if let Some(placed) = placed.ok().filter(|placed| placed.as_raw_fd() == fd) {
+                if flags & O_CLOEXEC == 0 {
+                    let _ = rustix::io::fcntl_setfd(&placed, FdFlags::empty());
+                }
+                let _ = placed.into_raw_fd();
+                return;
+            }
+            super::sleep(std::time::Duration::from_millis(5));
+        }
+        self.diverge(&format!("descriptor {fd} is in use, and was not the first time"));
+    }
+
+    /// `chdir` and `fchdir`. Without a call, it notes where the process was started.
+    pub(super) fn change_directory(&mut self, call: Option<Syscall>, asked: Asked) -> Returned {
+        let mut inode = None;
+        let (result, found): Opened = self.remember(asked.question, |session| {
+            session.require_all(asked);
+            let result = call.map_or(0, Syscall::execute);
+            let here = open_path(CWD, b".").ok().filter(|_| result == 0);
+            let described = here.and_then(|here| session.describe(here.as_fd()));
+            inode = described.as_ref().map(|&(_, inode)| inode);
+            (result, described.map(|(found, _)| found))
+        });
+        if let Some(found) = found {
+            self.list(AT_FDCWD, found, inode);
+            if inode.is_none() {
+                self.follow_working_directory();
+            }
+        }
+        result
+    }
+
+    /// Lists what the process was started with: its working directory, its stdin, and whatever a script redirected.
+    pub(crate) fn adopt_inherited_files(&mut self) {
+        const MOST: RawFd = 64;
+        let mut inodes = Vec::new();
+        // A script that has run again may have found other files, and chosen other arguments.
+        let question = Question::new(SYS_execve, &std::fs::read("/proc/self/cmdline").unwrap_or_default());
+        let inherited: Vec<(RawFd, Result<Found, RawFd>)> = self.remember(question, |session| {
+            let mut inherited: Vec<(RawFd, Result<Found, RawFd>)> = Vec::new();
+            for fd in 0..MOST {
+                let Some((mut found, inode)) = session.describe(borrow(fd)) else { continue };
+                if found.kind == Kind::Generated || !found.at.path.starts_with(b"/") {
+                    continue;
+                }
+                found.offset = rustix::fs::tell(borrow(fd)).unwrap_or(0);
+                // As after `> log 2>&1`.
+                let original = inherited.iter().find(|(_, earlier)| {
+                    earlier.as_ref().is_ok_and(|it| (it.shown, it.flags) == (found.shown, found.flags))
+                });
+                inherited.push((fd, original.map_or(Ok(found), |&(original, _)| Err(original))));
+                inodes.push(inode);
+            }
+            inherited
+        });
+        for (index, (fd, found)) in inherited.into_iter().enumerate() {
+            match found {
+                Err(original) => self.outside.files.table.duplicate(original, fd),
+                Ok(found) => {
+                    let inode = inodes.get(index).copied();
+                    self.list(fd, found, inode);
+                    self.outside.files.table[fd].is_reopened_by_script = inode.is_none();
+                }
+            }
+        }
+        self.change_directory(None, Asked::plain(question));
+    }
+}

@@ -1,0 +1,159 @@
+//! Files on a disk that only one machine has. They do not follow a rank to another.
+
+use super::paths::Place;
+use super::table::{Found, Kind, State, Version, examine, version};
+use super::{Files, moved, show};
+use crate::Session;
+use crate::syscall::Syscall;
+use regrow_undo::identity::FileId;
+use rustix::fs::{CWD, Mode, OFlags};
+use std::collections::BTreeMap;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+/// Bounds the memory of a program that leaves ever more files on its machine's own disk.
+const MOST_REMEMBERED: usize = 1 << 16;
+
+/// A digest of this kernel's boot id, or zero if that has to be read again.
+static HOST: AtomicU32 = AtomicU32::new(0);
+
+/// This process has just been restored.
+pub fn forget_host() {
+    HOST.store(0, Relaxed);
+}
+
+pub fn this_host() -> u32 {
+    if HOST.load(Relaxed) == 0 {
+        let mut id = [0; 36];
+        let _ = rustix::fs::open(c"/proc/sys/kernel/random/boot_id", OFlags::CLOEXEC, Mode::empty())
+            .and_then(|file| rustix::io::read(file, &mut id));
+        HOST.store(crc32fast::hash(&id).max(1), Relaxed);
+    }
+    HOST.load(Relaxed)
+}
+
+/// This host, if `file` is on a file system that only this host has.
+pub fn own_host(file: BorrowedFd) -> Option<u32> {
+    regrow_undo::is_on_own_disk(file).then(this_host)
+}
+
+/// The files that the rank has written to disks that other machines cannot see.
+#[derive(Default)]
+pub struct OwnDisk {
+    pub(super) spans_hosts: bool,
+    /// Each with the host that has it.
+    pub(super) written: BTreeMap<Vec<u8>, u32>,
+    /// Those that the rank has had to leave behind.
+    left: BTreeMap<Vec<u8>, u32>,
+    /// Of files that the rank has opened for reading, so that each is read for this only once.
+    digests: BTreeMap<FileId, (Version, u128)>,
+}
+
+impl OwnDisk {
+    /// A run of the job begins. `host_now` says which host has a file, if it is still within reach.
+    pub fn resume(&mut self, spans_hosts: bool, host_now: impl Fn(&[u8]) -> Option<Option<u32>>) {
+        self.spans_hosts = spans_hosts;
+        self.written
+            .retain(|path, host| host_now(path).unwrap_or(Some(*host)).map(|now| *host = now).is_some());
+    }
+
+    /// What proves that another machine's copy of `file` is as good.
+    pub fn digest(&mut self, id: FileId, file: BorrowedFd) -> Option<u128> {
+        let now = version(file)?;
+        if self.digests.get(&id).is_none_or(|&(then, _)| then != now) {
+            let (mut hasher, mut piece, mut at) =
+                (xxhash_rust::xxh3::Xxh3Default::new(), vec![0; 1 << 18], 0);
+            while let len @ 1.. = rustix::io::pread(file, &mut piece[..], at).ok()? {
+                hasher.update(&piece[..len]);
+                at += len as u64;
+            }
+            if at < piece.len() as u64 || self.digests.len() >= MOST_REMEMBERED {
+                return Some(hasher.digest128());
+            }
+            self.digests.insert(id, (now, hasher.digest128()));
+        }
+        Some(self.digests[&id].1)
+    }
+
+    pub fn forget(&mut self, path: &[u8]) {
+        self.written.remove(path);
+        self.left.remove(path);
+    }
+
+    pub fn rename(&mut self, from: &[u8], to: &[u8]) {
+        self.forget(to);
+        let inside = self.written.range(from.to_vec()..).take_while(|(path, _)| path.starts_with(from));
+        let renamed: Vec<_> =
+            inside.filter_map(|(path, _)| Some((path.clone(), moved(path, from, to)?))).collect();
+        for (old, new) in renamed {
+            self.written.remove(&old).map(|host| self.written.insert(new, host));
+        }
+    }
+}
+
+impl Files {
+    /// Why moving the rank would halt the job or lose something. Timing decides when this is asked, so it makes no receipt.
+    pub fn roots(&self) -> Option<String> {
+        let open = self.table.descriptors().map(|fd| &self.table[fd]).filter(|file| {
+            file.state == State::Attached
+                && file.found.kind != Kind::Directory
+                && file.found.at.host.is_some()
+        });
+        let written = self.own_disk.written.keys().filter(|path| examine(CWD, path).is_ok());
+        let mut paths = open.map(|file| &file.found.at.path).chain(written);
+        let path = self.own_disk.spans_hosts.then(|| paths.next())??;
+        Some(format!("has {} on its machine's own disk", show(path)))
+    }
+}
+
+impl Session<'_> {
+    pub(super) fn note_written(&mut self, found: &Found) {
+        self.note_if_in_system(&found.at.path);
+        let own_disk = &mut self.outside.files.own_disk;
+        let Some(host) = found.at.host else { return };
+        own_disk.left.remove(&found.at.path);
+        if own_disk.written.len() < MOST_REMEMBERED {
+            own_disk.written.insert(found.at.path.clone(), host);
+        }
+        if !own_disk.spans_hosts {
+            return;
+        }
+        self.warn_once("own disk", || {
+            format!(
+                "writes {} on its machine's own disk. If that machine is lost, so is the file. Keep a job's \
+                 files on a file system that every machine shares",
+                show(&found.at.path)
+            )
+        });
+    }
+
+    pub(super) fn report_left_behind(&mut self) {
+        const NAMED: usize = 5;
+        let OwnDisk { written, left, .. } = &mut self.outside.files.own_disk;
+        let mut gone: BTreeMap<_, _> = written.extract_if(.., |_, host| *host != this_host()).collect();
+        if !gone.is_empty() {
+            let names: Vec<_> = gone.keys().take(NAMED).map(|path| show(path)).collect();
+            let more =
+                if gone.len() > NAMED { format!(" and {} more", gone.len() - NAMED) } else { String::new() };
+            self.recorder.warn(format!(
+                "left {}{more} on the disk of a lost machine. The job will halt if it needs what was there",
+                names.join(", ")
+            ));
+        }
+        left.append(&mut gone);
+    }
+
+    pub(super) fn refuse_if_left_behind(&mut self, call: Syscall, place: Place, flags: i32) {
+        if self.outside.files.own_disk.left.is_empty() || flags & libc::O_TRUNC != 0 {
+            return;
+        }
+        let path = self.look_up(place.directory, call.path(place.argument)).path();
+        if self.outside.files.own_disk.left.contains_key(&path) {
+            self.recorder.halt(format!(
+                "it needs {}, which it had written to the disk of a lost machine. Keep a job's files on a \
+                 file system that every machine shares",
+                show(&path)
+            ));
+        }
+    }
+}

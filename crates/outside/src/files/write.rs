@@ -1,0 +1,366 @@
+//! Writes at a known offset. They come in *runs*, each of which is announced and claimed as one change.
+//!
+//! A write that the kernel has accepted may still die with the machine, in its cache. So before a rank communicates,
+//! or changes anything else, it *settles* the run: it syncs what it has written, and makes a receipt of that. Replay
+//! drops the writes that were settled.
+//!
+//! A write that succeeds has no receipt of its own, so a successor does not know how far the last run got. It holds
+//! back that run's writes until it needs a new receipt, since its predecessor cannot have got beyond that. Then it
+//! makes those that are not in the files, unless another rank has written there since the run began.
+
+use super::claims::{Action, Claim, Stage, Tick};
+use super::location::reopen;
+use super::table::{Kind, State, is_listed};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Returned, borrow, failure, returned};
+use regrow_protocol::rank::Recalled;
+use regrow_shm::{Board, clock, fd};
+use rustix::fs::{Advice, OFlags};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+/// Replay holds a run in memory, so a rank settles after this many bytes.
+const MOST_UNSETTLED: u64 = 64 << 20;
+/// A claim on whole files gives way to one on what was written, once it is this old or there are so many ranges.
+const MOST_UNPUBLISHED: (Duration, usize) = (Duration::from_millis(100), 4096);
+
+#[derive(Default)]
+pub struct Run {
+    /// When it was announced. `None` if the rank has settled.
+    pub since: Option<Tick>,
+    /// An earlier incarnation announced it.
+    pub is_in_doubt: bool,
+    /// When its files were claimed, if they are now.
+    claimed: Option<Duration>,
+    len: u64,
+    digest: crc32fast::Hasher,
+    count: u64,
+    /// The last write that an earlier incarnation is known to have made on this machine, whose cache has not been lost.
+    pub made_here: u64,
+}
+
+impl Run {
+    /// Numbers the latest write among all of the rank's. Each run that writes anything advances the clock.
+    fn position(&self) -> u64 {
+        self.since.unwrap_or(0) * 2 * MOST_UNSETTLED + self.count
+    }
+}
+
+/// What a run has done to one file.
+#[derive(Default)]
+pub struct Written {
+    /// `None` while the file is not claimed.
+    unpublished: Option<Vec<Range<u64>>>,
+    /// By their offsets. They do not overlap.
+    held_back: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Written {
+    fn hold_back(&mut self, start: u64, bytes: &[u8]) {
+        let end = start + bytes.len() as u64;
+        for edge in [start, end] {
+            if let Some((&first, earlier)) = self.held_back.range_mut(..edge).next_back()
+                && first + earlier.len() as u64 > edge
+            {
+                let rest = earlier.split_off((edge - first) as usize);
+                self.held_back.insert(edge, rest);
+            }
+        }
+        self.held_back.extract_if(start..end, |_, _| true).for_each(drop);
+        self.held_back.insert(start, bytes.to_vec());
+    }
+
+    fn note(&mut self, range: Range<u64>) {
+        let ranges = self.unpublished.get_or_insert_default();
+        match ranges.last_mut() {
+            Some(last) if (last.start..=last.end).contains(&range.start) => {
+                last.end = last.end.max(range.end)
+            }
+            _ => ranges.push(range),
+        }
+    }
+}
+
+impl Session<'_> {
+    /// Call before the rank sends, receives or waits: it may tell another rank how far it has come, or be told.
+    pub fn prepare_to_communicate(&mut self) {
+        self.outside.files.unannounced.clear();
+        self.settle();
+        if !self.recorder.is_replaying() {
+            self.attach();
+        }
+    }
+
+    /// `appends` overrides the file's own flag.
+    pub(super) fn write(
+        &mut self,
+        fd: RawFd,
+        bytes: &[u8],
+        at: Option<u64>,
+        appends: Option<bool>,
+    ) -> Returned {
+        let file = &self.outside.files.table[fd];
+        let has_flag = file.found.flags & libc::O_APPEND != 0;
+        let write = || write_with(fd, bytes, at, appends.filter(|&appends| appends != has_flag));
+        let question = Question::about(libc::SYS_write, fd as usize);
+        if file.state == State::Scratch {
+            return write();
+        } else if !file.is_writable() {
+            return failure(libc::EBADF);
+        } else if bytes.is_empty() {
+            return 0;
+        } else if file.found.kind == Kind::Generated {
+            return self.remember(question, |_| write());
+        } else if appends.unwrap_or(has_flag) {
+            return self.append(fd, bytes, at.is_none());
+        }
+        let (start, inode) = (at.unwrap_or(file.found.offset), file.found.shown);
+        // Writes are held back description by description, so those of two must not overlap.
+        let table = &self.outside.files.table;
+        if file.written.is_none()
+            && !table.select(|it| it.written.is_some() && it.found.shown == inode).is_empty()
+        {
+            self.settle();
+        }
+        if self.outside.files.run.since.is_none() {
+            let intent = self.intend(question, |session| session.read_tick());
+            let files = &mut self.outside.files;
+            (files.run.since, files.run.is_in_doubt) = (Some(intent.before), intent.in_doubt);
+            files.is_detached |= intent.in_doubt;
+        }
+        self.outside.files.table[fd].written.get_or_insert_default();
+        let result = match self.recorder.recall() {
+            Recalled::Live if !self.outside.files.run.is_in_doubt => {
+                self.claim_for_writing(fd);
+                self.await_lease_to_write(fd, start..start + bytes.len() as u64);
+                let result = write();
+                if result == bytes.len() as i64 {
+                    Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position() + 1);
+                    self.recorder.pass();
+                } else {
+                    self.recorder.note(Some(question.encode(&result, &[])));
+                }
+                result
+            }
+            Recalled::Live => {
+                self.recorder.pass();
+                bytes.len() as i64
+            }
+            Recalled::Missed => bytes.len() as i64,
+            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+        };
+
+        let Ok(len @ 1..) = usize::try_from(result) else { return result };
+        let files = &mut self.outside.files;
+        let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
+        let written = file.written.get_or_insert_default();
+        written.note(start..end);
+        run.count += 1;
+        if run.is_in_doubt && run.position() > run.made_here {
+            written.hold_back(start, &bytes[..len]);
+        }
+        if at.is_none() {
+            file.found.offset = end;
+        }
+        run.digest.update(&start.to_le_bytes());
+        run.digest.update(&bytes[..len]);
+        run.len += len as u64;
+        if run.len >= MOST_UNSETTLED {
+            self.settle();
+        } else if written.unpublished.as_ref().is_some_and(|ranges| ranges.len() >= MOST_UNPUBLISHED.1) {
+            self.publish_writes();
+        }
+        result
+    }
+
+    /// Writes all of `bytes` as if the program had, be `fd` a file or not.
+    pub(crate) fn write_for_program(&mut self, fd: RawFd, mut bytes: &[u8]) {
+        if crate::children::pipes::is_copied_to_logs(fd) {
+            self.write_logs(bytes);
+        }
+        while !bytes.is_empty() {
+            let result = match is_listed(fd) {
+                true => self.write(fd, bytes, None, None),
+                false => returned(rustix::io::write(borrow(fd), bytes)),
+            };
+            match result {
+                1.. => bytes = &bytes[result as usize..],
+                _ if result == failure(libc::EINTR) => {}
+                _ => return,
+            }
+        }
+    }
+
+    fn written_files(&self) -> Vec<RawFd> {
+        self.outside.files.table.select(|file| file.written.is_some())
+    }
+
+    /// Where the run will write is not known yet, so this claims whole files.
+    fn claim_for_writing(&mut self, fd: RawFd) {
+        self.require(fd);
+        let written = self.outside.files.table[fd].written.get_or_insert_default();
+        if written.unpublished.is_none() {
+            written.unpublished = Some(Vec::new());
+            let table = &self.outside.files.table;
+            let whole = |fd| Claim::whole(table[fd as RawFd].found.at.key(), Action::Write);
+            let claims = self.written_files().into_iter().map(whole).collect();
+            self.recorder.await_lease();
+            self.claim(Stage::Begun, claims, None);
+            self.outside.files.run.claimed.get_or_insert_with(clock);
+        }
+    }
+
+    fn unpublished_claims(&self) -> Vec<Claim> {
+        let files = self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]);
+        let claims = files.flat_map(|file| {
+            let (key, ranges) =
+                (file.found.at.key(), file.written.iter().flat_map(|it| it.unpublished.iter().flatten()));
+            ranges.map(move |range| Claim { key, range: range.clone(), action: Action::Write })
+        });
+        claims.collect()
+    }
+
+    /// Ends the claim on whole files, if there is one. Timing may decide when, so this makes no receipt.
+    pub(super) fn publish_writes(&mut self) {
+        if self.outside.files.run.claimed.take().is_some() {
+            self.claim(Stage::Ended, self.unpublished_claims(), None);
+            self.outside
+                .files
+                .table
+                .files()
+                .flat_map(|file| &mut file.written)
+                .for_each(|it| it.unpublished = None);
+        }
+    }
+
+    /// The program may be watching a file for the sign of a rank that in turn is waiting for this one's claim to end.
+    pub(crate) fn publish_old_writes(&mut self) {
+        if self.outside.files.run.claimed.is_some_and(|claimed| clock() > claimed + MOST_UNPUBLISHED.0) {
+            self.publish_writes();
+        }
+    }
+
+    /// Replay has ended within a run.
+    pub(super) fn finish_writes(&mut self) {
+        let run = &mut self.outside.files.run;
+        let Some(since) = run.since.filter(|_| std::mem::take(&mut run.is_in_doubt)) else { return };
+        let written = self.written_files();
+        written.iter().for_each(|&fd| self.require(fd));
+        // Until then, an earlier incarnation may still be writing.
+        self.recorder.await_lease();
+        self.claim(Stage::Doubted, self.unpublished_claims(), None);
+        let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
+        for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
+            let file = &self.outside.files.table[*fd];
+            let (key, doing) = (file.found.at.key(), format!("writing {}", file.name()));
+            let claim = |(start, bytes): &(u64, Vec<u8>)| Claim {
+                key,
+                range: *start..start + bytes.len() as u64,
+                action: Action::Write,
+            };
+            let claims: Vec<_> = missing.iter().map(claim).collect();
+            if let [rival, ..] = &self.rivals(&claims, since, file.found.at.host.is_none(), &doing)[..] {
+                self.halt_for_rival(&doing, rival.rank);
+            }
+        }
+        for (fd, missing) in missing {
+            missing.into_iter().for_each(|(start, bytes)| self.write_again(fd, start, &bytes));
+        }
+        self.outside.files.run.claimed = Some(clock());
+        self.publish_writes();
+        Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position());
+    }
+
+    /// Of the writes that were held back, the parts that the file does not have.
+    fn missing_writes(&mut self, fd: RawFd) -> Vec<(u64, Vec<u8>)> {
+        let written = self.outside.files.table[fd].written.get_or_insert_default();
+        // Opening it anew makes a network file system ask the server.
+        let file = reopen(fd, OFlags::RDONLY);
+        let missing = std::mem::take(&mut written.held_back).into_iter().filter_map(|(start, bytes)| {
+            let mut held = vec![0; bytes.len()];
+            let len =
+                file.as_ref().map_or(0, |file| rustix::io::pread(file, &mut held[..], start).unwrap_or(0));
+            let differs = |&index: &usize| index >= len || held[index] != bytes[index];
+            let (first, last) = ((0..bytes.len()).find(differs)?, (0..bytes.len()).rfind(differs)?);
+            Some((start + first as u64, bytes[first..=last].to_vec()))
+        });
+        let missing = missing.collect();
+        // NFS writes back the whole of a page that it has read, and with it stale copies of other ranks' bytes.
+        let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
+        missing
+    }
+
+    fn write_again(&mut self, fd: RawFd, mut start: u64, mut rest: &[u8]) {
+        let file = &self.outside.files.table[fd];
+        let (appends, name) = ((file.found.flags & libc::O_APPEND != 0).then_some(false), file.name());
+        while !rest.is_empty() {
+            self.await_lease_to_write(fd, start..start + rest.len() as u64);
+            let result = write_with(fd, rest, Some(start), appends);
+            let Ok(len) = usize::try_from(result) else {
+                let error = std::io::Error::from_raw_os_error(-result as i32);
+                self.recorder.halt(format!("what it wrote to {name} cannot be written again: {error}"))
+            };
+            (start, rest) = (start + len as u64, &rest[len..]);
+        }
+    }
+
+    pub(crate) fn settle(&mut self) {
+        if self.outside.files.run.since.is_none() {
+            return;
+        }
+        let (digest, written) = (self.outside.files.run.digest.clone().finalize(), self.written_files());
+        let recorded = self.remember(Question::about(libc::SYS_sync, 0), |session| {
+            written.iter().for_each(|&fd| session.sync(fd));
+            session.publish_writes();
+            digest
+        });
+        if recorded != digest {
+            let names: Vec<_> = written.iter().map(|&fd| self.outside.files.table[fd].name()).collect();
+            self.diverge(&format!("what it wrote to {} differs from the first time", names.join(" or ")));
+        }
+        let run = &mut self.outside.files.run;
+        *run = Run { made_here: run.made_here, ..Run::default() };
+        for fd in written {
+            self.put_off_sync(fd);
+            let file = &mut self.outside.files.table[fd];
+            file.written = None;
+            if std::mem::take(&mut file.is_reopened_by_script)
+                && rustix::fs::fstat(borrow(fd)).is_ok_and(|it| it.st_size == 0)
+            {
+                let name = file.name();
+                self.recorder
+                    .halt(format!("the script that starts it had to run again, and has emptied {name}"));
+            }
+        }
+    }
+}
+
+/// `appends` is given only where it differs from the file's own flag, since old kernels refuse it.
+pub fn write_with(fd: RawFd, bytes: &[u8], at: Option<u64>, appends: Option<bool>) -> Returned {
+    let flag = appends.map_or(0, |appends| if appends { libc::RWF_APPEND } else { libc::RWF_NOAPPEND });
+    let flags = rustix::io::ReadWriteFlags::from_bits_retain(flag as u32);
+    returned(match (at, appends) {
+        (Some(at), None) => rustix::io::pwrite(borrow(fd), bytes, at),
+        (None, None) => rustix::io::write(borrow(fd), bytes),
+        _ => rustix::io::pwritev2(borrow(fd), &[std::io::IoSlice::new(bytes)], at.unwrap_or(u64::MAX), flags),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_write_takes_the_place_of_what_it_covers() {
+        let mut written = Written::default();
+        for (start, bytes) in [(0, "aaaaaa"), (8, "bbbb"), (2, "cc"), (5, "dddd")] {
+            written.hold_back(start, bytes.as_bytes());
+        }
+        let held: Vec<_> =
+            written.held_back.iter().map(|(&at, it)| (at, str::from_utf8(it).unwrap())).collect();
+        assert_eq!(held, [(0, "aa"), (2, "cc"), (4, "a"), (5, "dddd"), (9, "bbb")]);
+    }
+}

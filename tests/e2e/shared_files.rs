@@ -1,0 +1,94 @@
+//! A successor never guesses which file it had, or what became of a change. Each program checks its own files.
+
+use regrow_tests::{Job, Program, User};
+
+const TWO: &str = "-n 2 --machines 5 --spares 1 --checkpoint-every";
+
+fn sharing(way: &str, interval: &str) -> Job {
+    Job::run(&format!("{TWO} {interval}"), &Program::new("shared_files.c", way))
+}
+
+/// Rank 1 fails twice while it works: by itself, and then with its machine.
+fn assert_survives(mut job: Job) {
+    job.wait_for_progress().kill_rank(1).wait_for_recovery();
+    job.wait_for_progress().kill_machines(&["m1"]).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn open_files_and_the_working_directory_are_followed_when_another_rank_moves_and_replaces_them() {
+    // Root could open the log again whatever its mode.
+    let (user, program) = (User::with_regrow(), Program::new("shared_files.c", "moved"));
+    let mut job = user.run(&format!("{TWO} 1s"), &Program { path: user.copy(&program.path), ..program }, &[]);
+    job.wait_for_checkpoints(1);
+    assert_survives(job);
+}
+
+#[test]
+fn a_file_is_recorded_whatever_it_is_called() {
+    assert_survives(sharing("named", "1h"));
+}
+
+#[test]
+fn calls_that_copy_in_the_kernel_or_take_flags_work_and_are_made_once() {
+    assert_survives(sharing("copied", "1h"));
+}
+
+#[test]
+fn a_small_mapping_is_replayed_as_it_was_read() {
+    assert_survives(sharing("mapped", "1h"));
+}
+
+#[test]
+fn no_rank_gets_a_lock_while_its_holder_is_recovering() {
+    for way in ["tried", "awaited"] {
+        let mut job = sharing(way, "1h");
+        job.wait_for_line("waiting").kill_rank(1).wait_for_recovery();
+        job.kill_machines(&["m1"]).wait_for_recovery();
+        job.tell("go").wait_for_progress();
+        job.stop().assert_passed();
+    }
+}
+
+#[test]
+fn a_write_that_another_rank_has_answered_is_not_made_again() {
+    let mut job = sharing("flag", "1h");
+    job.wait_for_line("waiting").kill_rank(1).tell("go").wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn the_job_halts_if_that_write_may_have_died_with_the_machine_instead() {
+    let mut job = sharing("flag", "1h");
+    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
+    job.assert_halts(&["while writing", "/flag", "rank 0 has changed that too"]);
+}
+
+#[test]
+fn a_file_that_another_rank_has_removed_is_not_created_again() {
+    let mut job = sharing("token", "1h");
+    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go").wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_nameless_file_that_two_ranks_share_halts_the_job_and_does_not_become_two() {
+    let mut job = sharing("nameless", "1s");
+    job.wait_for_progress().wait_for_checkpoints(1).kill_rank(1);
+    job.assert_halts(&["/scratch", "deleted"]);
+}
+
+#[test]
+fn a_call_that_is_refused_is_named() {
+    let mut job = sharing("refused", "1h");
+    job.wait_for_warning("is refused `io_setup`").wait_for_warning("is refused `ioctl`");
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_database_that_all_ranks_share_loses_no_transaction() {
+    let mut job =
+        Job::run("-n 3 --machines 5 --spares 1 --checkpoint-every 1s", &Program::script("database.py"));
+    job.wait_for_line("under way").kill_at_random(6, 5);
+    job.stop().assert_passed();
+}

@@ -1,0 +1,193 @@
+/* Two ranks share files in ways that a successor could get wrong by guessing. Rank 1 is the one to be killed.
+ * Each way checks itself in every round, and goes on until there is a file called `stop`. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#define DO(call) REQUIRE((call) >= 0, "round %ld: %s: %s", round_number, #call, strerror(errno))
+
+static long round_number;
+static int input, output;
+
+static void barrier(void) { MPI_Barrier(MPI_COMM_WORLD); }
+
+static void say(const char *line) { puts(line), fflush(stdout); }
+
+/* Waits for the test by a call that Regrow does not see, so that nothing is saved or synced meanwhile. */
+static void await(const char *word) {
+    for (long result = -1; result != 0; usleep(1000))
+        __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_access), "D"(word), "S"(F_OK) : "rcx", "r11", "memory");
+}
+
+static void make(const char *path, const char *text) {
+    int file = creat(path, 0666);
+    DO(write(file, text, strlen(text)));
+    DO(close(file));
+}
+
+static void append_to(const char *path) {
+    int file = open(path, O_WRONLY | O_CREAT | O_APPEND, 0666);
+    DO(write(file, "x", 1));
+    DO(close(file));
+}
+
+static void require_size(const char *path, long size) {
+    struct stat status;
+    DO(stat(path, &status));
+    REQUIRE(status.st_size == size, "%s has %ld bytes, and not %ld", path, (long)status.st_size, size);
+}
+
+static char first_byte(int file) {
+    char byte = 0;
+    DO(pread(file, &byte, 1, 0));
+    return byte;
+}
+
+/* Rank 0 moves the directory in which rank 1 works, and makes another just like it. */
+static void moved(void) {
+    if (round_number == 0) {
+        if (rank == 0) mkdir("run", 0777), make("run/input", "old");
+        barrier();
+        if (rank == 1) chdir("run"), input = open("input", O_RDONLY), output = creat("log", 0444);
+        barrier();
+        if (rank == 0) mkdir("done", 0777), rename("run", "done/first");
+        if (rank == 0) mkdir("run", 0777), make("run/input", "new"), make("run/log", "");
+    }
+    if (rank == 1) {
+        REQUIRE(first_byte(input) == 'o', "it read the new input");
+        DO(write(output, "x", 1));
+        append_to("tally");
+    }
+    barrier();
+    if (rank == 0) require_size("done/first/log", round_number + 1), require_size("done/first/tally", round_number + 1);
+}
+
+/* Data in files whose names look like those of devices and of software. */
+static void named(void) {
+    char by_number[32];
+    if (round_number == 0 && rank == 1) mkdir("__pycache__", 0777), mkdir("site-packages", 0777), output = creat("log", 0666);
+    sprintf(by_number, "/dev/fd/%d", output);
+    const char *paths[] = {"settings.py", "./__pycache__/data", "./site-packages/data", by_number, "/proc/self/cwd/data"};
+    for (int index = 0; index < 5 && rank == 1; index++) append_to(paths[index]), require_size(paths[index], round_number + 1);
+}
+
+/* Calls that copy within the kernel, or take flags. */
+static void copied(void) {
+    if (rank != 1) return;
+    if (round_number == 0) make("even", "0"), make("odd", "1"), output = open("to", O_RDWR | O_CREAT, 0666);
+    int from = open("even", O_RDONLY), ends[2];
+    char copies[4], expected = '0' + round_number % 2;
+    DO(pipe(ends));
+    DO(sendfile(output, from, &(off_t){0}, 1));
+    DO(copy_file_range(from, &(off_t){0}, output, NULL, 1, 0));
+    DO(splice(from, NULL, ends[1], NULL, 1, 0));
+    DO(splice(ends[0], NULL, output, NULL, 1, 0));
+    DO(pwritev2(output, &(struct iovec){&expected, 1}, 1, -1, RWF_APPEND));
+    DO(pread(output, copies, 4, 4 * round_number));
+    for (int index = 0; index < 4; index++) REQUIRE(copies[index] == expected, "copy %d is wrong", index);
+    require_size("to", 4 * (round_number + 1));
+    DO(renameat2(AT_FDCWD, "even", AT_FDCWD, "odd", RENAME_EXCHANGE));
+    close(from), close(ends[0]), close(ends[1]);
+}
+
+/* A file is mapped, read and unmapped, and then another rank writes the next. */
+static void mapped(void) {
+    if (round_number == 0) input = open("data", O_RDWR | O_CREAT, 0666);
+    if (rank == 0) DO(pwrite(input, &round_number, sizeof round_number, 0));
+    barrier();
+    long *data = mmap(NULL, sizeof *data, PROT_READ, MAP_SHARED, input, 0);
+    REQUIRE(*data == round_number, "round %ld read %ld", round_number, *data);
+    DO(munmap(data, sizeof *data));
+}
+
+/* Both add to a counter under a lock. In the first round rank 1 stops in the middle of its turn, while rank 0 wants one. */
+static void take_turns(int (*lock)(void), int (*unlock)(void)) {
+    long count = 0;
+    if (round_number == 0) input = open("counter", O_RDWR | O_CREAT, 0666);
+    if (round_number == 0 && rank == 0) barrier();
+    while (lock() != 0) usleep(500);
+    DO(pread(input, &count, sizeof count, 0));
+    if (round_number == 0 && rank == 1) barrier(), say("waiting"), await("go");
+    count++;
+    DO(pwrite(input, &count, sizeof count, 0));
+    DO(unlock());
+    barrier();
+    DO(pread(input, &count, sizeof count, 0));
+    REQUIRE(count == 2 * (round_number + 1), "a turn was lost in round %ld", round_number);
+}
+
+static int try_flock(void) { return flock(input, LOCK_EX | LOCK_NB); }
+static int end_flock(void) { return flock(input, LOCK_UN); }
+static int wait_lockf(void) { return lockf(input, F_LOCK, 0); }
+static int end_lockf(void) { return lockf(input, F_ULOCK, 0); }
+static void tried(void) { take_turns(try_flock, end_flock); }
+static void awaited(void) { take_turns(wait_lockf, end_lockf); }
+
+/* Rank 1 raises a flag in a file, and rank 0 lowers it again. It must not be raised a second time. */
+static void flag(void) {
+    if (round_number == 0) {
+        if (rank == 0) make("flag", "0");
+        barrier();
+        input = open("flag", O_RDWR);
+        if (rank == 1) pwrite(input, "1", 1, 0), await("go");
+        while (rank == 0 && first_byte(input) != '1') usleep(1000);
+        if (rank == 0) pwrite(input, "0", 1, 0), say("waiting");
+        barrier();
+    }
+    REQUIRE(first_byte(input) == '0', "the flag was raised twice");
+}
+
+/* The same with a name. */
+static void token(void) {
+    if (round_number == 0) {
+        if (rank == 1) close(open("token", O_WRONLY | O_CREAT, 0666)), await("go");
+        while (rank == 0 && unlink("token") != 0) usleep(1000);
+        if (rank == 0) say("waiting");
+        barrier();
+    }
+    REQUIRE(access("token", F_OK) != 0, "the token was made twice");
+}
+
+/* Both have a file open that has no name. */
+static void nameless(void) {
+    if (round_number == 0) {
+        input = open("scratch", O_RDWR | O_CREAT, 0666);
+        barrier();
+        if (rank == 1) DO(unlink("scratch"));
+    }
+    char byte = round_number;
+    if (rank == 0) DO(pwrite(input, &byte, 1, 0));
+    barrier();
+    REQUIRE(first_byte(input) == byte, "the ranks have different files");
+}
+
+static void refused(void) {
+    if (round_number == 0) input = open("file", O_RDWR | O_CREAT, 0666);
+    REQUIRE(syscall(SYS_io_setup, 1, &(long){0}) < 0 && ioctl(input, _IOR('f', 1, long), &(long){0}) < 0, "it worked");
+}
+
+int main(int argc, char **argv) {
+    static const struct {
+        const char *name;
+        void (*round)(void);
+    } ways[] = {{"moved", moved}, {"named", named}, {"copied", copied}, {"mapped", mapped}, {"tried", tried},
+                {"awaited", awaited}, {"flag", flag}, {"token", token}, {"nameless", nameless}, {"refused", refused}};
+    start(&argc, &argv, 1, "WAY");
+    int way = 0;
+    while (strcmp(ways[way].name, argv[1])) way++;
+    for (Length length = length_of("20+", 1); has_more(&length, round_number); round_number++) {
+        ways[way].round();
+        barrier();
+        if (rank == 0) say("round done");
+        usleep(2000);
+    }
+    return pass(argv[1]);
+}
