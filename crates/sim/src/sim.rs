@@ -305,8 +305,24 @@ impl Sim {
         }
     }
 
+    /// Shows the checkers what the job claims beside what the disks hold, if no failure is hidden from the job.
+    fn inspect_shortages(&mut self) {
+        let Some(ledger) =
+            self.ledger().filter(|it| it.shortages().next().is_some() && self.impaired().is_empty())
+        else {
+            return;
+        };
+        let present = || self.daemons.iter().filter(|daemon| !self.env.network.is_dead(daemon.here.node));
+        let copies = |rank| present().filter(|it| it.here.vault.intact().any(|id| id.rank == rank)).count();
+        let durable = ledger.shortages().filter(|(_, shortage)| !shortage.kept_on.is_empty());
+        let Some(copies) = durable.map(|(life, _)| copies(life.rank)).min() else { return };
+        let can_lose = ledger.can_lose(ledger.suspects()) as usize;
+        self.env.observe(Fact::ShortOfCopies { copies, can_lose });
+    }
+
     fn inspect(&mut self) {
         self.env.after(INSPECTION, Event::Inspection);
+        self.inspect_shortages();
         let Some(healed) = self.nemesis.healed else { return };
         self.env.observe(Fact::Healed(healed));
         if self.env.may_finish || !self.env.scenario.workload.contains(|&op| op == Op::Linger) {

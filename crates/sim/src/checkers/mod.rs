@@ -190,6 +190,11 @@ pub enum Fact<'a> {
         life: Life,
         record: &'a Record,
     },
+    /// Some rank's checkpoints are intact on only this many machines, and the job has been told.
+    ShortOfCopies {
+        copies: usize,
+        can_lose: usize,
+    },
     Ended(Option<&'a End>),
 }
 

@@ -3,6 +3,7 @@
 //! At rest the job must claim that it can lose as many machines as ever, and that must be true: each
 //! rank's latest checkpoint and receipts are intact on k machines that are up. Nor may it claim that sooner:
 //! a rank lets go of an old replica set only once k members of the new one have all that it needs.
+//! While copies are known to be lacking, it must claim fewer losses than there are copies.
 
 use super::{Common, Fact, Survey, Verdict, ensure};
 use regrow_protocol::{Basis, CheckpointId, Life, MachineId, ORIGIN, Rank, Round};
@@ -38,6 +39,12 @@ impl Redundancy {
             }
             Fact::Stored { vault, id } => {
                 self.stored.entry((id.rank, vault)).or_default().insert(id);
+            }
+            Fact::ShortOfCopies { copies, can_lose } => {
+                ensure!(
+                    can_lose < copies.max(1),
+                    "the job claims that it can lose {can_lose} machines, with {copies} copies"
+                );
             }
             Fact::Decided(roster) => {
                 self.committed.insert(roster.committed);
