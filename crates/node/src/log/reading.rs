@@ -15,8 +15,6 @@ use std::time::Duration;
 
 /// How much is read at once.
 pub const CHUNK: u64 = 1 << 20;
-/// A piece that starts in one chunk may reach this far into the next, without a read of its own.
-const OVERLAP: u64 = 64 << 10;
 /// Other streams wait for their turn.
 const MOST_READS: usize = 16;
 /// In ticks.
@@ -24,8 +22,8 @@ const KEPT_FOR: u32 = 40;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Subject {
-    /// The bytes to ship that start in the chunk with this number.
-    Bytes(Destination, u64),
+    /// The bytes that the stream is to ship next.
+    Bytes(Destination),
     /// A digest that starts at this mark.
     Digest(Destination, Mark),
 }
@@ -58,43 +56,28 @@ impl Reader {
         Reader { workers, reads: Vec::new(), failure: None }
     }
 
-    /// The bytes, if they have been read. Otherwise they are asked for, with the rest of their chunk.
-    /// The next chunk is read meanwhile, unless many streams are waiting.
+    /// The bytes, if they have been read. Otherwise they are asked for, with some that follow.
     pub fn bytes(&mut self, to: Destination, stream: &Extents, range: Range<u64>) -> Option<&[u8]> {
-        let (chunk, len) = (range.start / CHUNK, (range.end - range.start) as usize);
-        let (subject, next) = (Subject::Bytes(to, chunk), (chunk + 1) * CHUNK);
+        let (subject, len) = (Subject::Bytes(to), (range.end - range.start) as usize);
         let holds =
             |start: u64, bytes: &[u8]| start <= range.start && range.end <= start + bytes.len() as u64;
         match self.find(subject) {
             Some(Outcome::Awaited(_)) => return None,
             Some(Outcome::Bytes(start, bytes)) if holds(*start, bytes) => {}
             _ => {
-                self.begin_chunk(to, stream, range);
+                let end = stream.range().end.min(range.start + CHUNK).max(range.end);
+                self.begin(subject, stream, range.start..end, |part, _, blocking| {
+                    let mut bytes = vec![0; part.size() as usize];
+                    part.read_into(part.range().start, &mut bytes, blocking)?;
+                    Ok(Outcome::Bytes(part.range().start, bytes))
+                });
                 return None;
             }
-        }
-        self.reads.retain(|read| read.subject != Subject::Bytes(to, chunk.wrapping_sub(1)));
-        if next < stream.range().end
-            && self.reads.len() < MOST_READS / 2
-            && self.reads.iter().all(|read| read.subject != Subject::Bytes(to, chunk + 1))
-        {
-            self.begin_chunk(to, stream, next..next);
         }
         let Some(Outcome::Bytes(start, bytes)) = self.find(subject) else {
             unreachable!("they were just there")
         };
         Some(&bytes[(range.start - *start) as usize..][..len])
-    }
-
-    /// Reads `range`, and on to the end of the chunk that it starts in.
-    fn begin_chunk(&mut self, to: Destination, stream: &Extents, range: Range<u64>) {
-        let chunk = range.start / CHUNK;
-        let end = stream.range().end.min((chunk + 1) * CHUNK + OVERLAP).max(range.end);
-        self.begin(Subject::Bytes(to, chunk), stream, range.start..end, |part, _, blocking| {
-            let mut bytes = vec![0; part.size() as usize];
-            part.read_into(part.range().start, &mut bytes, blocking)?;
-            Ok(Outcome::Bytes(part.range().start, bytes))
-        });
     }
 
     /// The mark at `end`, if all that is on disk from `start` on has been digested. Otherwise that is asked for.
