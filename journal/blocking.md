@@ -37,6 +37,23 @@ used to work out from the tail. And only the courier moves a page out of memory,
 
 The simulator puts inherited tails and filling logs on a disk that answers late, and panics if the protocol needs new bytes from there.
 
+## What reading on a worker costs
+
+Each chunk now takes a thread and two wake-ups. `tests/programs/sizes.c` sends messages of four times the budget, so most of its bytes come back from the store:
+
+    regrow run -n 2 --machines 1 --log-memory 16MiB --store /dev/shm/store -- build/programs/tests/programs/sizes.c.out 64 3
+
+The three builds ran side by side, on a 32-core virtual machine with a load of 50 or more. They also differ in other changes of the same day.
+
+| | Seconds, in four runs |
+|---|---|
+| on the courier, at 7d0a127 | 8.2, 7.3, 7.8, 7.2 |
+| on a worker | 9.0, 7.7, 7.5, 6.9 |
+| on a worker that reads the next chunk meanwhile, at a55f787 | 8.3, 7.9, 8.1, 7.1 |
+
+Two earlier runs of the first two gave 7.1 and 6.9 against 8.8 and 7.7, which prompted the third. Its gain is lost in the noise, so it was removed.
+A quiet machine with a real disk might show one.
+
 ## Starting a rank
 
 The signal that kills a rank with its daemon is tied to the *thread* that forked it. One thread for all starts would let one hung `exec` hold up the

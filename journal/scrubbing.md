@@ -46,6 +46,8 @@ and one of the machines that the job could lose, usually in the middle of the re
 
 The simulator damages copies, scrubs them after up to 2 s, and at rest wants k intact copies where it used to count rotten ones. Its faults used to treat
 a machine with any damage as failed for good. Now that lasts only until the ledger has been told, and from then on as many machines are killed as `can_lose` allows.
+That alone proved too weak: with shortages left out of `can_lose`, 12,000 seeds still passed, since a repair is quick and a kill seldom falls within it.
+So the checker also compares `can_lose` with the intact copies four times a second. With that, the same fault is caught by seed 210.
 
     cargo test -p regrow-vault scrubbing
     cargo test -p regrow-tests -- faults::copies
