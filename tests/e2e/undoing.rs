@@ -133,7 +133,7 @@ fn described(job: &Job) -> Vec<String> {
 #[test]
 fn unusual_calls_by_a_rank_or_a_child_are_taken_back() {
     let seeds = std::env::var("UNDO_SEEDS").map_or(1, |count| count.parse().unwrap());
-    for arguments in (1..=seeds).flat_map(|seed| ["child"].map(|who| format!("{seed} {who}"))) {
+    for arguments in (1..=seeds).flat_map(|seed| ["rank", "child"].map(|who| format!("{seed} {who}"))) {
         let mut job = Job::run(ONE, &Program::new("unusual_calls.c", &arguments));
         job.wait_for_line("ready").stop_with_archive();
         let (before, files) = (described(&job), job.files());
