@@ -45,6 +45,8 @@ fn lost_copies_are_not_counted_until_they_have_been_made_again() {
     // Only the new copies are left after this.
     cluster
         .lose(&[own, sound])
+        .wait_until_lost(own)
+        .wait_until_lost(sound)
         .wait_to_see("the recovery", |status| status.ranks[0].incarnation > 0 && status.state == "running");
     go_on_to_the_end(cluster);
 }
