@@ -59,9 +59,11 @@ fn a_write_that_another_rank_has_answered_is_not_made_again() {
 
 #[test]
 fn the_job_halts_if_that_write_may_have_died_with_the_machine_instead() {
-    let mut job = sharing("flag", "1h");
-    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
-    job.assert_halts(&["while writing", "/flag", "rank 0 has changed that too"]);
+    for (way, who) in [("flag", "rank 0"), ("child", "a child process")] {
+        let mut job = sharing(way, "1h");
+        job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
+        job.assert_halts(&["while writing", "/flag", &format!("{who} has changed that too")]);
+    }
 }
 
 #[test]

@@ -132,18 +132,21 @@ static void tried(void) { take_turns(try_flock, end_flock); }
 static void awaited(void) { take_turns(wait_lockf, end_lockf); }
 
 /* Rank 1 raises a flag in a file, and rank 0 lowers it again. It must not be raised a second time. */
-static void flag(void) {
+static void raise_flag(int by_child) {
     if (round_number == 0) {
         if (rank == 0) make("flag", "0");
         barrier();
         input = open("flag", O_RDWR);
         if (rank == 1) pwrite(input, "1", 1, 0), await("go");
         while (rank == 0 && first_byte(input) != '1') usleep(1000);
-        if (rank == 0) pwrite(input, "0", 1, 0), say("waiting");
+        if (rank == 0) by_child ? system("printf 0 1<>flag") : pwrite(input, "0", 1, 0), say("waiting");
         barrier();
     }
     REQUIRE(first_byte(input) == '0', "the flag was raised twice");
 }
+
+static void flag(void) { raise_flag(0); }
+static void child(void) { raise_flag(1); }
 
 /* The same with a name. */
 static void token(void) {
@@ -179,7 +182,8 @@ int main(int argc, char **argv) {
         const char *name;
         void (*round)(void);
     } ways[] = {{"moved", moved}, {"named", named}, {"copied", copied}, {"mapped", mapped}, {"tried", tried},
-                {"awaited", awaited}, {"flag", flag}, {"token", token}, {"nameless", nameless}, {"refused", refused}};
+                {"awaited", awaited}, {"flag", flag}, {"child", child},
+                {"token", token}, {"nameless", nameless}, {"refused", refused}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;

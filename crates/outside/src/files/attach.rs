@@ -107,9 +107,7 @@ impl Session<'_> {
         self.outside.files.table[fd].inode = (0, 0);
         let file = &self.outside.files.table[fd];
         let opened = match file.attributes.clone().filter(|_| file.found.kind == Kind::Removed) {
-            Some(attributes) => {
-                self.make_removed_directory(fd, &attributes).map_err(|errno| errno.to_string())?
-            }
+            Some(attributes) => self.make_stand_in(fd, &attributes).map_err(|errno| errno.to_string())?,
             None => self.open_again(&file.found.clone(), patience)?,
         };
         let table = &mut self.outside.files.table;

@@ -3,6 +3,7 @@
 //! ```text
 //! claims/clock     its length is the time
 //! claims/7.2.0     rank 7, incarnation 2, part 0: entries, each between two zero bytes
+//! claims/2147500000.0.0    the same for all the ranks' children on one computer
 //! ```
 //!
 //! Calendars cannot order two changes that are one message apart. The length of a file can, since writing never
@@ -25,6 +26,9 @@ use std::time::Duration;
 const FULL: (u64, Duration) = (1 << 20, Duration::from_secs(600));
 /// How long a rank waits for another's change before it says so.
 const QUIET: Duration = Duration::from_secs(20);
+
+/// The children on each computer write as one, under a number from here on.
+pub const CHILDREN: u32 = 1 << 31;
 
 /// A digest of what is changed: a file's bytes, one of its attributes, or a name in a directory.
 pub type Key = u64;
@@ -87,7 +91,7 @@ pub struct Entry {
 pub struct Rival {
     pub rank: u32,
     pub claim: Claim,
-    /// Otherwise that rank failed too, and does not know yet.
+    /// Otherwise that rank failed too, and does not know yet. Of a child it is never known.
     pub is_made: bool,
 }
 
@@ -215,6 +219,18 @@ impl Log {
         Ok(parts)
     }
 
+    /// Whether a rank has not been seen to start.
+    pub fn lacks_a_rank(&self) -> Result<bool> {
+        Ok(self.parts()?.range(..CHILDREN).count() < self.ranks as usize)
+    }
+
+    /// For a child, which is never replayed, and so claims a change once and beforehand.
+    pub fn claim_as_child(directory: Vec<u8>, claims: Vec<Claim>) -> Result<()> {
+        let mut log = Log { directory, rank: CHILDREN | super::own_disk::this_host(), ..Log::default() };
+        log.begin(0)?;
+        log.append(&mut Entry { stage: Stage::Ended, tick: 0, claims, outcome: None })
+    }
+
     /// A rank's latest entry, and then those of the changes that it has ended at `since` or later. `None` if some of
     /// them have been dropped.
     fn entries(&self, rank: u32, parts: &[(u32, u32)], since: Tick) -> Result<Option<Vec<Entry>>> {
@@ -265,7 +281,7 @@ impl Session<'_> {
                 Err(errno) => errno,
             };
             if !is_outage(errno) {
-                self.recorder.halt(format!("it cannot {doing}: {errno}"));
+                self.recorder.halt(format!("it cannot {doing}: {errno}. Mend that, and resume"));
             } else if clock() > *deadline.get_or_insert_with(|| clock() + LONGEST_OUTAGE) {
                 self.recorder.halt(format!(
                     "it could not {doing} for {} s: {errno}. See to the file server, and resume",
@@ -321,7 +337,7 @@ impl Session<'_> {
         self.require_logs_of_all(is_shared, doing);
         let (own_rank, began) = (self.outside.files.claims.rank, clock());
         let (mut rivals, mut parts) = (Vec::new(), self.in_job_directory(|log| log.parts()));
-        for rank in (0..self.outside.files.claims.ranks).filter(|&rank| rank != own_rank) {
+        for rank in Vec::from_iter(parts.keys().copied().filter(|&rank| rank != own_rank)) {
             let mut awaited = None;
             let entries = loop {
                 let parts_of_rank = parts.get(&rank).map_or(&[][..], Vec::as_slice);
@@ -348,7 +364,7 @@ impl Session<'_> {
                 parts = self.in_job_directory(|log| log.parts());
             };
             for entry in entries.iter().filter(|entry| entry.stage != Stage::Begun) {
-                let is_made = entry.stage == Stage::Ended;
+                let is_made = entry.stage == Stage::Ended && rank < CHILDREN;
                 rivals.extend(entry.overlapping(own, since).map(|claim| Rival {
                     rank,
                     claim: claim.clone(),
@@ -365,7 +381,7 @@ impl Session<'_> {
             && self.outside.files.own_disk.spans_hosts
             // An archive needs a shared one, and ranks that had finished before it do not start again.
             && !self.outside.files.leg.is_resumed
-            && self.in_job_directory(|log| Ok(log.parts()?.len() < log.ranks as usize))
+            && self.in_job_directory(|log| log.lacks_a_rank())
         {
             self.recorder.halt(format!(
                 "it failed while {doing}, and cannot see what the other ranks have changed since. Keep the job \
@@ -375,8 +391,9 @@ impl Session<'_> {
     }
 
     pub(super) fn halt_for_rival(&mut self, doing: &str, rank: u32) -> ! {
+        let who = if rank < CHILDREN { format!("rank {rank}") } else { "a child process".into() };
         self.recorder.halt(format!(
-            "it failed while {doing}, and rank {rank} has changed that too, so which came first cannot be known. \
+            "it failed while {doing}, and {who} has changed that too, so which came first cannot be known. \
              Have ranks take turns by messages or by locks, and not by watching files"
         ))
     }

@@ -1,12 +1,18 @@
-//! Open files that a child inherits. It reads and writes them unseen, so the rank looks when it has ended.
+//! A child's use of files. It claims those that it changes by name. Those that it inherits it reads and writes unseen,
+//! so the rank looks at them when it has ended.
 
-use super::MOST_RECORDED;
+use super::change::Edit;
+use super::claims::{Action, Log};
+use super::names::Name;
 use super::table::{Kind, State};
+use super::{MOST_RECORDED, Place, flags_of, second_place};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::borrow;
+use crate::syscall::{Syscall, borrow};
+use libc::*;
+use regrow_shm::Board;
 use rustix::fs::{Mode, OFlags, SeekFrom};
-use std::os::fd::{AsFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 
 /// An open file's offset and size.
 type Extent = (u64, u64);
@@ -28,6 +34,37 @@ pub fn sync_working_directory() {
     }
 }
 
+/// In a child: comes before a call that may change a file, so that no successor makes a change again over this one.
+pub fn claim_for_child(board: &Board<BorrowedFd>, call: Syscall) -> rustix::io::Result<()> {
+    let Some(place) = crate::route::place_of(call) else { return Ok(()) };
+    let name = |place: Place| Name::of(place.directory, call.path(place.argument));
+    let if_absent = |name: Name| name.file.is_none().then(|| name.claim(Action::MakeName));
+    let if_present = |name: &Name| name.file.map(|_| name.claim(Action::RemoveName));
+    let edit = || Edit::of(call, Some(place)).map(|edit| edit.claim);
+    let claims = match (call.number, flags_of(call, place), second_place(call)) {
+        (_, Some(flags), _) => {
+            let overwrites = flags & O_TRUNC != 0 || flags & O_ACCMODE != O_RDONLY && flags & O_APPEND == 0;
+            let made = (flags & O_CREAT != 0).then(|| name(place)).transpose()?.and_then(if_absent);
+            vec![made, overwrites.then(edit).flatten()]
+        }
+        (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
+            let (from, to) = (name(place)?, name(to)?);
+            vec![if_present(&from), if_present(&to), Some(to.claim(Action::MakeName))]
+        }
+        (SYS_unlink | SYS_unlinkat | SYS_rmdir, ..) => vec![if_present(&name(place)?)],
+        (SYS_mkdir | SYS_mkdirat | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat, ..) => {
+            vec![if_absent(name(place)?)]
+        }
+        (SYS_truncate | SYS_chmod | SYS_fchmodat | SYS_utimensat, ..) => vec![edit()],
+        _ => Vec::new(),
+    };
+    let claims = Vec::from_iter(claims.into_iter().flatten());
+    if claims.is_empty() || call.path(place.argument) == b"/dev/null" {
+        return Ok(());
+    }
+    Log::claim_as_child(board.claims(), claims)
+}
+
 /// Files without a name as they were before a child started. The table does not follow those.
 #[derive(Default)]
 pub struct Lent(Vec<(RawFd, Extent)>);
@@ -38,7 +75,7 @@ impl Session<'_> {
         let table = &self.outside.files.table;
         let is_inherited =
             |&fd: &RawFd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.is_empty());
-        let inherited: Vec<_> = table.descriptors().filter(is_inherited).chain([libc::AT_FDCWD]).collect();
+        let inherited: Vec<_> = table.descriptors().filter(is_inherited).chain([AT_FDCWD]).collect();
         inherited.into_iter().for_each(|fd| self.require(fd));
     }
 

@@ -80,7 +80,8 @@ impl Location {
                 if *device.get_or_insert(inode_of(&status).0) != inode_of(&status).0 {
                     continue;
                 }
-                let entries = rustix::fs::open(&path[..], flags, Mode::empty()).and_then(Dir::new);
+                let open = |flags| rustix::fs::open(&path[..], flags, Mode::empty());
+                let entries = open(flags | OFlags::NOATIME).or_else(|_| open(flags)).and_then(Dir::new);
                 for entry in entries.into_iter().flatten().map_while(Result::ok) {
                     let name = entry.file_name().to_bytes();
                     let is_directory = matches!(entry.file_type(), FileType::Directory | FileType::Unknown);

@@ -395,9 +395,7 @@ impl Session<'_> {
     /// A rank that had finished before the archive never starts.
     fn await_all_ranks(&mut self) {
         let deadline = clock() + RESUMING;
-        while self.in_job_directory(|log| {
-            Ok(log.parts()?.len() < log.ranks as usize && log.read(IMPATIENT, 0)?.is_none())
-        }) {
+        while self.in_job_directory(|log| Ok(log.lacks_a_rank()? && log.read(IMPATIENT, 0)?.is_none())) {
             if clock() > deadline {
                 self.in_job_directory(|log| log.open(IMPATIENT, OFlags::empty()));
             }

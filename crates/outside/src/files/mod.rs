@@ -42,7 +42,7 @@ pub mod writing_through;
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,
 };
-pub use lending::{Lent, sync_working_directory};
+pub use lending::{Lent, claim_for_child, sync_working_directory};
 pub use location::path_of;
 pub use mapping::before_remapping;
 pub use open::{flags_of, without_openat2};

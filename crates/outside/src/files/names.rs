@@ -31,6 +31,27 @@ pub struct Name {
 }
 
 impl Name {
+    pub fn of(directory: i32, mut path: &[u8]) -> Result<Name> {
+        while let [rest @ .., b'/'] = path {
+            path = rest;
+        }
+        let (above, last) = path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
+        let opened = rustix::fs::openat(
+            at(directory),
+            [above, b"."].concat(),
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+        );
+        let Some(opened) = unless_absent(opened)? else {
+            return Ok(Name { last: last.to_vec(), ..Name::default() });
+        };
+        Ok(Name {
+            directory: Location::of(opened.as_fd())?,
+            last: last.to_vec(),
+            file: file_called(opened.as_fd(), last)?,
+        })
+    }
+
     pub fn path(&self) -> Vec<u8> {
         join(&self.directory.path, &self.last)
     }
@@ -73,25 +94,9 @@ fn file_called(directory: BorrowedFd, last: &[u8]) -> Result<Option<(FileId, Ino
 }
 
 impl Session<'_> {
-    pub(super) fn look_up(&mut self, directory: i32, mut path: &[u8]) -> Name {
-        while let [rest @ .., b'/'] = path {
-            path = rest;
-        }
-        let (above, last) = path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
-        let (directory, file) = self.persist(&format!("look up {}", show(path)), |_| {
-            let flags = OFlags::PATH | OFlags::CLOEXEC;
-            match unless_absent(rustix::fs::openat(
-                at(directory),
-                [above, b"."].concat(),
-                flags,
-                Mode::empty(),
-            ))? {
-                Some(opened) => Ok((Location::of(opened.as_fd())?, file_called(opened.as_fd(), last)?)),
-                None => Ok((Location::default(), None)),
-            }
-        });
-        let file = file.map(|(id, inode)| (id, self.outside.files.table.shown(inode)));
-        Name { directory, last: last.to_vec(), file }
+    pub(super) fn look_up(&mut self, directory: i32, path: &[u8]) -> Name {
+        let name = self.persist(&format!("look up {}", show(path)), |_| Name::of(directory, path));
+        Name { file: name.file.map(|(id, inode)| (id, self.outside.files.table.shown(inode))), ..name }
     }
 
     fn announce_names<const N: usize>(

@@ -4,7 +4,7 @@
 //! it, and replay makes it anew, from what it held when its name went. One that is shared stays an ordinary file,
 //! which a successor cannot find.
 
-use super::change::Intent;
+use super::change::{Intent, at};
 use super::claims::{Action, Tick};
 use super::descriptors::replace_descriptor;
 use super::location::{Location, THOROUGH, proc_path, reopen};
@@ -21,6 +21,7 @@ use rustix::fs::{
     AtFlags, CWD, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags, Timespec, Timestamps, XattrFlags,
 };
 use serde::{Deserialize, Serialize};
+use std::ffi::CString;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 
@@ -37,6 +38,8 @@ pub struct Attributes {
     mode: u32,
     times: [(i64, i64); 2],
     extended: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Of a symbolic link.
+    target: Option<Vec<u8>>,
 }
 
 impl Attributes {
@@ -51,6 +54,7 @@ impl Attributes {
         let extended = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
         Attributes {
             mode: status.st_mode,
+            target: rustix::fs::readlinkat(at(fd), c"", Vec::new()).ok().map(CString::into_bytes),
             times: [
                 (status.st_atime, status.st_atime_nsec as i64),
                 (status.st_mtime, status.st_mtime_nsec as i64),
@@ -130,7 +134,9 @@ impl Session<'_> {
                 }
             }
             if session.outside.files.table[fd].found.kind == Kind::Directory {
-                return Some((0, Attributes::of(fd))).filter(|(_, it)| it.mode & S_IFMT == S_IFDIR);
+                let attributes = Attributes::of(fd);
+                let is_last = attributes.target.is_none() || examine(borrow(fd), b"").ok()?.stx_nlink == 1;
+                return is_last.then_some((0, attributes));
             }
             let status = examine(borrow(fd), b"").ok().filter(|status| status.stx_size <= MOST_KEPT)?;
             (status.stx_nlink == 1 && session.is_private(&descriptions))
@@ -155,7 +161,7 @@ impl Session<'_> {
         let found = &mut self.outside.files.table[fd].found;
         found.is_linkable = can_be_linked;
         let (shown, mode) = (found.shown, found.mode.into());
-        let attributes = Attributes { mode, times: [(0, UTIME_NOW); 2], extended: Vec::new() };
+        let attributes = Attributes { mode, times: [(0, UTIME_NOW); 2], ..Attributes::default() };
         self.become_scratch(Some(shown), Some(Kept { contents: Vec::new(), attributes }));
     }
 
@@ -203,7 +209,7 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) fn make_removed_directory(
+    pub(super) fn make_stand_in(
         &mut self,
         fd: RawFd,
         attributes: &Attributes,
@@ -217,13 +223,18 @@ impl Session<'_> {
         if let [other, ..] = same[..] {
             return rustix::fs::open(proc_path(other), flags - OFlags::NOFOLLOW, Mode::empty());
         }
-        let _ = rustix::fs::mkdir(&path[..], Mode::RWXU);
+        let remove = || rustix::fs::rmdir(&path[..]).or_else(|_| rustix::fs::unlink(&path[..]));
+        let _ = remove();
+        match &attributes.target {
+            Some(target) => rustix::fs::symlink(&target[..], &path[..])?,
+            None => rustix::fs::mkdir(&path[..], Mode::RWXU)?,
+        }
         let opened = rustix::fs::open(&path[..], flags, Mode::empty())?;
         attributes.apply(opened.as_raw_fd());
-        rustix::fs::rmdir(&path[..]).map(|()| opened)
+        remove().map(|()| opened)
     }
 
-    /// The call may have changed those of a directory that has been removed.
+    /// The call may have changed those of a directory or link that has been removed.
     pub(super) fn note_attributes_of_removed(&mut self, question: Question) {
         for fd in self
             .outside
@@ -326,14 +337,13 @@ fn is_open_elsewhere(inode: Inode) -> bool {
 }
 
 /// As near to `path` as possible: a scratch file may grow too large for memory, or be linked there.
-fn create(mut path: &[u8], mut contents: &[u8]) -> rustix::io::Result<OwnedFd> {
+fn create(path: &[u8], mut contents: &[u8]) -> rustix::io::Result<OwnedFd> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let create_in = |directory: &[u8]| rustix::fs::open(directory, flags, Mode::RUSR | Mode::WUSR);
-    while path.len() > 1 && examine(CWD, parent(path)).is_err() {
-        path = parent(path);
-    }
-    let file = create_in(parent(path))
-        .or_else(|_| create_in(b"/var/tmp"))
+    let mut directories =
+        std::iter::successors(Some(parent(path)), |it| Some(parent(it)).filter(|it| it.len() > 1));
+    let file = (directories.find_map(|it| create_in(it).ok()))
+        .map_or_else(|| create_in(b"/var/tmp"), Ok)
         .or_else(|_| rustix::fs::memfd_create("scratch", MemfdFlags::CLOEXEC))?;
     while !contents.is_empty() {
         contents = &contents[rustix::io::write(&file, contents)?..];

@@ -38,8 +38,9 @@ pub enum Kind {
     Regular,
     /// Large, and protected against writing. What is read from it is checked, and not recorded.
     Input,
+    /// Or a symbolic link, opened with `O_PATH`.
     Directory,
-    /// A directory that has been removed. It will always be empty, so any other such can stand in for it.
+    /// A directory or a symbolic link that has been removed. What it holds is fixed, so another can stand in for it.
     Removed,
     /// Its contents are made as they are read, like those of `/dev/urandom` and `/proc/meminfo`.
     Generated,

@@ -55,7 +55,13 @@ pub fn route(call: Syscall) -> Option<Returned> {
         // Python closes every descriptor before it starts a program.
         SYS_close if call.int(0) == fd::LENT_BOARD => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
-        _ => keep_for(&Board(borrow(fd::LENT_BOARD)), call).or_else(|| writing_through::open(call)),
+        _ => {
+            let board = Board(borrow(fd::LENT_BOARD));
+            if let Err(complaint) = patiently(|_| crate::files::claim_for_child(&board, call)) {
+                crate::script::halt_by(&board, &complaint);
+            }
+            keep_for(&board, call).or_else(|| writing_through::open(call))
+        }
     }
 }
 

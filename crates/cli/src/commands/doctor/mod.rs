@@ -86,8 +86,8 @@ fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findin
     }
     for machine in machines.iter().filter(|machine| machine.skew > MOST_SKEW / 2) {
         let text = format!(
-            "its calendar is {} s or more from this machine's. All must agree within {} s, or an append that a \
-             failure cuts short may be made twice. Have NTP set the clocks.",
+            "its calendar is {} s or more from this machine's. All must agree within {} s, or the clocks of a \
+             rank that moves will jump or stand still by that much. Have NTP set the clocks.",
             machine.skew.as_secs(),
             MOST_SKEW.as_secs()
         );
