@@ -13,7 +13,7 @@ const HALTS: [&str; 4] = ["halt", "Halt", "Hopeless", "complain"];
 const COMPOSERS: [&str; 5] =
     ["obstacle", "report_no_connections", "report_no_quorum", "diverged", "complaint"];
 /// Functions that only hand on a message that is found elsewhere.
-const RELAYS: &str = "await_lease_keeping flush grant halt halt_by handle handle_rank is_open judge load replace restart_alone";
+const RELAYS: &str = "await_lease_keeping flush grant halt halt_by handle handle_rank is_open judge load replace restart_alone unless_repeating";
 const NOT_SHIPPED: [&str; 3] = ["sim", "model", "garbage"];
 
 #[derive(Default)]

@@ -30,7 +30,22 @@ const SHARED_WITH_HANDLES: [i64; 4] = [libc::NFS_SUPER_MAGIC, LUSTRE, GPFS, CEPH
 
 /// Whether `file` is on a file system that only this computer has.
 pub fn is_on_own_disk(file: BorrowedFd) -> bool {
-    fs::fstatfs(file).is_ok_and(|system| OWN_DISKS.contains(&system.f_type))
+    system_of(file).is_ok_and(is_own_disk)
+}
+
+pub fn is_own_disk(system: i64) -> bool {
+    OWN_DISKS.contains(&system)
+}
+
+/// The `f_type` of the file system that `file` is on. Asking is a round trip to its server.
+pub fn system_of(file: BorrowedFd) -> Result<i64> {
+    let system = fs::fstatfs(file).or_else(|errno| {
+        // GlusterFS follows a symbolic link, and calls it stale if it leads nowhere on the server.
+        fs::readlinkat(file, c"", Vec::new()).map_err(|_| errno)?;
+        let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?.into_bytes();
+        fs::statfs(&path[..=path.iter().rposition(|&byte| byte == b'/').ok_or(errno)?])
+    });
+    Ok(system?.f_type)
 }
 
 /// Which file, directory or link this is, among all that its file system has ever held.
@@ -54,10 +69,10 @@ pub enum Generation {
 impl FileId {
     /// `file` may have been opened with `O_PATH`, and may have no name. This does not call the C library.
     pub fn of(file: BorrowedFd) -> Result<FileId> {
-        FileId::on(fs::fstatfs(file)?.f_type, file)
+        FileId::on(system_of(file)?, file)
     }
 
-    /// The same, for a caller that knows the file system's `f_type`. Asking for that is a round trip to its server.
+    /// The same, for a caller that knows the file system's `f_type`.
     pub fn on(system: i64, file: BorrowedFd) -> Result<FileId> {
         // Asking for more would make NFS flush the file.
         let ask = |what, sync| fs::statx(file, c"", AtFlags::EMPTY_PATH | sync, what);

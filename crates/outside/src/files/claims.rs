@@ -274,19 +274,24 @@ impl Entry {
 impl Session<'_> {
     /// Does `action` until it succeeds, if its error is one that a file server gives while it is out of reach.
     pub(super) fn persist<T>(&mut self, doing: &str, mut action: impl FnMut(&mut Log) -> Result<T>) -> T {
-        let mut deadline = None;
+        let mut began = None;
         loop {
             let errno = match action(&mut self.outside.files.claims) {
                 Ok(result) => return result,
                 Err(errno) => errno,
             };
+            let waited = clock().saturating_sub(*began.get_or_insert_with(clock));
             if !is_outage(errno) {
                 self.recorder.halt(format!("it cannot {doing}: {errno}. Mend that, and resume"));
-            } else if clock() > *deadline.get_or_insert_with(|| clock() + LONGEST_OUTAGE) {
+            } else if waited > LONGEST_OUTAGE {
                 self.recorder.halt(format!(
                     "it could not {doing} for {} s: {errno}. See to the file server, and resume",
                     LONGEST_OUTAGE.as_secs()
                 ));
+            } else if waited > Duration::from_secs(5) {
+                self.warn_once("outage", || {
+                    format!("cannot {doing}, and will try for up to five minutes: {errno}")
+                });
             }
             sleep(Duration::from_millis(200));
         }

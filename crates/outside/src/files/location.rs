@@ -2,11 +2,11 @@
 //! moved it or any directory above it, and given its name to something else.
 
 use super::claims::{Key, key};
-use super::own_disk::{own_host, this_host};
+use super::own_disk::this_host;
 use super::table::{examine, inode_of};
 use super::{join, parent};
 use regrow_shm::{Board, clock};
-use regrow_undo::identity::FileId;
+use regrow_undo::identity::{FileId, is_own_disk, system_of};
 use rustix::fs::{CWD, Dir, FileType, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,13 @@ pub struct Location {
 
 impl Location {
     pub fn of(file: BorrowedFd) -> Result<Location> {
-        Ok(Location { id: FileId::of(file)?, host: own_host(file), path: path_of(file.as_raw_fd()) })
+        Location::on(system_of(file)?, file)
+    }
+
+    /// The same, for a caller that knows the kind of file system.
+    pub fn on(system: i64, file: BorrowedFd) -> Result<Location> {
+        let host = is_own_disk(system).then(this_host);
+        Ok(Location { id: FileId::on(system, file)?, host, path: path_of(file.as_raw_fd()) })
     }
 
     /// What claims call its bytes.

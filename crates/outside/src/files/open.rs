@@ -233,17 +233,14 @@ impl Session<'_> {
     fn describe(&mut self, file: BorrowedFd) -> Option<(Found, Inode)> {
         let (status, flags) = (examine(file, b"").ok()?, rustix::fs::fcntl_getfl(file).ok()?.bits() as i32);
         let path = super::path_of(file.as_raw_fd());
+        let doing = format!("identify {}", show(&path));
+        let system = self.persist(&doing, |_| regrow_undo::identity::system_of(file));
         let is_protected = || {
             status.stx_mode & 0o222 == 0
                 || rustix::fs::access(&path[..], rustix::fs::Access::WRITE_OK).is_err()
         };
         let kind = match mode_t::from(status.stx_mode) & S_IFMT {
-            S_IFDIR | S_IFREG
-                if rustix::fs::fstatfs(file)
-                    .is_ok_and(|it| matches!(it.f_type, PROC_SUPER_MAGIC | SYSFS_MAGIC)) =>
-            {
-                Kind::Generated
-            }
+            S_IFDIR | S_IFREG if matches!(system, PROC_SUPER_MAGIC | SYSFS_MAGIC) => Kind::Generated,
             S_IFDIR if status.stx_nlink == 0 => Kind::Removed,
             S_IFDIR | S_IFLNK => Kind::Directory,
             S_IFREG if status.stx_size >= LARGE && !is_change(flags) && is_protected() => Kind::Input,
@@ -256,7 +253,7 @@ impl Session<'_> {
         let at = match (kind, path.strip_prefix(own.as_bytes())) {
             (_, Some(rest)) => Location { path: [b"/proc/self/", rest].concat(), ..Location::default() },
             (Kind::Generated, _) => Location { path, ..Location::default() },
-            _ => self.persist(&format!("identify {}", show(&path)), |_| Location::of(file)),
+            _ => self.persist(&doing, |_| Location::on(system, file)),
         };
         let files = &mut self.outside.files;
         let may_be_copied = files.own_disk.spans_hosts

@@ -116,9 +116,9 @@ impl Archiving {
             let excuse = match tenant {
                 Tenant::Hosted(host) => {
                     let is_done = host.advance_archive(phase, cx);
-                    if let Some(obstacle) = host.obstacle(cx) {
+                    if let Some(hindrance) = host.hindrance(cx) {
                         self.has_given_up = true;
-                        return give_up(number, format!("rank {rank} {obstacle}"), false, cx);
+                        return give_up(number, format!("rank {rank} {hindrance}"), false, cx);
                     }
                     (!is_done).then(|| host.excuse())
                 }

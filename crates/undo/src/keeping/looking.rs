@@ -186,7 +186,7 @@ impl Keeper {
             return Ok(volume);
         }
         let is_on_device = |path: &[u8]| Ok(follow(path)?.is_some_and(|it| it.device == seen.device));
-        let (path, kind) = (seen.path(), fs::fstatfs(&seen.file)?.f_type);
+        let (path, kind) = (seen.path(), crate::identity::system_of(seen.file.as_fd())?);
         let mut top = None;
         for above in [&b"/"[..]].into_iter().chain(ancestors(&path)).chain([&path[..]]) {
             if top.is_none() && is_on_device(above)? {

@@ -39,7 +39,7 @@ use visits::Visits;
 
 /// The exit code if anything is fatal.
 const UNFIT: i32 = 1;
-/// docs/limits.md says what depends on this.
+/// A rank's clocks follow the calendar of the machine that it is on.
 const MOST_SKEW: Duration = Duration::from_secs(5);
 
 pub fn doctor(args: &DoctorArgs) -> Result<i32> {

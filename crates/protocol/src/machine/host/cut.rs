@@ -124,7 +124,7 @@ impl Host {
     }
 
     /// Why the archive has to be given up now, completing a sentence that starts with the rank's name.
-    pub fn obstacle(&self, cx: &Context<impl World>) -> Option<&'static str> {
+    pub fn hindrance(&self, cx: &Context<impl World>) -> Option<&'static str> {
         let (archives, is_late) = (&cx.roster.archives, self.is_late(AWAY_AFTER, cx));
         if self.cut.has_missed {
             Some("used a file or ended after the cut, before it could be captured")
