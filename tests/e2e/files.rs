@@ -1,6 +1,6 @@
 //! Files end as they do without failures. Each reference run is unprotected, so nothing in it is diverted.
 
-use regrow_tests::{Job, Outcome, Program, User, succeed};
+use regrow_tests::{Job, Outcome, Program, Status, User, succeed};
 use std::fs;
 use std::process::Command;
 
@@ -89,18 +89,22 @@ fn stdin_is_read_again_and_commands_are_not_run_again() {
 }
 
 #[test]
-fn open_files_are_still_known_by_name_where_their_inodes_differ() {
+fn a_job_that_is_copied_whole_goes_on_with_the_copies_of_its_open_files() {
     let mut job = units(SIX, 0);
     job.wait_for_file("out/2/diagnostics").wait_for_checkpoints(2);
 
-    // Only a job that is copied whole may take copies for its files.
     let printed = job.stop_with_archive();
-    let copy = "for it in job out; do cp -a $it copy && mv $it ../original-$it && mv copy $it; done";
+    let copy = "for it in job out; do cp -a $it copy && mv $it original-$it && mv copy $it; done";
     succeed(Command::new("sh").args(["-c", copy]).current_dir(job.path(".")));
     job.resume("--machines 6 --spares 1").wait_for_growth("out/2/diagnostics");
+    let incarnations = |status: &Status| Vec::from_iter(status.ranks.iter().map(|rank| rank.incarnation));
+    let mut expected = incarnations(&job.status());
+    expected[2] += 1;
     job.kill_rank(2).wait_for_recovery();
     job.wait_for_growth("out/2/diagnostics");
     let mut outcome = job.stop();
+    // A resume restarts every rank, so `stop` cannot tell who should have survived.
+    assert_eq!(incarnations(&outcome.status), expected);
     outcome.stdout.insert_str(0, &printed);
     assert_units_are_right(outcome);
 }
