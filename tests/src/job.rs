@@ -29,6 +29,8 @@ pub struct Job {
     pub(crate) ranks: usize,
     /// Whether its program is [`Program::repeated`].
     pub(crate) repeats: bool,
+    /// Whether its program is a script, which starts each rank as another process.
+    has_script: bool,
     /// How long the test still has to idle before it first waits for the job.
     delay: Duration,
     _cores: Reservation,
@@ -79,12 +81,13 @@ impl Job {
             first_pids: BTreeMap::new(),
             ranks,
             repeats: false,
+            has_script: false,
             delay: seconds_in("REGROW_TEST_DELAY", 0),
         }
     }
 
     pub(crate) fn describe(&mut self, verb: &str, options: &str, program: &Program) -> Command {
-        self.repeats = program.is_repeated();
+        (self.repeats, self.has_script) = (program.is_repeated(), program.is_script());
         let mut command = self.workspace.regrow(&format!("{verb} --store store {options} --"));
         command.arg(&program.path).args(program.args.split_whitespace());
         eprintln!("{command:?}");
@@ -264,7 +267,9 @@ impl Job {
             let Some(pid) = rank.pid else { continue };
             let (first, is_settled) = self.first_pids.entry(rank.rank).or_insert((pid, false));
             // Until `MPI_Init`, the process that is shown may be a script that is about to start the rank.
-            if !*is_settled && pid != *first && may_descend_from(pid, *first) {
+            // The ancestry of one that has exited cannot be traced, so it is trusted only where there is a script.
+            let is_child = || descends_from(pid, *first) || self.has_script && Process::find(pid).is_none();
+            if !*is_settled && pid != *first && is_child() {
                 (*first, *is_settled) = (pid, true);
             }
             *is_settled |= rank.deliveries + rank.payload_bytes + rank.checkpoints > 0;
@@ -296,11 +301,9 @@ impl Job {
     }
 }
 
-/// False only if its ancestry shows otherwise. That of a process which has exited can no longer be traced.
-fn may_descend_from(pid: u32, script: u32) -> bool {
+fn descends_from(pid: u32, script: u32) -> bool {
     let parent = |&pid: &u32| Process::find(pid)?.parent();
     std::iter::successors(Some(pid), parent).any(|ancestor| ancestor == script)
-        || Process::find(pid).is_none()
 }
 
 /// How long any one wait may take: ample for a busy two-core machine. Lower it when chasing a hang.

@@ -1,8 +1,10 @@
 //! The MPI programs that tests run. They are built against MPICH, and know nothing of Regrow.
 
-use crate::{Job, repository, staged_build};
+use crate::cores::Reservation;
+use crate::{repository, staged_build};
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Mutex, PoisonError};
@@ -38,7 +40,7 @@ impl Program {
         Program::compiled("bench/programs/patterns.c", args)
     }
 
-    /// The C program at `source`, unchanged, run again and again in one job until [`Job::stop`].
+    /// The C program at `source`, unchanged, run again and again in one job until [`Job::stop`](crate::Job::stop).
     pub fn repeated(source: &str, args: &str) -> Program {
         let path = built_once(&format!("repeated/{source}"), |scratch| {
             let wrapped = ["main", "MPI_Init", "MPI_Finalize", "malloc", "calloc", "free"];
@@ -53,6 +55,11 @@ impl Program {
 
     pub(crate) fn is_repeated(&self) -> bool {
         self.path.starts_with(staged_build().join("programs/repeated"))
+    }
+
+    pub(crate) fn is_script(&self) -> bool {
+        let mut start = [0; 2];
+        fs::File::open(&self.path).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == *b"#!"
     }
 
     pub fn coast(args: &str) -> Program {
@@ -87,10 +94,14 @@ impl Program {
         })
     }
 
-    /// The same, or else what it prints without protection. A job that was held may have run to any length.
+    /// The same, from a run under MPICH now if none is recorded. A job that was held may have run to any length.
     pub fn answer(&self, ranks: usize) -> String {
-        let unprotected = |_| Job::run(&format!("-n {ranks} --protection off"), self).finish().stdout;
-        self.recorded_answer(ranks).unwrap_or_else(unprotected)
+        self.recorded_answer(ranks).unwrap_or_else(|_| {
+            let (_cores, directory) = (Reservation::wait_for(ranks), tempfile::tempdir().unwrap());
+            let mut mpiexec = Command::new("mpiexec.mpich");
+            mpiexec.args(["-n", &ranks.to_string()]).arg(&self.path).args(self.args.split_whitespace());
+            succeed(mpiexec.env("OMP_WAIT_POLICY", "passive").current_dir(&directory))
+        })
     }
 
     /// The error is the heading that is missing.
