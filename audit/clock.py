@@ -2,7 +2,6 @@
 
 import struct
 from collections import defaultdict, namedtuple
-from itertools import takewhile
 
 Reading = namedtuple("Reading", "number before shown after")
 RESOLUTION = 1e-6  # what MPI_Wtick says

@@ -145,6 +145,7 @@ FILE_FORGERIES = [
 FALSE_CLOCKS = {
     "drifting_clock": (lambda n: n * 1.2, "is off by"),
     "ticking_clock": (lambda n: n - n % 5, "is shown as"),
+    "jittery_clock": (lambda n: n + 0.02 * (n % 2), "is shown as"),
     "backward_clock": (lambda n: n - 2 * (n == 9), "before the last"),
 }
 
