@@ -82,9 +82,16 @@ fn it_is_refused_or_called_off_if_too_few_machines_would_be_left() {
 fn a_rank_takes_its_locks_with_it() {
     let mut job = Job::run("-n 12 --machines 6 --checkpoint-every 1h", &Program::new("limits.c", "lock"));
     job.wait_for_line("under way").expect_restart_of(&[0, 1]).order("drain job m0").ends_with(0);
-    job.wait_for_growth("held");
     let held = std::fs::File::options().write(true).open(job.path("held")).unwrap();
-    assert!(rustix::fs::fcntl_lock(&held, rustix::fs::FlockOperation::NonBlockingLockExclusive).is_err());
+    let try_lock = || rustix::fs::fcntl_lock(&held, rustix::fs::FlockOperation::NonBlockingLockExclusive);
+    job.wait_for_growth("held");
+    assert_eq!(try_lock(), Err(rustix::io::Errno::AGAIN));
+
+    job.wait_until("the repair", |status| status.can_lose == 2);
+    job.expect_restart_of(&[1]).order("kill job --rank 1").ends_with(0);
+    job.wait_for_recovery();
+    job.wait_for_growth("held");
+    assert_eq!(try_lock(), Err(rustix::io::Errno::AGAIN));
     let outcome = job.stop();
     assert_eq!(outcome.read("held").len(), outcome.rounds());
 }

@@ -20,5 +20,6 @@ fn a_machine_can_die_amid_exchanges_of_all_with_all() {
     let program = Program::repeated("bench/programs/patterns.c", "-t 2 byhand:200 alltoallv:400 any:9000");
     let mut job = Job::run("-n 20 --machines 5 --checkpoint-every 300ms --log-memory 4MiB", &program);
     job.wait_for_checkpoints(1).kill_machines(&["m0"]).wipe_store("m0");
-    assert!(job.stop().stdout.contains("RESULT patterns"));
+    let outcome = job.stop();
+    assert_eq!(outcome.stdout.matches("RESULT patterns").count(), outcome.held_for());
 }

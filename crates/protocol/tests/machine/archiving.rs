@@ -117,6 +117,16 @@ fn a_stop_lets_the_others_go_on_while_it_waits_for_a_rank_and_is_refused_in_the_
 }
 
 #[test]
+fn a_stop_is_put_off_and_not_refused_for_a_rank_that_cannot_be_isolated() {
+    let mut lone = leaf();
+    lone.decide(|roster| roster.archives.is_stopping = true);
+    enter(&mut lone, 1, Phase::Preparing);
+    enter(&mut lone, 1, Phase::Cutting);
+    let proposals = after(2 * SECOND, &mut lone);
+    assert!(matches!(proposals[..], [Proposal::Archive(Step::GiveUp { is_lasting: false, .. })]));
+}
+
+#[test]
 fn a_stop_that_has_been_put_off_once_waits_at_its_cut() {
     let mut lone = leaf();
     lone.decide(|roster| (roster.archives.failures, roster.archives.is_stopping) = (1, true));

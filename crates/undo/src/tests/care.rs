@@ -192,8 +192,20 @@ fn damage_to_any_block_of_a_large_deleted_file_is_refused() {
     world.run(&[Remove("b")]);
     let largest = world.records(2).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
     OpenOptions::new().write(true).open(largest).unwrap().write_all_at(b"damage", 100 * BLOCK + 999).unwrap();
+    let before = world.listing();
     let error = world.undo().check(2, OnDoubt::GoOn).unwrap_err().to_string();
+    assert_eq!(world.roll_back(2).unwrap_err().to_string(), error);
     assert!(error.contains("/b cannot be put back"), "{error}");
+    assert_eq!(world.listing(), before);
+}
+
+#[test]
+fn a_deleted_file_whose_copy_is_lost_is_refused_by_name() {
+    let (mut world, _) = model(false);
+    world.run(&[Remove("b")]);
+    let largest = world.records(1).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    fs::remove_file(largest).unwrap();
+    assert_refused(&mut world, "/b cannot be put back");
 }
 
 #[test]

@@ -224,6 +224,12 @@ mod tests {
     }
 
     #[test]
+    fn a_failure_that_ended_the_job_is_shown_as_such() {
+        let events = Story::start(8).wait(5000).lose(1..4).end(70).events.clone();
+        assert!(html("tide", &events, Present::Unknown, JobState::Halted).contains("not recovered"));
+    }
+
+    #[test]
     fn names_and_reports_are_escaped() {
         let (mut story, evil) = (Story::start(8), "\"><script>alert(1)</script>");
         story.wait(5000).lose_spare(evil).crash(1).tell(What::Warning { rank: 0, text: evil.into() });
