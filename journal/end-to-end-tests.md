@@ -49,7 +49,7 @@ fresh machine `while_a_rank_captures_itself` lost it. A faster data path would h
 
 Only the last was built. A program of ours keeps its old length as a minimum, and asks nothing before the last tenth of it, so a test
 that is on time runs as it did. Where the answer depends on the length, the undisturbed run now comes second. `process_state.c` and the
-coastal model are still compared with MPICH's recorded answer if they end at the recorded length, and otherwise with a run without protection.
+coastal model are still compared with MPICH's recorded answer if they end at the recorded length, and otherwise with a run under MPICH of the same length.
 
 The halo benchmark has to stay as it is, and its answers at 32 ranks can only be recorded. So `repeat.c` runs its `main` again and again,
 and every run must print the recorded answer. It is linked in with `--wrap`. A preloaded library would also serve for a binary, but it
@@ -77,7 +77,32 @@ memory and cannot tell that it is new. The name is now the kernel's: pid, start 
 "rank 6 (pid 382) went from event 4696 to 3541", and with the new ones all holds. A forged record shows that the later process is no longer excused.
 
 The end-to-end tests check that a rank's pid changes only with its incarnation, but for one change from a script to its child at `MPI_Init`.
-They traced that child's ancestry in `/proc`, and so gave a false alarm if it had exited between two looks.
+They traced that child's ancestry in `/proc`, and so gave a false alarm if it had exited between two looks. Such a child is now
+trusted, but only in a job whose program is a script.
+
+## An independent review of the tests that were replaced
+
+Someone who had written none of them read every change to an existing test, checker or audit check since 7d0a127. Each either
+follows a documented change in what Regrow does, or holds a job, with the one exception below. These had become weaker, and were tightened:
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `process_state` and the coastal model | a late run was compared with Regrow itself | with MPICH, at any length |
+| every job's check of pids | it trusted a new process that had already exited | only where there is a script |
+| the job that is copied whole | its check of survivors. It also moved directories out of its own, and so would have failed its third run | both mended |
+| locks in `drain.rs` | `regrow kill` of the holder | the lock is held after that too |
+| `patterns.rs` | the result of any one run would do | every run prints one |
+| a deleted file whose copy is damaged or lost | that the roll-back itself refuses, names the file and changes nothing | all three |
+| a stop that meets a rank which cannot be isolated; "not recovered" in a report | their only cases | a case each |
+| the audit's false clocks | none was nearly as fine as the new bound | one that is 2 us off is caught |
+| `same-pid` | in 30 restarts the rank never drew its old pid, since it aimed at one pid, which another thread could take first | every restart draws from the same unused pids. Under load it was checked in two runs of three |
+
+**The exception** is `open_files_are_still_known_by_name_where_their_inodes_differ`. It put copies in the place of a rank's files, to stand for a file system
+that gives each machine other inode numbers. A file's identity now includes that number, so the job halts there, where it used to go on. The test that took its
+place resumes a copy of a whole job, which is another matter.
+
+Of the eleven tests in `shared_files.rs`, nine failed on 7d0a127 in one run. The database failed in four runs of five.
+`a_file_that_another_rank_has_removed_is_not_created_again` passed in all five, so it shows no defect of that build.
 
 ## Where the time goes
 
