@@ -29,6 +29,11 @@ virtual machine with a load of about 120:
 from a disk that several stores share would have deleted every copy at once. So a copy goes only if it is not there, has the wrong length or has a
 wrong checksum. After an error or a hang it is kept, served if it can be, and left out of the count.
 
+**A vault tells of a hang unasked.** At first it only left such copies out of its answers, and each rank asks every 5 s, at moments of its own.
+In a test with two finished ranks, one had repaired its copy within a second, and the job said that redundancy was restored while the other still counted on the
+same disk. Now all writers are told in the same tick, and asking is only for a message that is lost. The claim can still be early, if one rank's daemon takes longer to pass the
+news on than another's takes to make and report a whole copy. Closing that would need the vault's state in the ledger, and a receipt from each rank. It was not built.
+
 **Shortages go through consensus.** `status` could have added up what daemons say, but metrics, `top` and the voters all take `can_lose` from the ledger.
 The voters also need to know which machines have the last copies, to wait for those if they fall silent. A report costs nothing until a copy is lost.
 Reports are numbered, since proposals overtake each other, and one outlasts a restart until the successor has stored its checkpoint.

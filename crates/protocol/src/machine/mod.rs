@@ -268,7 +268,7 @@ impl Machine {
     pub fn tick(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
-        self.replicas.values_mut().for_each(Replica::tick);
+        self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         self.rounds.remind(cx);
         self.archiving.tick(cx);
         self.advance_round(now, world);

@@ -20,6 +20,8 @@ struct Log {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Copy {
     Intact,
+    /// It cannot be read at present. It is kept, and does not count.
+    InDoubt,
     /// Gone, but still owned up to: otherwise recovery might take an older checkpoint for the newest.
     Damaged,
 }
@@ -33,6 +35,12 @@ pub struct Replica {
     logs: BTreeMap<Incarnation, Log>,
     checkpoints: BTreeMap<CheckpointId, Copy>,
     durable: Option<CheckpointId>,
+}
+
+impl Copy {
+    fn of_stored(id: CheckpointId, cx: &mut Context<impl World>) -> Copy {
+        if cx.world.is_in_doubt(id) { Copy::InDoubt } else { Copy::Intact }
+    }
 }
 
 impl Log {
@@ -99,7 +107,7 @@ impl Replica {
     pub fn handle_arrival(&mut self, id: CheckpointId, cx: &mut Context<impl World>) {
         let life = Life { rank: id.rank, incarnation: id.incarnation };
         if self.checkpoints.contains_key(&id) || self.admits(life, cx) && Some(id) >= self.durable {
-            self.checkpoints.insert(id, Copy::Intact);
+            self.checkpoints.insert(id, Copy::of_stored(id, cx));
             self.tell_writer(cx);
         } else {
             cx.world.remove(id);
@@ -113,8 +121,18 @@ impl Replica {
         }
     }
 
-    pub fn tick(&mut self) {
+    /// A disk that hangs takes all its copies at once. If each writer learnt of that only when it next asked,
+    /// one could repair its copy, and the job claim to be whole, while another still counted on the same disk.
+    pub fn tick(&mut self, cx: &mut Context<impl World>) {
         self.logs.values_mut().for_each(|log| log.tape.tick());
+        let mut has_news = false;
+        for (&id, copy) in self.checkpoints.iter_mut().filter(|(_, copy)| **copy != Copy::Damaged) {
+            let was = std::mem::replace(copy, Copy::of_stored(id, cx));
+            has_news |= was != *copy;
+        }
+        if has_news {
+            self.tell_writer(cx);
+        }
     }
 
     pub fn logger_bytes(&self) -> u64 {
@@ -122,7 +140,7 @@ impl Replica {
     }
 
     pub fn has(&self, id: CheckpointId) -> bool {
-        self.checkpoints.get(&id) == Some(&Copy::Intact)
+        matches!(self.checkpoints.get(&id), Some(Copy::Intact | Copy::InDoubt))
     }
 
     pub fn handle_seal(&mut self, peer: Peer, by: Life, committed: Committed, cx: &mut Context<impl World>) {
@@ -188,8 +206,8 @@ impl Replica {
         if let Some((writer, peer)) = self.writer
             && self.admits(writer.life, cx)
         {
-            let counts = |&id: &CheckpointId| self.has(id) && !cx.world.is_in_doubt(id);
-            let checkpoints = self.checkpoints.keys().copied().filter(counts).collect();
+            let intact = self.checkpoints.iter().filter(|&(_, &copy)| copy == Copy::Intact);
+            let checkpoints = intact.map(|(&id, _)| id).collect();
             cx.world.send(peer, &Message::Holding { writer, checkpoints }, &[]);
         }
     }

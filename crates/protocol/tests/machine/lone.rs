@@ -50,6 +50,8 @@ pub struct Lone {
     pub room: u64,
     /// Whether its ranks can be isolated.
     pub is_computing: bool,
+    /// Whether its store has long failed to deliver a read.
+    pub disk_hangs: bool,
 }
 
 /// With k = 2, and no checkpoint that a test does not ask for.
@@ -97,6 +99,7 @@ impl Lone {
             now: Duration::from_secs(100),
             room: u64::MAX,
             is_computing: false,
+            disk_hangs: false,
         };
         lone.decide(|roster| roster.machines = Arc::new(machines.into()));
         lone
@@ -152,7 +155,8 @@ impl Lone {
 
     /// Any call of the machine, with the flush that follows each.
     pub fn step(&mut self, happen: impl FnOnce(&mut Machine, Time, &mut Acts)) -> Vec<Act> {
-        let mut acts = Acts { done: Vec::new(), room: self.room, is_computing: self.is_computing };
+        let Lone { room, is_computing, disk_hangs, .. } = *self;
+        let mut acts = Acts { done: Vec::new(), room, is_computing, disk_hangs };
         happen(&mut self.machine, self.now, &mut acts);
         self.machine.flush(self.now, &mut acts);
         self.room = acts.room;
@@ -174,6 +178,7 @@ pub struct Acts {
     done: Vec<Act>,
     room: u64,
     is_computing: bool,
+    disk_hangs: bool,
 }
 
 impl World for Acts {
@@ -251,6 +256,10 @@ impl World for Acts {
 
     fn fetch(&mut self, id: CheckpointId, from: MachineId) {
         self.done.push(Act::Fetch(id, from));
+    }
+
+    fn is_in_doubt(&mut self, _id: CheckpointId) -> bool {
+        self.disk_hangs
     }
 
     fn remove(&mut self, id: CheckpointId) {

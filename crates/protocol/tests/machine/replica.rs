@@ -1,12 +1,12 @@
 //! Rank 0 runs elsewhere, and this machine is one of its loggers and vaults.
 
 use crate::lone::*;
-use regrow_protocol::machine::VaultEvent;
+use regrow_protocol::machine::{TICK, VaultEvent};
 use regrow_protocol::message::{Message, ReceiptSpan, Writer};
 use regrow_protocol::roster::Committed;
-use regrow_protocol::{CheckpointId, ORIGIN};
+use regrow_protocol::{CheckpointId, Life, ORIGIN};
 
-const FIRST: Writer = Writer { life: regrow_protocol::Life { rank: 0, incarnation: 0 }, set: 2 };
+const FIRST: Writer = Writer { life: Life { rank: 0, incarnation: 0 }, set: 2 };
 
 fn replica() -> Lone {
     let mut lone = Lone::new(config());
@@ -62,6 +62,34 @@ fn a_damaged_copy_no_longer_counts_for_its_writer_but_is_owned_up_to_in_recovery
     assert_eq!(sent_to(B, &lone.vault(VaultEvent::Damaged(id))), holding(vec![]));
     assert_eq!(lone.hear(B, Message::Forward { checkpoint: id, to: C }, &[]), []);
     assert_eq!(seal(&mut lone), sealed_with(Some(id)));
+}
+
+#[test]
+fn every_writer_is_told_unasked_when_the_disk_hangs_and_when_it_returns() {
+    let mut lone = replica();
+    let other = Writer { life: Life { rank: 1, incarnation: 0 }, set: 3 };
+    lone.place(1, &[set(other.set, 0, &[B, ME, C])]);
+    inquire(&mut lone, other);
+    let copies = [(FIRST, checkpoint(0, 1)), (other, CheckpointId { rank: 1, ..checkpoint(0, 1) })];
+    copies.iter().for_each(|&(_, id)| drop(lone.vault(VaultEvent::Arrived(id))));
+
+    for disk_hangs in [true, false] {
+        lone.disk_hangs = disk_hangs;
+        let holding = |(writer, id)| Message::Holding {
+            writer,
+            checkpoints: Vec::from_iter((!disk_hangs).then_some(id)),
+        };
+        assert_eq!(sent_to(B, &lone.wait(10 * TICK)), copies.map(holding));
+    }
+}
+
+#[test]
+fn a_copy_on_a_disk_that_hangs_never_counts_but_is_served_if_it_can_be() {
+    let (mut lone, id) = (replica(), checkpoint(0, 1));
+    lone.disk_hangs = true;
+    let nothing = Message::Holding { writer: FIRST, checkpoints: Vec::new() };
+    assert_eq!(sent_to(B, &lone.vault(VaultEvent::Arrived(id))), [nothing]);
+    assert_eq!(lone.hear(B, Message::Forward { checkpoint: id, to: C }, &[]), [Act::Forward(id, C)]);
 }
 
 #[test]
