@@ -153,8 +153,9 @@ impl JobDir {
             .is_ok()
     }
 
-    pub fn is_claimed(&self, name: &str) -> bool {
-        self.leg_path.join(STARTED).join(name).exists()
+    /// False only if the file system can say that it is not.
+    pub fn may_be_claimed(&self, name: &str) -> bool {
+        self.leg_path.join(STARTED).join(name).try_exists().unwrap_or(true)
     }
 
     /// Whether any daemon has started from this directory. One that has its own copy leaves no mark here.

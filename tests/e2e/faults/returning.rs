@@ -77,3 +77,15 @@ fn a_machine_that_is_cut_off_outlasts_a_job_directory_that_does_not_answer() {
     cluster.heal("m1").wait_for_log("m1", UP, 2).wait_for_repair();
     cluster.end_orphans();
 }
+
+#[test]
+fn a_machine_that_boots_again_waits_until_it_can_read_which_regrow_the_job_runs() {
+    let mut cluster = Cluster::run_orphans(WITH_A_SPARE);
+    cluster.expect_to_lose(&["m1"]).crash(&["m1"]).wait_until_lost("m1").wait_for_repair();
+    // The rest of the job directory can be read, as when an outage ends between two calls.
+    let pin = cluster.shell("ls job/code/pins/*.regrow").trim().to_owned();
+    cluster.shell(&format!("mv {pin} pin && mkdir {pin}"));
+    cluster.boot("m1").wait_for_log("m1", NOT_YET, 1).shell(&format!("rmdir {pin} && mv pin {pin}"));
+    cluster.wait_for_log("m1", UP, 1).wait_for_repair();
+    cluster.end_orphans();
+}

@@ -44,11 +44,13 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
             "that is not a machine's name. Use letters, digits, dots, dashes and underscores."
         ));
     }
-    // If the job directory cannot be read at all, that is the error to report.
-    let is_own_build = build::become_regrow_of(&args.job);
-    let job = JobDir::open(&args.job).inspect_err(|error| *has_run = error.is_outage())?;
-    is_own_build?;
+    // A directory that is not mounted yet names no build, so the build is looked for second. Another may read a format
+    // that this one cannot. But if the job directory cannot be read at all, that is the error to report.
+    let (job, is_own_build) = (JobDir::open(&args.job), build::become_regrow_of(&args.job));
+    let job = job.inspect_err(|error| *has_run = error.is_outage())?;
     restart.learn(&job);
+    let is_claimed = job.may_be_claimed(&args.name);
+    is_own_build.inspect_err(|_| *has_run = is_claimed)?;
     match (restart.served_leg(), job.committed_end()) {
         (Some(leg), _) if leg < job.leg() => {
             say("the job has been resumed without this daemon, which therefore leaves");
@@ -62,7 +64,7 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
         }
         (_, None) => {}
     }
-    let (address, is_claimed) = (choose_address(&job, args)?, job.is_claimed(&args.name));
+    let address = choose_address(&job, args)?;
     mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !is_claimed)?;
 
     *has_run = is_claimed;
