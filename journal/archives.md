@@ -65,7 +65,11 @@ returned after 2.5 s. It went on to the right answer on 100 machines. Nothing ha
   capture counted as prepared. The cut then gave up their round, and those captures kept their whole tails. A rank that is joining a round now finishes it first.
 - At first every archive ended by syncing the whole file system of the working directory, for what children and scripts write. With other programs
   writing to that disk, archives of 20 MB took 33 and 48 s, and four tests ran out of time. It is now done only on a machine that has a rank with
-  children or a script, or one that has exited. Those can still wait that long.
+  children or a script, or one that has exited. Those can still wait that long, and longer. On a saturated disk, a test of [absent ranks](absent-ranks.md)
+  waited 120 s for the part of a rank that had had a child. Isolation was suspected, wrongly: the rank had taken 106 checkpoints, and its machine's `archivist`
+  thread was waiting for a page in the kernel, with no file of the archive begun. `strace -p TID -e inject=syncfs:delay_enter=60s` on that thread gives the same
+  picture, and archives go on once it detaches. The log now names this wait. **It has not been shortened.** Syncing by name what children were seen to change
+  would end it for most jobs, but would stop covering a program that makes its own system calls. That trades a late archive for one that a loss of power can spoil.
 - The first test of a paused leg passed with the leases left unfenced, because the resumed job wrote over what the old one had. It now also wakes
   the old leg while no other runs, compares the files, and fails without the fence.
 

@@ -15,6 +15,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
+use std::time::Instant;
 
 /// They are done in order, so nothing is written after it has been discarded.
 pub enum Chore {
@@ -47,7 +48,7 @@ impl Desk {
                     continue;
                 }
                 Chore::SyncOwnDisk { archive } => {
-                    if let Err(cause) = self.sync_own_disk() {
+                    if let Err(cause) = self.sync_own_disk(archive) {
                         self.fail(archive, format!("cannot sync the working directory: {cause}"));
                         self.discarded.fetch_max(archive, Ordering::Relaxed);
                     }
@@ -140,11 +141,15 @@ impl Desk {
 
     /// A capture syncs what its rank has written. What children, scripts and ranks that have ended wrote to this
     /// computer's own disk is left in its cache, which is safe enough until the power fails. This also waits for
-    /// all that other programs have written there, which has taken most of a minute, so it is done only for those.
-    fn sync_own_disk(&self) -> io::Result<()> {
-        match File::open(&self.job.description().cwd) {
+    /// all that other programs have written there, which has taken minutes, so it is done only for those.
+    fn sync_own_disk(&self, archive: u64) -> io::Result<()> {
+        let (cwd, began) = (&self.job.description().cwd, Instant::now());
+        match File::open(cwd) {
             Ok(directory) if regrow_undo::is_on_own_disk(directory.as_fd()) => {
-                Ok(rustix::fs::syncfs(directory)?)
+                tracing::info!("archive {archive} waits for a sync of the whole disk of {}", cwd.display());
+                rustix::fs::syncfs(directory)?;
+                tracing::info!("that disk has been synced, in {:.1} s", began.elapsed().as_secs_f64());
+                Ok(())
             }
             _ => Ok(()),
         }
