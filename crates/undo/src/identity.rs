@@ -48,6 +48,16 @@ pub fn system_of(file: BorrowedFd) -> Result<i64> {
     Ok(system?.f_type)
 }
 
+/// The length of a regular file, as its server has it. GlusterFS answers from its cache until the file has been synced,
+/// even if it is opened anew or told to ask.
+pub fn true_size(file: BorrowedFd) -> Result<u64> {
+    if !is_on_own_disk(file) {
+        // A descriptor that was opened with `O_PATH` cannot be synced.
+        fs::fsync(file).or_else(|errno| if errno == Errno::BADF { Ok(()) } else { Err(errno) })?;
+    }
+    Ok(fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE)?.stx_size)
+}
+
 /// Which file, directory or link this is, among all that its file system has ever held.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
