@@ -8,6 +8,7 @@ mod children;
 mod clocks;
 mod coast;
 mod commands;
+mod descriptors;
 mod doctor;
 mod drain;
 mod endings;

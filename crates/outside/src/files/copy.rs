@@ -43,15 +43,16 @@ pub fn copy(call: Syscall) -> Option<Returned> {
         _ => (end(0, Some(1)), end(2, Some(3)), 4),
     };
     let (len, are_files) = (call.args[len_at].min(i32::MAX as usize), is_listed(from.fd) && is_listed(to.fd));
-    let refusal = threads::enter(Patience::Endless, |session| {
+    let (refusal, len) = threads::enter(Patience::Endless, |session| {
         // Asked to copy nothing, the kernel still says whether it would, except in a `splice`.
         let fds = [Some(from.fd), Some(to.fd)];
         let asked = Asked { question: Question::about(call.number, len), fds };
         let refusal = session.ask(call.with(len_at, 0), asked, Filled::Whole(0, 0));
-        refusal.min(session.remember(asked.question, |session| {
+        let (further, room) = session.remember(asked.question, |session| {
             session.require_all(asked);
-            further_refusal(call, from, to, len)
-        }))
+            (further_refusal(call, from, to, len), room_in_pipe(to.fd))
+        });
+        (refusal.min(further), len.min(room.unwrap_or(len)))
     })?;
     if refusal < 0 || len == 0 {
         return Some(refusal);
@@ -82,6 +83,15 @@ pub fn copy(call: Syscall) -> Option<Returned> {
         end.offset.zip(end.at(call)).into_iter().for_each(|(index, at)| call.output(index, at + done as i64));
     }
     Some(if done > 0 { done as i64 } else { last })
+}
+
+/// Live: the kernel copies no more than a pipe has room for, since the caller may be its only reader.
+fn room_in_pipe(fd: i32) -> Option<usize> {
+    let capacity =
+        Syscall { number: SYS_fcntl, args: [fd as usize, F_GETPIPE_SZ as usize, 0, 0, 0, 0] }.execute();
+    let capacity = usize::try_from(capacity).ok()?;
+    // What it holds may lie in pages that are not full, so only one more page is sure to fit.
+    Some(if rustix::io::ioctl_fionread(borrow(fd)) == Ok(0) { capacity } else { PIPE_BUF })
 }
 
 /// Live: the errors that the kernel gives only if there is something to copy.

@@ -13,7 +13,7 @@ use rustix::io::{Errno, FdFlags};
 use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
 
-/// The most that is written under one look at the lease.
+/// The most that is written under one look at the lease, except by an append.
 const MOST_WRITTEN: usize = 8 << 20;
 /// The flags of `preadv2` and `pwritev2` that are understood. Those that do not sync or append are only advice.
 const KNOWN_FLAGS: i32 =
@@ -21,12 +21,19 @@ const KNOWN_FLAGS: i32 =
 /// What `F_SETFL` can change.
 const SETTABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
+/// Whether Regrow has this descriptor, or needs it to restore the rank or to start a program.
+pub(super) fn is_reserved(fd: RawFd) -> bool {
+    fd::ALL.contains(&fd)
+        || matches!(fd, fd::CHECKPOINT | fd::IMAGE | fd::LENT_BOARD | fd::LOADER | fd::PROGRAM_DIRECTORY)
+}
+
 pub fn concerns_us(call: Syscall) -> bool {
     let listed = |index| is_listed(call.int(index));
     match call.number {
         SYS_close_range | SYS_getcwd | SYS_fchdir => true,
         SYS_close => listed(0) || fd::ALL.contains(&call.int(0)),
         SYS_mmap => call.int(3) & MAP_ANONYMOUS == 0 && listed(4),
+        SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => true,
         SYS_dup2 | SYS_dup3 | SYS_sendfile => listed(0) || listed(1),
         SYS_copy_file_range | SYS_splice => listed(0) || listed(2),
         _ => listed(0),
@@ -80,6 +87,9 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             session.ask(call, Asked::of(Question::about(call.number, 0), AT_FDCWD), Filled::Counted(0))
         }),
         SYS_close_range => threads::enter(Patience::Endless, |session| session.close_range(call)),
+        SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => {
+            refuse("`dup2` onto one of Regrow's descriptors (1000 to 1009, 1020 and 1021)", Errno::BADF)
+        }
         SYS_dup | SYS_dup2 | SYS_dup3 => threads::enter(Patience::Endless, |session| session.duplicate(call)),
         SYS_fchdir => threads::enter(Patience::Endless, |session| {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
@@ -115,6 +125,9 @@ fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returne
     let appends = (flags & (RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & RWF_APPEND != 0);
     let result = in_pieces(bytes.len(), MOST_WRITTEN, |done, len| {
         with_file(fd, |session| {
+            // Another rank's append could land between two pieces.
+            let has_flag = session.outside.files.table[fd].found.flags & O_APPEND != 0;
+            let len = if appends.unwrap_or(has_flag) { bytes.len() - done } else { len };
             session.write(fd, &bytes[done..][..len], at.map(|at| at + done as u64), appends)
         })
     })?;
@@ -172,7 +185,7 @@ impl Session<'_> {
                     let flags = &mut self.outside.files.table[fd].found.flags;
                     *flags = *flags & !SETTABLE | call.int(2) & SETTABLE;
                     // Replay really writes a scratch file.
-                    call.execute();
+                    call.with(2, (call.int(2) & !O_DIRECT) as usize).execute();
                 }
                 result
             }

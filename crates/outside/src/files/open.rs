@@ -2,7 +2,7 @@
 
 use super::change::{Edit, Intent, at};
 use super::claims::Action;
-use super::descriptors::replace_descriptor;
+use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
 use super::paths::Place;
@@ -41,6 +41,27 @@ pub fn without_openat2(call: Syscall) -> Option<Syscall> {
     let [flags, mode, resolve] =
         call.input::<[usize; 3]>(2).filter(|_| call.args[3] == size_of::<open_how>())?;
     (resolve == 0).then_some(Syscall { number: SYS_openat, ..call.with(2, flags).with(3, mode) })
+}
+
+/// The program's, in order.
+fn open_descriptors() -> rustix::io::Result<Vec<RawFd>> {
+    let directory = rustix::fs::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let (own, mut fds) = (directory.as_raw_fd(), Vec::new());
+    for entry in rustix::fs::Dir::new(directory)? {
+        let fd = entry?.file_name().to_str().ok().and_then(|name| name.parse().ok());
+        fds.extend(fd.filter(|&fd| fd != own && !is_reserved(fd)));
+    }
+    fds.sort_unstable();
+    Ok(fds)
+}
+
+/// Of two descriptors with the same flags: only a duplicate sees those of the other change.
+fn share_description(one: BorrowedFd, other: BorrowedFd) -> bool {
+    let Ok(flags) = rustix::fs::fcntl_getfl(one) else { return false };
+    let _ = rustix::fs::fcntl_setfl(one, flags ^ OFlags::NONBLOCK);
+    let seen = rustix::fs::fcntl_getfl(other);
+    let _ = rustix::fs::fcntl_setfl(one, flags);
+    seen.is_ok_and(|seen| seen != flags)
 }
 
 /// What an open is about to change.
@@ -102,7 +123,7 @@ impl Session<'_> {
             self.begin_scratch(fd, flags & O_EXCL == 0);
         } else if let [other, ..] = scratch[..] {
             if inode.is_none() {
-                let flags = OFlags::from_bits_retain((flags & !(O_CREAT | O_NOFOLLOW)) as u32);
+                let flags = OFlags::from_bits_retain((flags & !(O_CREAT | O_NOFOLLOW | O_DIRECT)) as u32);
                 replace_descriptor(reopen(other, flags).unwrap_or_else(|_| self.stray()).as_raw_fd(), fd);
             }
             let table = &mut self.outside.files.table;
@@ -221,6 +242,11 @@ impl Session<'_> {
 
     /// `inode` is `None` in replay.
     fn list(&mut self, fd: RawFd, found: Found, inode: Option<Inode>) {
+        // Our own buffers are not aligned. The program still sees the flag, in the table.
+        if found.flags & O_DIRECT != 0 && inode.is_some() && fd != AT_FDCWD {
+            let flags = OFlags::from_bits_retain((found.flags & !O_DIRECT) as u32);
+            let _ = rustix::fs::fcntl_setfl(borrow(fd), flags);
+        }
         let files = &mut self.outside.files;
         files.is_detached |= inode.is_none();
         let state = if inode.is_some() { State::Attached } else { State::Detached };
@@ -314,21 +340,21 @@ impl Session<'_> {
 
     /// Lists what the process was started with: its working directory, its stdin, and whatever a script redirected.
     pub(crate) fn adopt_inherited_files(&mut self) {
-        const MOST: RawFd = 64;
         let mut inodes = Vec::new();
         // A script that has run again may have found other files, and chosen other arguments.
         let question = Question::new(SYS_execve, &std::fs::read("/proc/self/cmdline").unwrap_or_default());
         let inherited: Vec<(RawFd, Result<Found, RawFd>)> = self.remember(question, |session| {
             let mut inherited: Vec<(RawFd, Result<Found, RawFd>)> = Vec::new();
-            for fd in 0..MOST {
+            for fd in session.persist("list its descriptors", |_| open_descriptors()) {
                 let Some((mut found, inode)) = session.describe(borrow(fd)) else { continue };
                 if found.kind == Kind::Generated || !found.at.path.starts_with(b"/") {
                     continue;
                 }
                 found.offset = rustix::fs::tell(borrow(fd)).unwrap_or(0);
                 // As after `> log 2>&1`.
-                let original = inherited.iter().find(|(_, earlier)| {
+                let original = inherited.iter().find(|(other, earlier)| {
                     earlier.as_ref().is_ok_and(|it| (it.shown, it.flags) == (found.shown, found.flags))
+                        && share_description(borrow(*other), borrow(fd))
                 });
                 inherited.push((fd, original.map_or(Ok(found), |&(original, _)| Err(original))));
                 inodes.push(inode);

@@ -12,24 +12,29 @@ use libc::*;
 use std::os::fd::RawFd;
 
 /// Libraries read these on first use, in whichever thread that happens to be, so one sequence of receipts cannot hold it.
-const SYSTEM: [&[u8]; 11] = [
+const SYSTEM: [&[u8]; 16] = [
     b"/usr/lib",
-    b"/usr/share/",
-    b"/usr/bin/",
-    b"/usr/include/",
+    b"/usr/lib32",
+    b"/usr/lib64",
+    b"/usr/libexec",
+    b"/usr/share",
+    b"/usr/bin",
+    b"/usr/include",
     b"/usr/local/lib",
-    b"/usr/local/share/",
-    b"/lib/",
-    b"/lib64/",
-    b"/bin/",
-    b"/etc/",
-    b"/proc/sys/",
+    b"/usr/local/lib64",
+    b"/usr/local/libexec",
+    b"/usr/local/share",
+    b"/lib",
+    b"/lib64",
+    b"/bin",
+    b"/etc",
+    b"/proc/sys",
 ];
 /// Exceptions: these tell one machine, or one moment, from another.
 const TELLING: [&[u8]; 5] =
-    [b"/etc/hostname", b"/etc/machine-id", b"/proc/sys/kernel/random/", b"/dev/urandom", b"/dev/random"];
+    [b"/etc/hostname", b"/etc/machine-id", b"/proc/sys/kernel/random", b"/dev/urandom", b"/dev/random"];
 /// These describe the process as it really is, and replay must see that too.
-const OWN: [&[u8]; 3] = [b"/proc/self/maps", b"/proc/self/fd", b"/proc/self/task"];
+const OWN: [&[u8]; 4] = [b"/proc/self/maps", b"/proc/self/fd", b"/proc/self/fdinfo", b"/proc/self/task"];
 const ACCELERATORS: [&[u8]; 4] = [b"/dev/nvidia", b"/dev/dri/", b"/dev/kfd", b"/dev/infiniband/"];
 
 /// Where a call's path is: which argument, and the directory that it is relative to.
@@ -39,8 +44,21 @@ pub struct Place {
     pub argument: usize,
 }
 
+fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, [] | b"."))
+}
+
+/// Whether `path` is one of `places`, or lies in one, however it is spelt.
+fn is_within(path: &[u8], places: &[&[u8]]) -> bool {
+    let is_in = |place: &&[u8]| {
+        let mut parts = components(path);
+        components(place).all(|part| parts.next() == Some(part))
+    };
+    path.starts_with(b"/") && places.iter().any(is_in)
+}
+
 fn is_in_system(path: &[u8]) -> bool {
-    SYSTEM.iter().any(|prefix| path.starts_with(prefix))
+    is_within(path, &SYSTEM)
 }
 
 /// The descriptor at which a path starts, and the rest of it. For one that starts at the root there is none.
@@ -49,8 +67,7 @@ fn origin(call: &Syscall, place: Place) -> (Option<RawFd>, &[u8]) {
     if !path.starts_with(b"/") {
         return (Some(place.directory), path);
     }
-    let parts: Vec<&[u8]> =
-        path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, [] | b".")).take(5).collect();
+    let parts: Vec<&[u8]> = components(path).take(5).collect();
     let number = |digits| str::from_utf8(digits).ok()?.parse().ok();
     let (fd, used) = match parts[..] {
         [b"dev", b"stdin", ..] => (Some(0), 2),
@@ -74,19 +91,22 @@ pub fn descriptor_named(call: Syscall, place: Place) -> Option<RawFd> {
 
 fn is_recorded(call: Syscall, place: Place, is_change: bool) -> bool {
     let (origin, path) = origin(&call, place);
-    let starts = |prefixes: &[&[u8]]| prefixes.iter().any(|prefix| path.starts_with(prefix));
+    let starts = |places: &[&[u8]]| is_within(path, places);
     let has_part = |wanted: &[u8]| path.split(|&byte| byte == b'/').any(|part| part == wanted);
     match origin {
-        _ if has_part(b"..") => true,
+        // Every relative path is recorded, so the working directory must be known wherever it is.
+        _ if has_part(b"..") || call.number == SYS_chdir => true,
         Some(fd) if fd == AT_FDCWD || is_listed(fd) => true,
         // It is a pipe, or a directory of the system's.
         Some(_) => is_change && !path.is_empty(),
-        None if starts(&[b"/dev/shm/", b"/proc/self/root/"]) => true,
+        None if starts(&[b"/dev/shm", b"/proc/self/root"]) => true,
+        // What is opened relative to one of these may be recorded.
+        None if starts(&[b"/dev", b"/sys", b"/proc"]) && components(path).count() == 1 => true,
         None if starts(&TELLING) => threads::is_recorded_thread(),
-        None if starts(&OWN) || starts(&[b"/dev/", b"/sys/"]) => false,
+        None if starts(&OWN) || starts(&[b"/dev", b"/sys"]) => false,
         // Python fills its caches if it finds them empty, and what it finds there is not recorded.
-        None if is_in_system(path) => is_change && !path.starts_with(b"/proc/") && !has_part(b"__pycache__"),
-        None if path.starts_with(b"/proc/") => !is_change && threads::is_recorded_thread(),
+        None if is_in_system(path) => is_change && !starts(&[b"/proc"]) && !has_part(b"__pycache__"),
+        None if starts(&[b"/proc"]) => !is_change && threads::is_recorded_thread(),
         None => true,
     }
 }

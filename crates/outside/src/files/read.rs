@@ -8,7 +8,8 @@ use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, returned};
 use libc::*;
-use rustix::fs::{Mode, OFlags};
+use regrow_protocol::rank::Recalled;
+use rustix::fs::{Advice, Mode, OFlags};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 /// A question, and the open files that have to be there for it to be asked live.
@@ -107,7 +108,41 @@ impl Session<'_> {
         }
     }
 
+    /// Comes before a call that uses the file's offset, which a signal handler or a child may have moved unseen.
+    /// Only a difference costs a receipt. Returns whether the kernel's offset is the real one, as it is when live.
+    pub(super) fn follow_offset(&mut self, fd: RawFd) -> bool {
+        let file = &self.outside.files.table[fd];
+        if file.state == State::Scratch || !matches!(file.found.kind, Kind::Regular | Kind::Input) {
+            return false;
+        }
+        let is_real = file.state == State::Attached && !self.outside.files.run.is_in_doubt;
+        let (known, question) = (file.found.offset, Question::about(SYS_lseek, fd as usize));
+        let offset = match self.recorder.recall() {
+            Recalled::Missed => return false,
+            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+            Recalled::Live => {
+                let offset = is_real.then(|| rustix::fs::tell(borrow(fd)).ok()).flatten().unwrap_or(known);
+                if offset == known {
+                    self.recorder.pass();
+                    return is_real;
+                }
+                // Replay will not write again what moved it.
+                self.sync(fd);
+                self.recorder.note(Some(question.encode(&offset, &[])));
+                offset
+            }
+        };
+        self.outside.files.table[fd].found.offset = offset;
+        self.put_off_sync(fd);
+        // The next write then begins a run, and so waits until this receipt is safe.
+        self.settle();
+        is_real
+    }
+
     pub(super) fn read(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
+        if at.is_none() {
+            self.follow_offset(fd);
+        }
         let read = |buffer: &mut [u8]| {
             returned(match at {
                 Some(at) => rustix::io::pread(borrow(fd), buffer, at),
@@ -125,6 +160,11 @@ impl Session<'_> {
         let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
             session.require(fd);
             is_live = true;
+            let found = &session.outside.files.table[fd].found;
+            if found.flags & O_DIRECT != 0 && found.at.host.is_none() {
+                // The kernel is not given that flag, by which the program may mean to see other machines' writes.
+                let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
+            }
             let result = read(buffer);
             let len = result.max(0) as usize;
             if is_input { ((result, crc32fast::hash(&buffer[..len])), 0) } else { ((result, 0), len) }
@@ -178,6 +218,7 @@ impl Session<'_> {
     /// Only a seek that depends on the file's contents needs a receipt. HDF5 seeks before every write.
     pub(super) fn seek(&mut self, call: Syscall, asked: Asked) -> Returned {
         let fd = call.int(0);
+        let is_relative = call.int(2) == SEEK_CUR && self.follow_offset(fd);
         let file = &self.outside.files.table[fd];
         let known = match call.int(2) {
             _ if !matches!(file.found.kind, Kind::Regular | Kind::Input)
@@ -192,7 +233,8 @@ impl Session<'_> {
         // Beyond this, some file systems refuse.
         let result = match known.filter(|offset| (0..1 << 40).contains(offset)) {
             Some(offset) => {
-                call.with(1, offset as usize).with(2, SEEK_SET as usize).execute();
+                let absolute = call.with(1, offset as usize).with(2, SEEK_SET as usize);
+                (if is_relative { call } else { absolute }).execute();
                 offset
             }
             None => self.ask(call, asked, Filled::Whole(0, 0)),

@@ -102,8 +102,11 @@ impl Session<'_> {
         at: Option<u64>,
         appends: Option<bool>,
     ) -> Returned {
+        let has_flag = self.outside.files.table[fd].found.flags & libc::O_APPEND != 0;
+        if at.is_none() || appends.unwrap_or(has_flag) {
+            self.follow_offset(fd);
+        }
         let file = &self.outside.files.table[fd];
-        let has_flag = file.found.flags & libc::O_APPEND != 0;
         let write = || write_with(fd, bytes, at, appends.filter(|&appends| appends != has_flag));
         let question = Question::about(libc::SYS_write, fd as usize);
         if file.state == State::Scratch {
