@@ -183,3 +183,14 @@ for the keeper's thread was a wait for a core, and these are far above what an i
 | delete a new file | 75-550 | 800-7,100 |
 | delete an old file | 5,200-17,200 | 11,500-34,900 |
 | delete an old file of 128 MiB | 25,000-147,000 | 97,000-196,000 |
+
+## Other machines' caches
+
+An independent review resumed jobs on GlusterFS with its default caches, and got wrong files with exit code 0 in three ways.
+
+- A file's recorded length lacked another machine's last append. Even `statx` with `STATX_FORCE_SYNC` is answered from the cache, until the file has been synced. So it now is synced first.
+- A machine kept the pages that it had written after the archive, since the roll-back had restored the size and time.
+- A rename that the machine had made after the archive returned 0 and did nothing when it was made again. With two mounts of one volume, the old name was still found
+  seconds after the other mount had renamed the file back, if the true name was looked up just before it. Looked up first, after a pause, it was found to be gone, and the rename worked.
+
+So waiting for the cache to expire is not enough. A roll-back lists its paths, and each machine looks them up in both orders, each after a pause, and drops their pages.

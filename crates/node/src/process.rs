@@ -25,6 +25,8 @@ pub struct Launcher {
     pub executable: PathBuf,
     /// The address of [`regrow_code::serve`].
     pub code_server: String,
+    /// Whether this machine has dropped what it had cached of files that a resume took back.
+    pub has_dropped_caches: std::sync::Mutex<bool>,
     lib: PathBuf,
     /// The limit on descriptors that the daemon had before it raised its own.
     descriptors: Rlimit,
@@ -80,6 +82,7 @@ impl Launcher {
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: descriptors.maximum, ..descriptors })?;
         let current = descriptors.current.map(|current| current.max(fd::LEAST_LIMIT));
         Ok(Launcher {
+            has_dropped_caches: false.into(),
             executable,
             code_server: String::new(),
             lib,

@@ -39,6 +39,7 @@ pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
 pub use time::{CLOCK_RESOLUTION, now_for_any_thread};
+pub use undoing::{LONGEST_OUTAGE, is_outage};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;

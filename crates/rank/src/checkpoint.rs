@@ -1,9 +1,10 @@
 //! Captures the rank when its daemon asks, and picks up again in a process restored from that.
 
-use regrow_outside::Outside;
+use regrow_outside::{LONGEST_OUTAGE, Outside, is_outage};
 use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
 use regrow_snapshot::{CaptureError, Captured, Options, Staging};
+use rustix::io::Errno;
 use std::time::Duration;
 
 /// What cannot be restored, such as a pipe to a child, is often gone a moment later.
@@ -21,6 +22,8 @@ pub struct Checkpointer {
     /// No capture is tried before this.
     pub not_before: Duration,
     failures: u32,
+    /// When a file server first kept a capture from being taken, if none has been since. Those are not `failures`.
+    outage_began: Option<Duration>,
     /// What the user has been told cannot be restored.
     reported: Vec<String>,
 }
@@ -31,6 +34,7 @@ impl Checkpointer {
             staging: Staging::new(fd::STAGING),
             not_before: Duration::ZERO,
             failures: 0,
+            outage_began: None,
             reported: Vec::new(),
         }
     }
@@ -41,7 +45,7 @@ impl Checkpointer {
 
     /// Whether the latest attempt found nothing that cannot be restored.
     pub fn is_sound(&self) -> bool {
-        self.failures == 0 && self.reported.is_empty()
+        self.failures == 0 && self.outage_began.is_none() && self.reported.is_empty()
     }
 
     pub fn take(
@@ -79,25 +83,60 @@ impl Checkpointer {
                 if let Some(flaw) = flaw_of(&unrestorable).filter(|_| unrestorable != self.reported) {
                     daemon.tell(&Record::Warn(format!("{flaw}. The job will halt if this rank fails")));
                 }
-                (self.failures, self.reported) = (0, unrestorable);
+                (self.failures, self.outage_began, self.reported) = (0, None, unrestorable);
                 Ok(Returned::Original)
             }
             Ok(Captured::Restored) => {
-                (self.failures, self.not_before) = (0, Duration::ZERO);
+                (self.failures, self.outage_began, self.not_before) = (0, None, Duration::ZERO);
                 Ok(Returned::Restored)
             }
-            Err(error) if self.failures >= 2 * ATTEMPTS => Err(error),
-            Err(_) => {
+            Err(error) => {
+                self.put_off(error, clock())?;
                 daemon.give_up_capture();
-                self.failures += 1;
-                self.not_before = clock() + RETRY;
                 Ok(Returned::Original)
             }
         }
+    }
+
+    /// Gives the error back if it has lasted too long.
+    fn put_off(&mut self, error: CaptureError, now: Duration) -> Result<(), CaptureError> {
+        let is_over = match &error {
+            CaptureError::System { source, .. } if Errno::from_io_error(source).is_some_and(is_outage) => {
+                now.saturating_sub(*self.outage_began.get_or_insert(now)) > LONGEST_OUTAGE
+            }
+            _ => {
+                self.failures += 1;
+                self.failures > 2 * ATTEMPTS
+            }
+        };
+        self.not_before = now + RETRY;
+        if is_over { Err(error) } else { Ok(()) }
     }
 }
 
 fn flaw_of(unrestorable: &[String]) -> Option<String> {
     (!unrestorable.is_empty())
         .then(|| format!("holds what no checkpoint can bring back: {}", unrestorable.join("; ")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long captures are tried for, if each fails so.
+    fn patience_with(errno: Errno) -> Duration {
+        let (mut checkpointer, mut now) = (Checkpointer::new(), Duration::ZERO);
+        while checkpointer.put_off(CaptureError::System { doing: "save", source: errno.into() }, now).is_ok()
+        {
+            assert!(!checkpointer.is_sound());
+            now = checkpointer.not_before;
+        }
+        now
+    }
+
+    #[test]
+    fn a_capture_waits_out_a_file_server_and_nothing_else() {
+        assert_eq!(patience_with(Errno::BADFD), LONGEST_OUTAGE + RETRY);
+        assert_eq!(patience_with(Errno::NOMEM), 2 * ATTEMPTS * RETRY);
+    }
 }

@@ -9,19 +9,23 @@
 //! |---|---|
 //! | `identity` | tells one file from another, on every machine |
 //! | `directory` | makes and syncs directories that machines share |
+//! | `outage` | tells the errors of a file server that may pass |
 //! | `record`, `attributes` | what a record says |
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
+//! | `stale` | drops what other machines have cached of the files that were taken back |
 
 mod attributes;
 pub mod directory;
 mod error;
 pub mod identity;
 mod keeping;
+pub mod outage;
 mod record;
 mod rolling;
 mod shelf;
+mod stale;
 #[cfg(test)]
 mod tests;
 
@@ -47,6 +51,7 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/newest    the latest, while they are being taken back
 /// JOB/undo/held/     likewise, links to the files that are between names
 /// JOB/undo/remade/   for each file that came back as a copy, which it was
+/// JOB/undo/touched   the paths that roll-backs have changed, which machines may have cached
 /// JOB/set-aside/     what was in the way
 /// ```
 pub struct Undo {
@@ -108,8 +113,12 @@ impl Undo {
     }
 
     fn set_bound(&self, name: &str, cut: u64) -> Result<(), Error> {
+        self.replace(name, cut.to_string().as_bytes())
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         let (path, draft) = (self.directory.join(name), self.directory.join(format!("{name}.draft")));
-        fs::write(&draft, cut.to_string())
+        fs::write(&draft, bytes)
             .and_then(|()| sync(&draft))
             .and_then(|()| Ok(step()?))
             .and_then(|()| fs::rename(&draft, &path))

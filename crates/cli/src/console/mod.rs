@@ -267,8 +267,12 @@ impl Console {
         self.journal_has_failed = true;
         if self.now >= self.next_complaint {
             self.next_complaint = self.now + COMPLAIN_EVERY;
+            let advice = match cause.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => "make room there",
+                _ => "check the directory and its file server",
+            };
             self.printer.say(format_args!(
-                "cannot keep the job's output in {}: {cause}. The ranks hold it for now; make room, or repair the directory.",
+                "cannot keep the job's output in {}: {cause}. The ranks hold it for now; {advice}.",
                 self.job.path().display()
             ));
         }

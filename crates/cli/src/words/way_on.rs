@@ -26,8 +26,14 @@ pub fn after_failure(job: &JobDir) -> String {
             job.path().display()
         );
     }
-    from_archive(job).unwrap_or_else(|| {
-        "There is no archive to go on from, so the job must be started again. --archive-every writes them.".into()
+    // The server may go or come back between two looks.
+    let before = job.check_archives_are_readable();
+    from_archive(job).unwrap_or_else(|| match before.and_then(|()| job.check_archives_are_readable()) {
+        Ok(()) => "There is no archive to go on from, so the job must be started again. --archive-every writes them.".into(),
+        Err(cause) => format!(
+            "Its archives cannot be read just now: {cause}. Keep the job directory, and when they can be, go on with: regrow resume {}",
+            job.path().display()
+        ),
     })
 }
 

@@ -73,6 +73,24 @@ impl JobDir {
         archives
     }
 
+    /// Fails if [`JobDir::archives`] may have left one out, as when the file server is away.
+    pub fn check_archives_are_readable(&self) -> io::Result<()> {
+        let listing = match fs::read_dir(self.path().join(ARCHIVES)) {
+            // A file system that is not mounted lacks the job directory too.
+            Err(error) if error.kind() == ErrorKind::NotFound => return fs::read_dir(self.path()).map(drop),
+            listing => listing?,
+        };
+        for entry in listing {
+            match fs::read(entry?.path().join(INDEX)) {
+                Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// What a resume would try first.
     pub fn newest_archive(&self) -> Option<Archived> {
         self.archives().iter().find_map(|archive| archive.index().ok()).map(|index| index.archived)

@@ -153,6 +153,7 @@ impl Tenant {
             let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
+                drop_stale_caches(&job, &launcher, blocking)?;
                 let input = (life.rank == 0).then(|| open_input(&job, blocking)).flatten();
                 let inherited = Inherited {
                     link: &link_file,
@@ -316,6 +317,18 @@ impl Tenant {
 
 pub fn cannot_start(life: Life, job: &Job, error: &io::Error) -> Proposal {
     Proposal::Unfit { life, reason: format!("cannot start {}: {error}", job.description().program.display()) }
+}
+
+/// In a resumed leg the first rank to start here does this, and the others wait for it.
+fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io::Result<()> {
+    let mut is_done = launcher.has_dropped_caches.lock().expect("a panic ends the process");
+    if !*is_done && job.description().resumed.is_some() {
+        regrow_undo::Undo::in_job(job.directory(blocking).path())
+            .drop_stale_caches()
+            .map_err(io::Error::other)?;
+        *is_done = true;
+    }
+    Ok(())
 }
 
 /// What rank 0 reads as its stdin, if that file exists.

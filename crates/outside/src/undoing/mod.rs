@@ -11,14 +11,12 @@ use crate::Session;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
+pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
 use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
-
-/// How long a file server may be out of reach before the job halts. It is as long as lost machines are waited for.
-pub const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
 /// Runs `keep` with the keeper of `cut`. One that has failed is not used again.
 fn with_keeper(
@@ -38,15 +36,6 @@ fn with_keeper(
         }
         kept => kept.map(|()| *slot = Some(keeper)),
     }
-}
-
-/// What network file systems say while their server is away, and for a moment after it has come back.
-pub fn is_outage(errno: Errno) -> bool {
-    use libc::*;
-    let network = [ENOTCONN, ETIMEDOUT, EHOSTDOWN, EHOSTUNREACH, ENETDOWN, ENETUNREACH, ESHUTDOWN, ECOMM];
-    let connection = [ECONNABORTED, ECONNRESET, ECONNREFUSED, EPIPE, EINTR];
-    let file = [EIO, EREMOTEIO, ESTALE, EBADFD];
-    [&network[..], &connection, &file].concat().contains(&errno.raw_os_error())
 }
 
 /// Tries again for as long as the error may pass by itself. The error is a reason to halt, for the user.

@@ -94,8 +94,9 @@ impl Keeper {
         }
         let Some(len) = self.files[&id] else { return Ok(None) };
         let (blocks, all) = (blocks_in(&range, len), len.div_ceil(BLOCK));
-        let now = seen.status()?.map_or(len, |status| status.stx_size);
+        let mut now = seen.status()?.map_or(len, |status| status.stx_size);
         if now < len {
+            now = seen.true_status()?.map_or(len, |status| status.stx_size);
             super::refresh(&self.shelf.path)?;
         }
         if (now < len || range == ALL || !blocks.is_empty()) && self.has(&Record::Whole(id))? {
@@ -147,7 +148,7 @@ impl Keeper {
             Some(record) => record,
             None if is_under_new_name || is_hidden(&path) => return Ok(None),
             None => {
-                let Some(status) = seen.status()?.filter(|it| it.stx_nlink > 0) else { return Ok(None) };
+                let Some(status) = seen.true_status()?.filter(|it| it.stx_nlink > 0) else { return Ok(None) };
                 if reach == Reach::Beyond {
                     return self.note_on_own_disk(&path, true, Fate::Changed).map(|()| None);
                 }

@@ -2,8 +2,8 @@
 
 use super::Keeper;
 use crate::as_path;
-use crate::directory::list;
-use crate::identity::{FileId, is_on_own_disk};
+use crate::directory::{list, open_unnoticed};
+use crate::identity::{FileId, is_on_own_disk, true_size};
 use crate::record::{Id, ancestors, parent};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::{Errno, Result};
@@ -100,6 +100,23 @@ impl Seen {
     pub fn status(&self) -> Result<Option<Statx>> {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
         found(fs::statx(&self.file, c"", flags, StatxFlags::BASIC_STATS))
+    }
+
+    /// The same for a regular file, with a length that includes what other machines have just appended. It costs a sync.
+    pub fn true_status(&self) -> Result<Option<Statx>> {
+        if !is_on_own_disk(self.file.as_fd()) {
+            let path = through(self.file.as_fd());
+            let opened = open_unnoticed(&path).or_else(|errno| match errno {
+                Errno::ACCESS => fs::open(&path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()),
+                _ => Err(errno),
+            });
+            match found(opened.and_then(|file| true_size(file.as_fd()))) {
+                // Some file systems have nothing to sync, and say so with an error.
+                Ok(_) | Err(Errno::INVAL | Errno::ROFS) => {}
+                Err(errno) => return Err(errno),
+            }
+        }
+        self.status()
     }
 
     /// Where this machine believes it to be. That is out of date if another has renamed it, or a directory above it.

@@ -14,7 +14,7 @@ mod names;
 
 pub(crate) use contents::cut_short;
 pub use looking::At;
-pub(crate) use looking::{Seen, look, refresh, through};
+pub(crate) use looking::{Seen, found, look, refresh, through};
 pub use names::Move;
 
 use crate::record::{Id, Key, Record, Was};

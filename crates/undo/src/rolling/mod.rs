@@ -62,6 +62,8 @@ impl Undo {
         let mut report = Report::default();
         if let Some(mut past) = self.past_at(cut)? {
             past.check(on_doubt)?;
+            let of_files = past.files.values().flat_map(|file| file.names.iter().chain(&file.places));
+            self.note_touched(past.names.keys().chain(of_files))?;
             self.set_bound(NEWEST, cut)?;
             past.hold(self)?;
             // A link may have been refused where one was expected.

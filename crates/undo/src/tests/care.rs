@@ -280,3 +280,17 @@ fn what_cannot_be_taken_back_is_refused() {
     world.keeper().before_unseen("the job ran busybox".into()).unwrap();
     assert_refused_unless_accepted(&mut world, "the job ran busybox");
 }
+
+#[test]
+fn what_every_roll_back_has_touched_is_listed_for_machines_that_may_have_cached_it() {
+    let (mut world, _) = model(false);
+    for (cut, change) in [(2, Move("a", "c")), (3, Write("b", 0, 10))] {
+        world.pass_cut();
+        world.run(&[change]);
+        world.roll_back(cut).unwrap();
+    }
+    let touched = world.undo().touched().unwrap();
+    let is_listed = |name| touched.contains(world.path(name).as_os_str().as_bytes());
+    assert_eq!(["a", "b", "c", "d/a"].map(is_listed), [true, true, true, false]);
+    world.undo().drop_stale_caches().unwrap();
+}

@@ -45,6 +45,12 @@ pub fn choose(job: &JobDir) -> Result<Option<Choice>> {
             }
         }
     }
+    job.check_archives_are_readable().map_err(|cause| {
+        refusal!(
+            "cannot read the archives in {}: {cause}. Nothing was changed. Repair that, and resume again.",
+            job.path().display()
+        )
+    })?;
     if has_any {
         return Err(refusal!(
             "every archive of the job in {} is damaged or gone, so it cannot go on. Nothing was changed. Bring its archives/ back from a backup, or run it again.",
