@@ -205,6 +205,15 @@ fn resume_refuses_a_program_that_is_lost_a_rival_and_a_finished_job() {
     flip_a_bit(&path);
     job.assert_refuses("resume job", "has changed").assert_refuses("resume job -n 3", "cannot change");
     flip_a_bit(&path);
+    // Archives that cannot be listed are not taken for none, which would have a batch script start afresh.
+    let (archives, away) = (job.path("job/archives"), job.path("away"));
+    fs::rename(&archives, &away).unwrap();
+    std::os::unix::fs::symlink("archives", &archives).unwrap();
+    job.assert_refuses("resume job --check", "cannot read the archives");
+    let told = job.command("stop job");
+    assert!(format!("{told:?}").contains("archives cannot be read"), "{told:?}");
+    fs::remove_file(&archives).unwrap();
+    fs::rename(&away, &archives).unwrap();
     assert_eq!(job.command("resume job --check").0, 0);
     job.resume("").wait_for_warning("going on from");
     assert_eq!(job.command("resume job").0, 2);
