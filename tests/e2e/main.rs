@@ -18,6 +18,7 @@ mod forecasts;
 mod install;
 mod kill;
 mod limits;
+mod locks;
 mod models;
 mod mpi;
 mod output;

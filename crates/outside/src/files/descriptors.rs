@@ -2,7 +2,7 @@
 
 use super::read::{Asked, Filled};
 use super::table::{State, is_listed};
-use super::{MOST_RECORDED, copy, in_pieces, refuse};
+use super::{MOST_RECORDED, copy, in_pieces, locks, refuse};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
@@ -76,6 +76,10 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         SYS_fcntl if matches!(call.int(1), F_SETLEASE | F_NOTIFY) => {
             refuse("`F_SETLEASE` and `F_NOTIFY`", Errno::INVAL)
         }
+        SYS_flock => locks::lock(call),
+        SYS_fcntl if matches!(call.int(1), F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => {
+            locks::lock(call)
+        }
         SYS_fcntl if matches!(call.int(1), F_GETFD | F_SETFD) => None,
         SYS_fadvise64 | SYS_readahead | SYS_sync_file_range => {
             call.execute();
@@ -138,7 +142,7 @@ fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returne
     Some(result)
 }
 
-fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
+pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
     threads::enter(Patience::Endless, |session| {
         // Another thread may have closed it while this one waited.
         if !is_listed(fd) {
@@ -190,9 +194,6 @@ impl Session<'_> {
                 result
             }
             (SYS_fcntl, F_GETLK | F_OFD_GETLK) => self.test_lock(call, asked),
-            (SYS_flock, _) | (SYS_fcntl, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => {
-                self.lock(call, asked)
-            }
             _ if self.outside.files.table[fd].state == State::Scratch => call.execute(),
             (SYS_ioctl, _) => self.ask(call, asked, Filled::Whole(2, size_of::<c_int>())),
             (SYS_fstatfs, _) => self.ask(call, asked, Filled::Whole(1, size_of::<statfs>())),

@@ -13,6 +13,10 @@ use libc::*;
 use regrow_shm::Board;
 use rustix::fs::{Mode, OFlags, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::time::Duration;
+
+/// More than the longest step in which the kernel moves the times of files.
+const JIFFY: Duration = Duration::from_millis(12);
 
 /// An open file's offset and size.
 type Extent = (u64, u64);
@@ -20,6 +24,20 @@ type Extent = (u64, u64);
 fn extent(fd: RawFd) -> Extent {
     let size = rustix::fs::fstat(borrow(fd)).map_or(0, |status| status.st_size as u64);
     (rustix::fs::tell(borrow(fd)).unwrap_or(0), size)
+}
+
+/// When the file was last changed. A write in place shows in nothing else.
+fn changed(fd: RawFd) -> Duration {
+    let time = |it: rustix::fs::Stat| Duration::new(it.st_ctime as u64, it.st_ctime_nsec as u32);
+    rustix::fs::fstat(borrow(fd)).map_or(Duration::MAX, time)
+}
+
+/// The same, once a further change is sure to give another time. `None` if times are kept in seconds, and it is too soon.
+fn changed_for_certain(fd: RawFd) -> Option<Duration> {
+    let (before, now) = (changed(fd), rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse));
+    let age = Duration::new(now.tv_sec as u64, now.tv_nsec as u32).saturating_sub(before);
+    super::sleep(JIFFY.saturating_sub(age));
+    (before.subsec_nanos() != 0 || age > Duration::from_secs(2)).then_some(before)
 }
 
 /// What another process has written must not die in this machine's cache, since replay will not write it again.
@@ -67,7 +85,7 @@ pub fn claim_for_child(board: &Board<BorrowedFd>, call: Syscall) -> rustix::io::
 
 /// Files without a name as they were before a child started. The table does not follow those.
 #[derive(Default)]
-pub struct Lent(Vec<(RawFd, Extent)>);
+pub struct Lent(Vec<(RawFd, Extent, Option<Duration>)>);
 
 impl Session<'_> {
     /// Live: a child is about to start.
@@ -81,7 +99,7 @@ impl Session<'_> {
 
     pub(crate) fn lend_files(&self) -> Lent {
         let scratch = self.outside.files.table.select(|file| file.state == State::Scratch);
-        Lent(scratch.into_iter().map(|fd| (fd, extent(fd))).collect())
+        Lent(scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect())
     }
 
     /// `lent` is `None` if an earlier incarnation ran the child.
@@ -92,7 +110,7 @@ impl Session<'_> {
             sync_working_directory();
             let table = &session.outside.files.table;
             let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
-                State::Scratch => !lent.0.contains(&(fd, now)),
+                State::Scratch => !lent.0.contains(&(fd, now, Some(changed(fd)))),
                 State::Attached => now.0 != table[fd].found.offset,
                 _ => false,
             };

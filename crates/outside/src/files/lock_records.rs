@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! claims/locks/1f3a.7     all that rank 7 holds on the file whose key is 1f3a
+//! claims/locks/wait-7     the lock that rank 7 has long been waiting for
 //! ```
 //!
 //! A rank writes its record after it has the kernel's lock, and removes it before it gives that up. So whoever has
@@ -11,6 +12,7 @@ use super::claims::{Key, Log};
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,14 +53,51 @@ impl Lock {
 
 impl Log {
     pub fn record_locks(&self, file: Key, locks: &[Lock]) -> Result<()> {
-        let path = self.path(format!("locks/{file:x}.{}", self.rank).as_bytes());
-        if locks.is_empty() {
+        self.replace_record(&format!("locks/{file:x}.{}", self.rank), (!locks.is_empty()).then_some(locks))
+    }
+
+    fn replace_record(&self, name: &str, record: Option<impl Serialize>) -> Result<()> {
+        let path = self.path(name.as_bytes());
+        let Some(record) = record else {
             return rustix::fs::unlink(path)
                 .or_else(|errno| if errno == Errno::NOENT { Ok(()) } else { Err(errno) });
-        }
+        };
         let draft = format!("locks/draft-{}", self.rank).into_bytes();
-        self.write(&self.open(&draft, OFlags::TRUNC)?, &postcard::to_stdvec(locks).expect("a Vec has room"))?;
+        self.write(
+            &self.open(&draft, OFlags::TRUNC)?,
+            &postcard::to_stdvec(&record).expect("a Vec has room"),
+        )?;
         rustix::fs::rename(self.path(&draft), path)
+    }
+
+    /// Says what this rank is waiting for. True if it must give way to end a deadlock.
+    pub fn wait_for_lock(&self, file: Key, wanted: &Lock) -> Result<bool> {
+        self.replace_record(&format!("locks/wait-{}", self.rank), Some((file, wanted)))?;
+        // The records are not read all at one instant, but a real deadlock stays.
+        Ok(self.is_highest_in_cycle()? && self.is_highest_in_cycle()?)
+    }
+
+    pub fn end_wait(&self) -> Result<()> {
+        self.replace_record(&format!("locks/wait-{}", self.rank), None::<()>)
+    }
+
+    /// Only one rank of a cycle may give way.
+    fn is_highest_in_cycle(&self) -> Result<bool> {
+        let (mut waiters, mut seen) = (vec![self.rank], BTreeSet::new());
+        while let Some(waiter) = waiters.pop() {
+            let Some((bytes, _)) = self.read(format!("locks/wait-{waiter}").as_bytes(), u64::MAX)? else {
+                continue;
+            };
+            let (file, wanted): (Key, Lock) = postcard::from_bytes(&bytes).map_err(|_| Errno::BADMSG)?;
+            for (holder, _) in self.obstacles(file, &wanted, waiter)? {
+                if holder == self.rank {
+                    return Ok(true);
+                } else if holder < self.rank && seen.insert(holder) {
+                    waiters.push(holder);
+                }
+            }
+        }
+        Ok(false)
     }
 
     pub fn recorded_locks(&self, file: Key, rank: u32) -> Result<Vec<Lock>> {
@@ -68,16 +107,16 @@ impl Log {
 
     /// A lock of another rank's that stands in the way of `wanted`.
     pub fn obstacle(&self, file: Key, wanted: &Lock) -> Result<Option<Lock>> {
-        let prefix = format!("{file:x}.");
-        let names = self.list(b"locks")?;
+        Ok(self.obstacles(file, wanted, self.rank)?.pop().map(|(_, held)| held))
+    }
+
+    fn obstacles(&self, file: Key, wanted: &Lock, asker: u32) -> Result<Vec<(u32, Lock)>> {
+        let (prefix, names, mut found) = (format!("{file:x}."), self.list(b"locks")?, Vec::new());
         let holders = names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
-        for rank in holders.filter(|&rank: &u32| rank != self.rank) {
-            if let Some(held) =
-                self.recorded_locks(file, rank)?.into_iter().find(|held| held.excludes(wanted))
-            {
-                return Ok(Some(held));
-            }
+        for rank in holders.filter(|&rank: &u32| rank != asker) {
+            let held = self.recorded_locks(file, rank)?.into_iter().find(|held| held.excludes(wanted));
+            found.extend(held.map(|held| (rank, held)));
         }
-        Ok(None)
+        Ok(found)
     }
 }

@@ -1,8 +1,12 @@
 //! Locks on files. The kernel drops them when a rank fails, but the other ranks go on respecting its record of them
 //! (`lock_records`), and its successor takes them again. So no rank has a turn in the middle of another's.
+//!
+//! Nothing blocks in the kernel for a lock, since the rank could not be captured there, and the holder may be waiting
+//! for that. It tries again and again, and each failed try is a miss, as with a poll.
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Tick, key};
+use super::descriptors::with_file;
 use super::lock_records::{Lock, Owner, Strength};
 use super::read::{Asked, Filled};
 use super::sleep;
@@ -11,6 +15,7 @@ use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
+use regrow_protocol::rank::Recalled;
 use regrow_shm::clock;
 use rustix::fs::OFlags;
 use std::os::fd::RawFd;
@@ -18,6 +23,10 @@ use std::time::Duration;
 
 /// How often to ask again for a lock that a recovering rank holds.
 const RETRY: Duration = Duration::from_millis(10);
+/// The first and the longest pause between two tries for a lock.
+const PAUSES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(4));
+/// A rank looks for a deadlock after each so many tries.
+const TRIES_PER_LOOK: u64 = 64;
 /// How long a successor waits for the kernel's lock. An NFS server keeps that of a lost client for 90 s.
 const RETAKING: Duration = Duration::from_secs(300);
 /// How long the ranks of a resumed job are given to write down the locks that they hold.
@@ -77,6 +86,80 @@ fn is_taken(result: Returned) -> bool {
     result == failure(EAGAIN) || result == failure(EACCES)
 }
 
+fn waits(call: Syscall) -> bool {
+    if call.number == SYS_flock {
+        call.int(1) & LOCK_NB == 0
+    } else {
+        matches!(call.int(1), F_SETLKW | F_OFD_SETLKW)
+    }
+}
+
+/// How far one call for a lock has got.
+#[derive(Default)]
+struct Attempt {
+    wanted: Option<Lock>,
+    misses: u64,
+    is_live: bool,
+    is_interrupted: bool,
+}
+
+/// Holds back the signals that would interrupt a wait in the kernel, so that they arrive only during a pause.
+struct Pauses {
+    mask: sigset_t,
+    can_be_interrupted: bool,
+    next: Duration,
+}
+
+impl Pauses {
+    fn begin() -> Pauses {
+        // SAFETY: zeros are valid for these types, and the calls only fill them or change this thread's mask.
+        unsafe {
+            let (mut held, mut mask, mut action) = std::mem::zeroed::<(sigset_t, sigset_t, sigaction)>();
+            let mut can_be_interrupted = false;
+            for signal in
+                (1..=SIGSYS).filter(|it| ![SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS].contains(it))
+            {
+                sigaction(signal, std::ptr::null(), &mut action);
+                if action.sa_sigaction > SIG_IGN && action.sa_flags & SA_RESTART == 0 {
+                    sigaddset(&mut held, signal);
+                    can_be_interrupted = true;
+                }
+            }
+            pthread_sigmask(SIG_BLOCK, &held, &mut mask);
+            Pauses { mask, can_be_interrupted, next: PAUSES.0 }
+        }
+    }
+
+    /// Whether a signal has interrupted it.
+    fn pause(&mut self) -> bool {
+        let mut time = timespec { tv_sec: 0, tv_nsec: self.next.subsec_nanos().into() };
+        self.next = PAUSES.1.min(2 * self.next);
+        let args = [0, 0, &raw mut time as usize, &raw const self.mask as usize, size_of::<u64>(), 0];
+        Syscall { number: SYS_ppoll, args }.execute() == failure(EINTR) && self.can_be_interrupted
+    }
+}
+
+impl Drop for Pauses {
+    fn drop(&mut self) {
+        // SAFETY: this is the mask that the thread had.
+        unsafe { pthread_sigmask(SIG_SETMASK, &self.mask, std::ptr::null_mut()) };
+    }
+}
+
+/// `flock`, and the commands of `fcntl` that take or release a lock.
+pub(super) fn lock(call: Syscall) -> Option<Returned> {
+    let (mut attempt, mut pauses) = (Attempt::default(), None);
+    loop {
+        let misses = attempt.misses;
+        let result = with_file(call.int(0), |session| session.try_lock(call, &mut attempt));
+        if attempt.misses == misses {
+            return result;
+        } else if attempt.is_live {
+            attempt.is_interrupted = pauses.get_or_insert_with(Pauses::begin).pause();
+        }
+    }
+}
+
 impl Session<'_> {
     /// What the call asks for. `None` if the kernel will refuse it.
     fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
@@ -129,11 +212,14 @@ impl Session<'_> {
         result
     }
 
-    pub(super) fn lock(&mut self, call: Syscall, asked: Asked) -> Returned {
-        let Some(wanted) = self.requested(call, asked) else {
+    /// The result means nothing if this counts a miss.
+    fn try_lock(&mut self, call: Syscall, attempt: &mut Attempt) -> Returned {
+        let fd = call.int(0);
+        let asked = Asked::of(Question::about(call.number, fd as usize), fd);
+        attempt.wanted = attempt.wanted.take().or_else(|| self.requested(call, asked));
+        let Some(wanted) = attempt.wanted.clone() else {
             return self.ask(call, asked, Filled::Whole(0, 0));
         };
-        let fd = call.int(0);
         // The kernel gives up a `flock` before it tries for one of the other strength.
         let is_converted = |held: &Lock| held.owner == Owner::Flock && held.strength != wanted.strength;
         if wanted.owner == Owner::Flock && self.outside.files.table[fd].locks.locks.iter().any(is_converted) {
@@ -145,18 +231,28 @@ impl Session<'_> {
             return self.ask(call, asked, Filled::Whole(0, 0));
         }
         self.settle();
-        let waits = if call.number == SYS_flock {
-            call.int(1) & LOCK_NB == 0
-        } else {
-            matches!(call.int(1), F_SETLKW | F_OFD_SETLKW)
+        let recalled = self.recorder.recall();
+        let is_live = matches!(recalled, Recalled::Live);
+        attempt.is_live = is_live;
+        let answer = match recalled {
+            Recalled::Live => {
+                self.attach();
+                self.publish_old_writes();
+                self.require(fd);
+                let result = self.acquire_or_wait(call, &wanted, attempt);
+                let answer =
+                    result.map(|it| (it, (it == 0).then(|| (self.read_tick(), version(borrow(fd))))));
+                self.recorder.note(answer.map(|answer| asked.question.encode(&answer, &[])));
+                answer
+            }
+            Recalled::Found(outcome) => asked.question.decode(&outcome, &mut []).or_else(|| self.stray()),
+            Recalled::Missed if waits(call) => None,
+            Recalled::Missed => self.stray(),
         };
-        let mut is_live = false;
-        let (result, seen) = self.remember(asked.question, |session| {
-            session.require(fd);
-            is_live = true;
-            let result = session.acquire(call, &wanted, waits);
-            (result, (result == 0).then(|| (session.read_tick(), version(borrow(fd)))))
-        });
+        let Some((result, seen)) = answer else {
+            attempt.misses += 1;
+            return failure(EAGAIN);
+        };
         if let Some(seen) = seen {
             self.add_lock(fd, wanted);
             let files = &mut self.outside.files;
@@ -167,20 +263,42 @@ impl Session<'_> {
         result
     }
 
-    fn acquire(&mut self, call: Syscall, wanted: &Lock, waits: bool) -> Returned {
+    /// `None` if the call has to go on waiting.
+    fn acquire_or_wait(&mut self, call: Syscall, wanted: &Lock, attempt: &Attempt) -> Option<Returned> {
         let (fd, key) = (call.int(0), self.outside.files.table[call.int(0)].found.at.key());
-        self.recorder.await_lease();
+        if attempt.misses == 0 {
+            self.recorder.await_lease();
+        }
+        let mut result = self.acquire(fd, wanted);
+        // The kernel, too, looks for deadlocks among these alone.
+        let may_deadlock = waits(call) && wanted.owner == Owner::Process;
+        if waits(call) && is_taken(result) {
+            let looks = may_deadlock && (attempt.misses + 1).is_multiple_of(TRIES_PER_LOOK);
+            result = if attempt.is_interrupted {
+                failure(EINTR)
+            } else if looks && self.in_job_directory(|log| log.wait_for_lock(key, wanted)) {
+                failure(EDEADLK)
+            } else {
+                return None;
+            };
+        }
+        if may_deadlock {
+            self.in_job_directory(|log| log.end_wait());
+        }
+        Some(result)
+    }
+
+    fn acquire(&mut self, fd: RawFd, wanted: &Lock) -> Returned {
+        let key = self.outside.files.table[fd].found.at.key();
         self.renew_locks(fd);
         let result = loop {
-            let result = call.execute();
+            let result = set(fd, wanted);
             if result == 0 && self.obstacle(fd, wanted).is_some() {
                 set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
                 for (fd, held) in self.locks_replaced_by(fd, wanted) {
                     set(fd, &held);
                 }
-                if !waits {
-                    break failure(EAGAIN);
-                }
+                break failure(EAGAIN);
             } else if !is_taken(result)
                 // If an earlier incarnation got it, whoever is in the way is about to find that out.
                 || !self.in_job_directory(|log| log.recorded_locks(key, log.rank)).contains(wanted)

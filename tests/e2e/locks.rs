@@ -1,0 +1,33 @@
+//! Locks that are waited for, and what children do to a rank's locks and files. The program checks itself.
+
+use regrow_tests::{Job, Program};
+
+fn locking(way: &str, interval: &str) -> Job {
+    let options = format!("-n 2 --machines 5 --spares 1 --checkpoint-every {interval}");
+    Job::run(&options, &Program::new("locks.c", way))
+}
+
+fn assert_survives(way: &str) {
+    let mut job = locking(way, "1h");
+    job.wait_for_line("waiting").kill_rank(1).wait_for_recovery();
+    job.tell("go");
+    job.finish().assert_passed();
+}
+
+#[test]
+fn a_rank_that_waits_for_a_lock_can_be_captured_and_restored() {
+    let mut job = locking("awaited", "1s");
+    job.wait_for_line("waiting").wait_for_checkpoints(3).kill_rank(0).wait_for_recovery();
+    job.tell("go");
+    job.finish().assert_passed();
+}
+
+#[test]
+fn a_wait_for_a_lock_ends_with_a_signal_or_a_deadlock() {
+    locking("given_up", "1h").finish().assert_passed();
+}
+
+#[test]
+fn what_a_child_overwrites_in_a_nameless_file_is_replayed() {
+    assert_survives("scratch");
+}

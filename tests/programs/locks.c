@@ -1,0 +1,80 @@
+/* Locks that are waited for, and what children do to a rank's locks and files. Rank 1 is the one to be killed,
+ * once it has said `waiting`. It goes on when there is a file called `go`. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/file.h>
+#include <sys/wait.h>
+
+static int file;
+
+static void barrier(void) { MPI_Barrier(MPI_COMM_WORLD); }
+
+static void await_test(void) {
+    puts("waiting"), fflush(stdout);
+    while (access("go", F_OK) != 0) usleep(2000);
+}
+
+/* Each adds one to the file's byte under the lock. Rank 1 has taken that already. */
+static void count(const char *command) {
+    char byte = '0';
+    if (rank == 1) pwrite(file, &byte, 1, 0);
+    barrier();
+    if (rank == 1) await_test();
+    if (rank == 0 && command) {
+        REQUIRE(system(command) == 0, "the command failed");
+    } else {
+        if (rank == 0) REQUIRE(flock(file, LOCK_EX) == 0 && pread(file, &byte, 1, 0) == 1, "no lock");
+        byte++, pwrite(file, &byte, 1, 0), flock(file, LOCK_UN);
+    }
+    barrier();
+    REQUIRE(pread(file, &byte, 1, 0) == 1 && byte == '2', "the count is %c", byte);
+}
+
+static void ignore(int signal) { (void)signal; }
+
+static void give_up(void) {
+    struct flock byte = {.l_type = F_WRLCK, .l_start = rank, .l_len = 1};
+    fcntl(file, F_SETLKW, &byte), barrier();
+    byte.l_start = 1 - rank;
+    if (rank == 0) {
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL), ualarm(100000, 100000);
+        REQUIRE(fcntl(file, F_SETLKW, &byte) < 0 && errno == EINTR, "the wait was not interrupted");
+        signal(SIGALRM, SIG_IGN);
+    }
+    barrier();
+    int refused = fcntl(file, F_SETLKW, &byte) < 0 && errno == EDEADLK;
+    close(file);
+    MPI_Allreduce(MPI_IN_PLACE, &refused, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    REQUIRE(refused == 1, "%d ranks were told of the deadlock", refused);
+}
+
+static void scratch(void) {
+    char byte = 0;
+    file = fileno(tmpfile()), write(file, "a", 1);
+    if (fork() == 0) _exit(pwrite(file, "b", 1, 0) != 1);
+    wait(NULL), barrier();
+    if (rank == 1) await_test();
+    REQUIRE(pread(file, &byte, 1, 0) == 1 && byte == 'b', "the child's write is lost");
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "WAY");
+    char command[32];
+    file = open("count", O_RDWR | O_CREAT, 0666);
+    sprintf(command, "flock %d", file);
+    if (!strcmp(argv[1], "awaited")) rank == 1 && flock(file, LOCK_EX), count(NULL);
+    if (!strcmp(argv[1], "for_parent")) rank == 1 && system(command), count(NULL);
+    if (!strcmp(argv[1], "by_child"))
+        rank == 1 && flock(file, LOCK_EX), count("flock count sh -c 'printf $(($(cat count) + 1)) 1<>count'");
+    if (!strcmp(argv[1], "given_up")) give_up();
+    if (!strcmp(argv[1], "scratch")) scratch();
+    if (!strcmp(argv[1], "background")) {
+        if (rank == 1) system("until [ -e end ]; do sleep 0.05; done >/dev/null 2>&1 &");
+        barrier();
+        if (rank == 1) await_test();
+    }
+    return pass(argv[1]);
+}
