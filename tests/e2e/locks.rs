@@ -31,3 +31,25 @@ fn a_wait_for_a_lock_ends_with_a_signal_or_a_deadlock() {
 fn what_a_child_overwrites_in_a_nameless_file_is_replayed() {
     assert_survives("scratch");
 }
+
+#[test]
+fn a_child_does_not_get_a_lock_while_its_holder_is_recovering() {
+    assert_survives("by_child");
+}
+
+#[test]
+fn a_lock_that_a_child_took_for_its_rank_outlives_a_failure() {
+    assert_survives("for_parent");
+}
+
+#[test]
+fn a_child_may_append_to_a_file_that_its_rank_has_locked() {
+    assert_survives("appended");
+}
+
+#[test]
+fn a_failure_halts_the_job_while_a_process_is_left_in_the_background() {
+    let mut job = locking("background", "1h");
+    job.wait_for_line("waiting").kill_rank(1);
+    job.assert_halts(&["while a child process was running"]);
+}

@@ -20,7 +20,7 @@ static void await_test(void) {
 /* Each adds one to the file's byte under the lock. Rank 1 has taken that already. */
 static void count(const char *command) {
     char byte = '0';
-    if (rank == 1) pwrite(file, &byte, 1, 0);
+    if (rank == 1) pwrite(file, &byte, 1, 0), fsync(file);
     barrier();
     if (rank == 1) await_test();
     if (rank == 0 && command) {
@@ -69,10 +69,15 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "for_parent")) rank == 1 && system(command), count(NULL);
     if (!strcmp(argv[1], "by_child"))
         rank == 1 && flock(file, LOCK_EX), count("flock count sh -c 'printf $(($(cat count) + 1)) 1<>count'");
+    if (!strcmp(argv[1], "appended")) {
+        if (rank == 1) flock(file, LOCK_EX), system("echo more >>count");
+        barrier();
+        if (rank == 1) await_test();
+    }
     if (!strcmp(argv[1], "given_up")) give_up();
     if (!strcmp(argv[1], "scratch")) scratch();
     if (!strcmp(argv[1], "background")) {
-        if (rank == 1) system("until [ -e end ]; do sleep 0.05; done >/dev/null 2>&1 &");
+        if (rank == 1) system("sleep 120 >/dev/null 2>&1 &");
         barrier();
         if (rank == 1) await_test();
     }

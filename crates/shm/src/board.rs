@@ -4,8 +4,8 @@
 //! | turn | has changed files | first process | rank's process | child's status | spans hosts | cut |
 //! 0      4                   8               12               16               20            24    32
 //!
-//! | writes made | incarnation | claims | undo | regrow | code server | complaint |
-//! 32            40            48       4144   8240     12336         16432
+//! | writes made | incarnation | rank | claims | undo | regrow | code server | complaint |
+//! 32            40            44     48       4144   8240     12336         16432
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
@@ -25,6 +25,7 @@ const SPANS_HOSTS: u64 = 20;
 const CUT: u64 = 24;
 const WRITES_MADE: u64 = 32;
 const INCARNATION: u64 = 40;
+const RANK: u64 = 44;
 const CLAIMS: u64 = 48;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
@@ -148,6 +149,14 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_incarnation(&self, incarnation: u32) {
         self.set_word(INCARNATION, incarnation);
+    }
+
+    pub fn rank(&self) -> u32 {
+        self.word(RANK)
+    }
+
+    pub fn set_rank(&self, rank: u32) {
+        self.set_word(RANK, rank);
     }
 
     /// The directory that keeps what files held at each cut.

@@ -2,7 +2,8 @@
 //! run them. It is given what the rank learnt from them: the process id, what came through a pipe (`pipes`),
 //! how the child ended (`waiting`), and what it printed (`printing`).
 //!
-//! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job.
+//! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job,
+//! and so does a process that a child has left in the background, until the rank has seen that it has ended.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
@@ -18,7 +19,7 @@ use crate::files::Lent;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
-use crate::undoing::others::Loan;
+use crate::undoing::others::{Loan, has_descendants};
 use libc::*;
 use printing::Diverted;
 use std::collections::BTreeMap;
@@ -39,6 +40,8 @@ pub struct Children {
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
+    /// A process that descends from the rank was alive when it last looked.
+    pub(crate) has_descendants: bool,
 }
 
 struct Child {
@@ -207,8 +210,25 @@ impl Session<'_> {
 
     /// Replay has ended.
     pub(crate) fn require_children(&mut self) {
-        if self.outside.children.has_replayed() {
+        if self.outside.children.has_replayed() || self.outside.children.has_descendants {
             self.halt_for_child();
+        }
+    }
+
+    /// Live, before a capture. What a process in the background has written is synced once it has ended.
+    pub(crate) fn look_for_descendants(&mut self) {
+        if self.outside.children.has_descendants && !has_descendants() {
+            crate::files::sync_working_directory();
+            self.outside.children.has_descendants = false;
+        }
+    }
+
+    /// The rank has been restored from an archive. To halt would leave no way to go on.
+    pub(crate) fn forget_descendants(&mut self) {
+        if std::mem::take(&mut self.outside.children.has_descendants) {
+            self.recorder.warn(
+                "had left a process running in the background, which is not started again. Check what it left".into(),
+            );
         }
     }
 

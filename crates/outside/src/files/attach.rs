@@ -23,6 +23,9 @@ impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
     pub(crate) fn prepare_files_for_capture(&mut self) {
         self.publish_writes();
+        if !self.outside.files.is_detached {
+            self.look_for_descendants();
+        }
         self.sync_for_checkpoint();
         self.note_scratch_attributes();
         self.note_versions_of_mappings();

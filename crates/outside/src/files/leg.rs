@@ -29,6 +29,7 @@ impl Session<'_> {
     /// Call as each incarnation begins.
     pub(crate) fn join_leg(&mut self) {
         let Some(board) = Board::inherited() else { return };
+        board.set_rank(self.outside.files.claims.rank);
         let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
         if last != board.claims() {
             self.enter_leg(&board, !last.is_empty());
@@ -76,6 +77,7 @@ impl Session<'_> {
         // This leg's clock starts again.
         files.run.since = files.run.since.map(|_| 0);
         if is_resumed {
+            self.forget_descendants();
             self.carry_locks_over();
         }
     }

@@ -83,9 +83,13 @@ pub fn claim_for_child(board: &Board<BorrowedFd>, call: Syscall) -> rustix::io::
     Log::claim_as_child(board.claims(), claims)
 }
 
-/// Files without a name as they were before a child started. The table does not follow those.
+/// What the table does not follow, as it was before a child started.
 #[derive(Default)]
-pub struct Lent(Vec<(RawFd, Extent, Option<Duration>)>);
+pub struct Lent {
+    scratch: Vec<(RawFd, Extent, Option<Duration>)>,
+    /// The descriptions on which the kernel showed locks.
+    locked: Vec<RawFd>,
+}
 
 impl Session<'_> {
     /// Live: a child is about to start.
@@ -99,26 +103,38 @@ impl Session<'_> {
 
     pub(crate) fn lend_files(&self) -> Lent {
         let scratch = self.outside.files.table.select(|file| file.state == State::Scratch);
-        Lent(scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect())
+        Lent {
+            scratch: scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect(),
+            locked: self.lend_locks(),
+        }
     }
 
     /// `lent` is `None` if an earlier incarnation ran the child.
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         self.outside.has_had_helpers = true;
-        let used: Vec<(RawFd, Extent)> = self.remember(question, |session| {
-            let lent = lent.unwrap_or_else(|| session.halt_for_child());
-            sync_working_directory();
-            let table = &session.outside.files.table;
-            let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
-                State::Scratch => !lent.0.contains(&(fd, now, Some(changed(fd)))),
-                State::Attached => now.0 != table[fd].found.offset,
-                _ => false,
-            };
-            let open = table.select(|file| matches!(file.found.kind, Kind::Regular | Kind::Input));
-            let used: Vec<_> = open.into_iter().map(|fd| (fd, extent(fd))).filter(is_used).collect();
-            used.iter().for_each(|&(fd, _)| session.sync(fd));
-            used
-        });
+        let mut is_live = false;
+        let (used, locks, has_descendants): (Vec<(RawFd, Extent)>, Vec<_>, bool) =
+            self.remember(question, |session| {
+                let lent = lent.unwrap_or_else(|| session.halt_for_child());
+                is_live = true;
+                let has_descendants = crate::undoing::others::has_descendants();
+                sync_working_directory();
+                let table = &session.outside.files.table;
+                let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
+                    State::Scratch => !lent.scratch.contains(&(fd, now, Some(changed(fd)))),
+                    State::Attached => now.0 != table[fd].found.offset,
+                    _ => false,
+                };
+                let open = table.select(|file| matches!(file.found.kind, Kind::Regular | Kind::Input));
+                let used: Vec<_> = open.into_iter().map(|fd| (fd, extent(fd))).filter(is_used).collect();
+                used.iter().for_each(|&(fd, _)| session.sync(fd));
+                (used, session.take_back_locks(&lent.locked), has_descendants)
+            });
+        self.outside.children.has_descendants = has_descendants;
+        if !is_live {
+            self.outside.files.is_detached |= has_descendants || !locks.is_empty();
+            locks.into_iter().for_each(|(fd, held)| self.outside.files.table[fd].locks = held.lapsed());
+        }
         for (fd, (offset, size)) in used {
             let file = &mut self.outside.files.table[fd];
             if file.state == State::Scratch {

@@ -5,8 +5,9 @@
 //! for that. It tries again and again, and each failed try is a miss, as with a poll.
 
 use super::change::TIMES;
-use super::claims::{Action, Claim, Tick, key};
+use super::claims::{Action, Claim, Log, Tick, key};
 use super::descriptors::with_file;
+use super::location::Location;
 use super::lock_records::{Lock, Owner, Strength};
 use super::read::{Asked, Filled};
 use super::sleep;
@@ -16,9 +17,10 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use regrow_shm::clock;
+use regrow_shm::{Board, clock};
 use rustix::fs::OFlags;
-use std::os::fd::RawFd;
+use serde::{Deserialize, Serialize};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
 /// How often to ask again for a lock that a recovering rank holds.
@@ -35,7 +37,7 @@ const RESUMING: Duration = Duration::from_secs(30);
 const IMPATIENT: &[u8] = b"locks/impatient";
 
 /// The locks that were taken through one description.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Held {
     locks: Vec<Lock>,
     /// How the file was when it was locked, or at the latest capture.
@@ -45,6 +47,10 @@ pub struct Held {
 }
 
 impl Held {
+    pub fn lapsed(self) -> Held {
+        Held { is_lapsed: true, ..self }
+    }
+
     /// Cuts `range` out of the locks that `wanted` would replace, and returns the pieces.
     fn cut(&mut self, wanted: &Lock) -> Vec<Lock> {
         let met: Vec<_> =
@@ -160,38 +166,118 @@ pub(super) fn lock(call: Syscall) -> Option<Returned> {
     }
 }
 
-impl Session<'_> {
-    /// What the call asks for. `None` if the kernel will refuse it.
-    fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
-        let (fd, command) = (call.int(0), call.int(1));
-        let flags = self.outside.files.table[fd].found.flags;
-        if flags & O_PATH != 0 {
-            return None;
-        } else if call.number == SYS_flock {
-            let strength = [LOCK_UN, LOCK_SH, LOCK_EX].iter().position(|&it| it == command & !LOCK_NB)?;
-            return Some(Lock { strength: STRENGTHS[strength], ..everything(Owner::Flock) });
+/// What the call asks for of a file with these flags. `None` if the kernel will refuse it.
+fn request(call: Syscall, flags: i32, locate: impl FnOnce(i32) -> i64) -> Option<Lock> {
+    let command = call.int(1);
+    if flags & O_PATH != 0 {
+        return None;
+    } else if call.number == SYS_flock {
+        let strength = [LOCK_UN, LOCK_SH, LOCK_EX].iter().position(|&it| it == command & !LOCK_NB)?;
+        return Some(Lock { strength: STRENGTHS[strength], ..everything(Owner::Flock) });
+    }
+    let asking: flock = call.input(2)?;
+    let strength =
+        STRENGTHS[[F_UNLCK, F_RDLCK, F_WRLCK].iter().position(|&it| it == asking.l_type.into())?];
+    let forbidden = [-1, O_WRONLY, O_RDONLY][strength as usize];
+    let origin = match asking.l_whence.into() {
+        _ if flags & O_ACCMODE == forbidden && !matches!(command, F_GETLK | F_OFD_GETLK) => return None,
+        SEEK_SET => 0,
+        whence @ (SEEK_CUR | SEEK_END) => locate(whence),
+        _ => return None,
+    };
+    let here = origin.checked_add(asking.l_start)?;
+    let there = here.checked_add(asking.l_len)?;
+    let end = if asking.l_len == 0 { u64::MAX } else { here.max(there) as u64 };
+    let owner =
+        if matches!(command, F_GETLK | F_SETLK | F_SETLKW) { Owner::Process } else { Owner::Description };
+    let is_valid = owner == Owner::Process || asking.l_pid == 0;
+    Some(Lock { owner, strength, range: here.min(there).try_into().ok().filter(|_| is_valid)?..end })
+}
+
+fn origin(fd: RawFd, whence: i32) -> i64 {
+    let size = || rustix::fs::fstat(borrow(fd)).map(|status| status.st_size as u64);
+    (if whence == SEEK_CUR { rustix::fs::tell(borrow(fd)) } else { size() }).unwrap_or(0) as i64
+}
+
+/// In a child: takes a lock, but not one that a recovering rank holds. `None` if the call is for something else.
+pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    let (fd, commands) = (call.int(0), [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW]);
+    if fd < 0 || call.number != SYS_flock && (call.number != SYS_fcntl || !commands.contains(&call.int(1))) {
+        return None;
+    }
+    let flags = rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32;
+    let wanted =
+        request(call, flags, |whence| origin(fd, whence)).filter(|it| it.strength != Strength::None)?;
+    let key = Location::of(borrow(fd)).ok()?.key();
+    // Its own rank is alive, so the kernel knows that one's locks.
+    let mut log = Log::new((board.rank(), 0));
+    log.directory = board.claims();
+    loop {
+        let result = call.execute();
+        if result != 0 || log.obstacle(key, &wanted) == Ok(None) {
+            return Some(result);
         }
-        let asking: flock = call.input(2)?;
-        let strength =
-            STRENGTHS[[F_UNLCK, F_RDLCK, F_WRLCK].iter().position(|&it| it == asking.l_type.into())?];
-        let forbidden = [-1, O_WRONLY, O_RDONLY][strength as usize];
-        let origin = match asking.l_whence.into() {
-            _ if flags & O_ACCMODE == forbidden && !matches!(command, F_GETLK | F_OFD_GETLK) => return None,
-            SEEK_SET => 0,
-            whence @ (SEEK_CUR | SEEK_END) => self.remember(asked.question, |session| {
-                session.require(fd);
-                let size = || rustix::fs::fstat(borrow(fd)).map(|status| status.st_size as u64);
-                (if whence == SEEK_CUR { rustix::fs::tell(borrow(fd)) } else { size() }).unwrap_or(0) as i64
-            }),
-            _ => return None,
+        set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
+        if !waits(call) {
+            return Some(failure(EAGAIN));
+        }
+        sleep(RETRY);
+    }
+}
+
+/// The locks that the kernel shows on the description, which a child shares. Some file systems show none.
+fn shown_locks(fd: RawFd) -> Vec<Lock> {
+    let parse = |line: &str| {
+        let words: Vec<_> = line.split_whitespace().collect();
+        let ["lock:", _, kind @ ("FLOCK" | "OFDLCK"), _, access, .., start, last] = words[..] else {
+            return None;
         };
-        let here = origin.checked_add(asking.l_start)?;
-        let there = here.checked_add(asking.l_len)?;
-        let end = if asking.l_len == 0 { u64::MAX } else { here.max(there) as u64 };
-        let owner =
-            if matches!(command, F_GETLK | F_SETLK | F_SETLKW) { Owner::Process } else { Owner::Description };
-        let is_valid = owner == Owner::Process || asking.l_pid == 0;
-        Some(Lock { owner, strength, range: here.min(there).try_into().ok().filter(|_| is_valid)?..end })
+        Some(Lock {
+            owner: if kind == "FLOCK" { Owner::Flock } else { Owner::Description },
+            strength: if access == "READ" { Strength::Shared } else { Strength::Exclusive },
+            range: start.parse().ok()?..last.parse().map_or(u64::MAX, |last: u64| last + 1),
+        })
+    };
+    std::fs::read_to_string(format!("/proc/self/fdinfo/{fd}"))
+        .unwrap_or_default()
+        .lines()
+        .filter_map(parse)
+        .collect()
+}
+
+impl Session<'_> {
+    fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
+        let fd = call.int(0);
+        request(call, self.outside.files.table[fd].found.flags, |whence| {
+            self.remember(asked.question, |session| {
+                session.require(fd);
+                origin(fd, whence)
+            })
+        })
+    }
+
+    pub(super) fn lend_locks(&self) -> Vec<RawFd> {
+        self.locked_files().into_iter().filter(|&fd| !shown_locks(fd).is_empty()).collect()
+    }
+
+    /// Live: a child has ended. What it has locked or released through the rank's descriptions counts as the rank's
+    /// doing, and so does what it has written to a locked file. Returns what is now held on each.
+    pub(super) fn take_back_locks(&mut self, lent: &[RawFd]) -> Vec<(RawFd, Held)> {
+        let mut all = Vec::new();
+        for fd in self.outside.files.table.select(|file| file.state != State::Detached) {
+            let shown = if fd < 0 { Vec::new() } else { shown_locks(fd) };
+            if !shown.is_empty() || lent.contains(&fd) {
+                let locks = &mut self.outside.files.table[fd].locks.locks;
+                locks.retain(|lock| lock.owner == Owner::Process);
+                locks.extend(shown);
+                self.record_locks(fd);
+            } else if self.outside.files.table[fd].locks.locks.is_empty() {
+                continue;
+            }
+            self.prepare_locks_for_capture(fd);
+            all.push((fd, self.outside.files.table[fd].locks.clone()));
+        }
+        all
     }
 
     /// `F_GETLK`.

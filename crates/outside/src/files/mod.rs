@@ -44,6 +44,7 @@ pub use descriptors::{
 };
 pub use lending::{Lent, claim_for_child, sync_working_directory};
 pub use location::path_of;
+pub use locks::lock_for_child;
 pub use mapping::before_remapping;
 pub use open::{flags_of, without_openat2};
 pub use paths::{Place, on_path, second_place};

@@ -7,7 +7,8 @@ use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
-use std::os::fd::BorrowedFd;
+use rustix::fs::{FlockOperation, Mode, OFlags};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -22,8 +23,13 @@ pub struct Loan(());
 
 impl Loan {
     pub(super) fn begin() -> Loan {
-        Syscall { number: SYS_dup2, args: [fd::BOARD as usize, fd::LENT_BOARD as usize, 0, 0, 0, 0] }
-            .execute();
+        // A description of its own, whose lock lasts for as long as any descendant has it.
+        let own = rustix::fs::open(c"/proc/self/fd/1004", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+        let lent = own.as_ref().map_or(fd::BOARD, |own| {
+            let _ = rustix::fs::flock(own, FlockOperation::LockShared);
+            own.as_raw_fd()
+        });
+        Syscall { number: SYS_dup2, args: [lent as usize, fd::LENT_BOARD as usize, 0, 0, 0, 0] }.execute();
         watch();
         Loan(())
     }
@@ -34,6 +40,13 @@ impl Drop for Loan {
         HAS_LOAN.store(false, Relaxed);
         Syscall { number: SYS_close, args: [fd::LENT_BOARD as usize, 0, 0, 0, 0, 0] }.execute();
     }
+}
+
+/// Whether any process that descends from this rank is alive.
+pub fn has_descendants() -> bool {
+    let tried = rustix::fs::flock(borrow(fd::BOARD), FlockOperation::NonBlockingLockExclusive);
+    let _ = rustix::fs::flock(borrow(fd::BOARD), FlockOperation::Unlock);
+    tried == Err(rustix::io::Errno::WOULDBLOCK)
 }
 
 /// Call as a program starts.
@@ -60,7 +73,9 @@ pub fn route(call: Syscall) -> Option<Returned> {
             if let Err(complaint) = patiently(|_| crate::files::claim_for_child(&board, call)) {
                 crate::script::halt_by(&board, &complaint);
             }
-            keep_for(&board, call).or_else(|| writing_through::open(call))
+            keep_for(&board, call)
+                .or_else(|| writing_through::open(call))
+                .or_else(|| crate::files::lock_for_child(&board, call))
         }
     }
 }
