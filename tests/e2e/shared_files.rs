@@ -81,6 +81,41 @@ fn a_nameless_file_that_two_ranks_share_halts_the_job_and_does_not_become_two() 
 }
 
 #[test]
+fn writes_that_were_held_back_are_made_in_the_programs_order() {
+    let mut job = sharing("header", "1h");
+    job.wait_for_line("waiting").kill_rank(1).tell("go").wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_mapped_file_that_was_changed_and_changed_back_is_not_taken_for_unchanged() {
+    let mut job = sharing("undone", "1h");
+    job.wait_for_line("waiting").kill_rank(1).tell("go");
+    job.assert_halts(&["/data has changed"]);
+}
+
+#[test]
+fn a_successor_does_not_wait_for_a_rank_that_computes_after_writing_elsewhere_in_the_file() {
+    let mut job = sharing("apart", "1h");
+    job.wait_for_line("waiting")
+        .wait_for_growth_from("data", 100)
+        .kill_rank(1)
+        .tell("go")
+        .wait_for_line("closed");
+    job.tell("finished").wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn the_first_writes_of_a_resumed_job_are_not_taken_for_those_before_it() {
+    let mut job = sharing("resumed", "1h");
+    job.wait_for_line("waiting").stop_with_archive();
+    job.resume("--machines 5 --spares 1").tell("go").wait_for_line("again");
+    job.kill_rank(1).tell("more").wait_for_recovery();
+    assert_eq!(job.stop().read("log"), "aaabbbb");
+}
+
+#[test]
 fn a_call_that_is_refused_is_named() {
     let mut job = sharing("refused", "1h");
     job.wait_for_warning("is refused `io_setup`").wait_for_warning("is refused `ioctl`");

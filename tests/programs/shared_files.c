@@ -172,6 +172,56 @@ static void nameless(void) {
     REQUIRE(first_byte(input) == byte, "the ranks have different files");
 }
 
+/* Rank 1 fills a file and then marks its header, in one run of writes. Rank 0 reads the end once it sees the mark. */
+static void header(void) {
+    static char data[16 << 20];
+    if (round_number > 0) return;
+    if (rank == 0) make("data", "0");
+    barrier();
+    input = open("data", O_RDWR);
+    memset(data, 'd', sizeof data);
+    if (rank == 1) pwrite(input, "0", 1, 0), say("waiting"), await("go");
+    if (rank == 1) pwrite(input, data, sizeof data, 4096), pwrite(input, "1", 1, 0);
+    while (rank == 0 && first_byte(input) != '1') continue;
+    require_size("data", 4096 + sizeof data);
+}
+
+/* Rank 1 sees a change in its mapping, which rank 0 then takes back. */
+static void undone(void) {
+    if (round_number > 0) return;
+    if (rank == 0) make("data", "0");
+    barrier();
+    input = open("data", O_RDWR);
+    volatile char *data = mmap(NULL, 1, PROT_READ, MAP_SHARED, input, 0);
+    barrier();
+    if (rank == 0) pwrite(input, "1", 1, 0);
+    barrier();
+    char seen = *data;
+    barrier();
+    if (rank == 0) pwrite(input, "0", 1, 0);
+    barrier();
+    if (rank == 1) access("data", F_OK), say("waiting"), await("go");
+    REQUIRE(seen == '1', "replay saw another byte");
+}
+
+/* Rank 0 writes its part of a file and computes, while rank 1 goes on with its own part. */
+static void apart(void) {
+    if (round_number > 0) return;
+    output = open("data", O_RDWR | O_CREAT, 0666);
+    if (rank == 0) barrier(), pwrite(output, "a", 1, 100), await("finished");
+    if (rank == 1) barrier(), pwrite(output, "b", 1, 0), say("waiting"), await("go");
+    if (rank == 1) pwrite(output, "c", 1, 1), close(output), say("closed");
+}
+
+/* The job is stopped within one run of writes, and rank 1 fails within the next. */
+static void resumed(void) {
+    if (round_number > 0) return;
+    if (rank == 1) output = creat("log", 0666), write(output, "aaa", 3), say("waiting");
+    while (access("go", F_OK) != 0) usleep(1000);
+    barrier();
+    if (rank == 1) write(output, "b", 1), say("again"), await("more"), write(output, "bbb", 3), require_size("log", 7);
+}
+
 static void refused(void) {
     if (round_number == 0) input = open("file", O_RDWR | O_CREAT, 0666);
     REQUIRE(syscall(SYS_io_setup, 1, &(long){0}) < 0 && ioctl(input, _IOR('f', 1, long), &(long){0}) < 0, "it worked");
@@ -183,7 +233,8 @@ int main(int argc, char **argv) {
         void (*round)(void);
     } ways[] = {{"moved", moved}, {"named", named}, {"copied", copied}, {"mapped", mapped}, {"tried", tried},
                 {"awaited", awaited}, {"flag", flag}, {"child", child},
-                {"token", token}, {"nameless", nameless}, {"refused", refused}};
+                {"token", token}, {"nameless", nameless}, {"refused", refused},
+                {"header", header}, {"undone", undone}, {"apart", apart}, {"resumed", resumed}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;

@@ -232,7 +232,16 @@ impl Runtime {
         if may_use_files {
             self.note_outside_use(true);
         }
-        self.session(action)
+        let result = self.session(action);
+        self.check_mappings();
+        result
+    }
+
+    #[inline]
+    fn check_mappings(&mut self) {
+        if self.outside.needs_attention() {
+            self.session(|session| session.check_mappings_after_replay());
+        }
     }
 
     pub fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
@@ -257,7 +266,9 @@ impl Runtime {
     ) -> T {
         self.attend_to_files();
         self.engine.begin();
-        self.drive(poll)
+        let result = self.drive(poll);
+        self.check_mappings();
+        result
     }
 
     pub fn diverge(&mut self, how: &str) -> ! {

@@ -5,7 +5,7 @@
 
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
-use super::location::reopen;
+use super::location::{refresh, reopen};
 use super::read::Asked;
 use super::write::write_with;
 use crate::Session;
@@ -35,7 +35,7 @@ impl Session<'_> {
     pub(super) fn append(&mut self, fd: RawFd, bytes: &[u8], moves_offset: bool) -> Returned {
         let asked = Asked::of(Question::new(libc::SYS_write, bytes), fd);
         let Intent { before: (since, size), in_doubt } = self.announce(asked, |session| {
-            session.persist("find the end of a file", |_| Ok(rustix::fs::fstat(borrow(fd))?.st_size as u64))
+            session.persist("find the end of a file", |_| regrow_undo::identity::true_size(borrow(fd)))
         });
         let found = &self.outside.files.table[fd].found;
         let action = Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
@@ -77,10 +77,9 @@ impl Session<'_> {
         let (doing, is_shared) = (format!("appending to {}", file.name()), file.found.at.host.is_none());
         let (reading, mut attempts) =
             (format!("read {}, to see how far it had got in appending", file.name()), 0);
-        // Opening it anew makes a network file system ask the server.
         let file = self.persist(&reading, |_| reopen(fd, OFlags::RDONLY));
         loop {
-            let size = self.persist(&reading, |_| Ok(rustix::fs::fstat(&file)?.st_size as u64));
+            let size = self.persist(&reading, |_| refresh(&file));
             let rivals = self.rivals(std::slice::from_ref(claim), since, is_shared, &doing);
             let region = claim.range.start..size;
             attempts += 1;
@@ -90,7 +89,7 @@ impl Session<'_> {
                 (None, _) if attempts < PATIENCE.0 => super::sleep(PATIENCE.1),
                 (None, Some(rival)) => self.halt_for_rival(&doing, rival.rank),
                 (None, None) => self.recorder.halt(format!(
-                    "it failed while {doing}, and a process that is no rank has shortened that since"
+                    "it failed while {doing}, and a process that is no rank has changed that since"
                 )),
             }
         }
@@ -112,6 +111,25 @@ fn search(file: &OwnedFd, bytes: &[u8], gap: Range<u64>) -> Result<Vec<Copy>> {
     Ok(copies)
 }
 
+/// Whether `gap` may hold the start of a write. The kernel cuts one short only at the end of a page.
+fn may_hide_a_part(file: &OwnedFd, mut gap: Range<u64>, doubted: &[(u64, u64, u32)]) -> Result<bool> {
+    'gap: while !gap.is_empty() {
+        for &(_, len, digest) in doubted {
+            if len > gap.end - gap.start {
+                continue;
+            }
+            let mut bytes = vec![0; len as usize];
+            rustix::io::pread(file, &mut bytes[..], gap.start)?;
+            if crc32fast::hash(&bytes) == digest {
+                gap.start += len;
+                continue 'gap;
+            }
+        }
+        return Ok(gap.start / 4096 != gap.end / 4096);
+    }
+    Ok(false)
+}
+
 /// The copy in `region` that no other rank made, which is empty if there is none. `None` if that is not certain.
 fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) -> Result<Option<Copy>> {
     let (mut taken, mut doubted) = (Vec::new(), Vec::new());
@@ -127,8 +145,10 @@ fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) 
     }
     taken.sort_by_key(|range| range.start);
     let (mut copies, mut from) = (Vec::new(), region.start);
+    let mut may_be_torn = false;
     for range in taken.into_iter().chain(std::iter::once(region.end..region.end)) {
         copies.extend(search(file, bytes, from..range.start.min(region.end))?);
+        may_be_torn |= may_hide_a_part(file, from..range.start.min(region.end), &doubted)?;
         from = from.max(range.end);
     }
     let may_overlap = |copy: &Copy, &(least, len, digest): &(u64, u64, u32)| {
@@ -145,7 +165,7 @@ fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) 
     let is_whole = |copy: &Copy| doubted.iter().all(|&(_, len, _)| len == copy.len as u64);
     let are_apart = copies.windows(2).all(|pair| pair[0].start + pair[0].len as u64 <= pair[1].start);
     let spare = copies.get(doubted.len()).copied().filter(|copy| are_apart && is_whole(copy));
-    Ok(own.or(spare).or(copies.is_empty().then(Copy::default)))
+    Ok(own.or(spare).or((copies.is_empty() && !may_be_torn).then(Copy::default)))
 }
 
 #[cfg(test)]
@@ -220,6 +240,13 @@ mod tests {
         assert_eq!(own(b"", b"done\n", 0, &others), Some((0, 0)));
         assert_eq!(own(b"done\n", b"done\n", 0, &others), None);
         assert_eq!(own(b"done\ndone\n", b"done\n", 0, &others), Some((5, 5)));
+    }
+
+    #[test]
+    fn bytes_that_nobody_accounts_for_may_be_the_start_of_the_ranks_own() {
+        let (contents, others) = ([&b"line\n"[..], &[b'a'; 4091]].concat(), [other(false, 0, b"line\n")]);
+        assert_eq!(own(&contents, &[b'a'; 9000], 0, &others), None);
+        assert_eq!(own(b"line\n", &[b'a'; 9000], 0, &others), Some((0, 0)));
     }
 
     #[test]

@@ -27,6 +27,7 @@ impl Session<'_> {
             self.look_for_descendants();
         }
         self.sync_for_checkpoint();
+        self.renew_run();
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {

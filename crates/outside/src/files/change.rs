@@ -62,13 +62,14 @@ impl Edit {
         let opened = opened.ok()?;
         let (file, size) =
             (Location::of(opened.as_fd()).ok()?, rustix::fs::fstat(&opened).ok()?.st_size as u64);
+        let is_regular = rustix::fs::fstat(&opened).ok()?.st_mode & S_IFMT == S_IFREG;
         let bytes = |range| Claim { key: file.key(), range, action: Action::Write };
         let attribute = |name: &[u8]| Claim::whole(key(&(file.id, name)), Action::Write);
         let [_, second, start, len, ..] = call.args.map(|argument| argument as u64);
         let (end, mode) = (start.saturating_add(len), call.int(1) & !FALLOC_FL_KEEP_SIZE);
         let (claim, witness, is_void) = match call.number {
             SYS_open | SYS_openat | SYS_creat => (bytes(0..u64::MAX), 0, size == 0),
-            SYS_truncate | SYS_ftruncate => (bytes(second..u64::MAX), 0, size == second),
+            SYS_truncate | SYS_ftruncate => (bytes(second..u64::MAX), 0, is_regular && size == second),
             SYS_fallocate if mode == 0 => (bytes(end..end.saturating_add(1)), 0, size >= end),
             SYS_fallocate if mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE) != 0 => {
                 (bytes(start..u64::MAX), size, false)
@@ -201,7 +202,12 @@ impl Session<'_> {
         {
             self.halt_for_rival(&doing, rival.rank);
         }
-        now.witness != before.witness
+        // Emptying a file that is empty now would not be harmless a moment later, when another rank has written there.
+        let may_resize = match place {
+            Some(_) => rustix::fs::access(&now.file.path[..], rustix::fs::Access::WRITE_OK).is_ok(),
+            None => self.outside.files.table[call.int(0)].is_writable(),
+        };
+        now.witness != before.witness || now.is_void && may_resize && call.number != SYS_fallocate
     }
 
     /// Whether a change concerns a file that is as much the rank's own as its memory.

@@ -14,6 +14,7 @@ use super::{join, sleep};
 use crate::Session;
 use crate::undoing::{LONGEST_OUTAGE, is_outage};
 use regrow_shm::clock;
+use regrow_undo::identity::true_size;
 use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -136,11 +137,19 @@ impl Log {
     pub fn open(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
         let (path, flags) = (self.path(name), flags | OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
         let open = || rustix::fs::open(&path[..], flags, Mode::RUSR | Mode::WUSR);
-        open().or_else(|_| {
-            let _ = rustix::fs::mkdir(&self.directory[..], Mode::RWXU);
-            let _ = rustix::fs::mkdir(super::parent(&path), Mode::RWXU);
+        // The program's umask must not shut Regrow out.
+        let file = open().or_else(|_| {
+            for directory in [&self.directory[..], super::parent(&path)] {
+                let _ = rustix::fs::mkdir(directory, Mode::RWXU);
+                let _ = rustix::fs::chmod(directory, Mode::RWXU);
+            }
+            let _ = rustix::fs::chmod(&path[..], Mode::RUSR | Mode::WUSR);
             open()
-        })
+        })?;
+        if rustix::fs::fstat(&file)?.st_mode & 0o600 != 0o600 {
+            rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+        }
+        Ok(file)
     }
 
     pub fn write(&self, file: &OwnedFd, bytes: &[u8]) -> Result<()> {
@@ -166,7 +175,7 @@ impl Log {
             Err(Errno::NOENT) => return Ok(None),
             file => file?,
         };
-        let size = rustix::fs::fstat(&file)?.st_size as u64;
+        let size = super::location::refresh(&file)?;
         let mut bytes = vec![0; size.min(most) as usize];
         let len = rustix::io::pread(&file, &mut bytes[..], size.saturating_sub(most))?;
         if len == bytes.len() { Ok(Some((bytes, size <= most))) } else { Err(Errno::IO) }
@@ -177,10 +186,10 @@ impl Log {
     }
 
     fn tick(&mut self, advances: bool) -> Result<Tick> {
-        // Opening it anew makes a network file system ask the server.
         let file = self.open(b"clock", OFlags::empty())?;
-        self.latest = rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0))?;
+        self.latest = true_size(file.as_fd())?;
         if advances {
+            rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(self.latest))?;
             self.write(&file, &[0])?;
             if self.latest % FULL.0 == FULL.0 - 1 {
                 let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
@@ -333,6 +342,30 @@ impl Session<'_> {
         })
     }
 
+    /// Whether the logs prove that no rank, this one included, has finished changing any of `what` at `since` or later.
+    pub(super) fn is_untouched(&mut self, what: &[Claim], since: Tick) -> bool {
+        let touches =
+            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
+        self.in_job_directory(|log| {
+            for (rank, parts) in log.parts()? {
+                if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
+    /// What is stored through a mapping passes no call, so such a file is claimed for the rest of the leg.
+    pub(super) fn claim_for_good(&mut self, file: Key) {
+        self.in_job_directory(|log| {
+            log.write(
+                &log.open(format!("mapped-{file:x}").as_bytes(), OFlags::APPEND)?,
+                &log.rank.to_le_bytes(),
+            )
+        });
+    }
+
     /// What other ranks have done to any of `own` since it was announced. Look at the files first: whatever another
     /// rank had done to them by then is in the result. `doing` says what this rank was doing when it failed.
     ///
@@ -376,6 +409,23 @@ impl Session<'_> {
                     is_made,
                 }));
             }
+        }
+        for key in std::collections::BTreeSet::from_iter(own.iter().map(|claim| claim.key)) {
+            let mappers = self
+                .in_job_directory(|log| log.read(format!("mapped-{key:x}").as_bytes(), u64::MAX))
+                .unwrap_or_default()
+                .0;
+            let ranks = mappers
+                .as_chunks()
+                .0
+                .iter()
+                .map(|&rank| u32::from_le_bytes(rank))
+                .filter(|&rank| rank != own_rank);
+            rivals.extend(ranks.map(|rank| Rival {
+                rank,
+                claim: Claim::whole(key, Action::Write),
+                is_made: true,
+            }));
         }
         rivals
     }

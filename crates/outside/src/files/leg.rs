@@ -74,8 +74,8 @@ impl Session<'_> {
             }
         }
         files.own_disk.resume(spans_hosts, host_now);
-        // This leg's clock starts again.
-        files.run.since = files.run.since.map(|_| 0);
+        files.run.enter_leg();
+        files.mappings.values_mut().for_each(|mapping| mapping.since = 0);
         if is_resumed {
             self.forget_descendants();
             self.carry_locks_over();

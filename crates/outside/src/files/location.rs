@@ -6,7 +6,7 @@ use super::own_disk::this_host;
 use super::table::{examine, inode_of};
 use super::{join, parent};
 use regrow_shm::{Board, clock};
-use regrow_undo::identity::{FileId, is_own_disk, system_of};
+use regrow_undo::identity::{FileId, is_own_disk, system_of, true_size};
 use rustix::fs::{CWD, Dir, FileType, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,15 @@ pub fn open_path(directory: BorrowedFd, path: &[u8]) -> Result<OwnedFd> {
 /// Another description of the same file, whatever its name is now.
 pub fn reopen(fd: RawFd, flags: OFlags) -> Result<OwnedFd> {
     rustix::fs::open(proc_path(fd), flags | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// Makes what is read next come from the file server, if there is one, and says how long the file is there.
+pub fn refresh(file: &OwnedFd) -> Result<u64> {
+    let size = true_size(file.as_fd())?;
+    if !regrow_undo::is_on_own_disk(file.as_fd()) {
+        let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+    Ok(size)
 }
 
 pub fn proc_path(fd: RawFd) -> String {

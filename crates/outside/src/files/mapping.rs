@@ -4,8 +4,9 @@
 //! A small one is recorded like any read, and replay maps a copy. A large one is replayed from the real file, which
 //! must still be as it was.
 
+use super::claims::{Action, Claim, Tick};
 use super::location::{THOROUGH, reopen};
-use super::table::{Found, Kind, State, Version, version};
+use super::table::{Found, Inode, Kind, State, Version, version};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
 use crate::session::Question;
@@ -44,6 +45,8 @@ pub struct Mapping {
     holder: Option<RawFd>,
     /// The file when it was mapped, or at the latest capture.
     seen: Option<Version>,
+    /// When that was.
+    pub since: Tick,
     /// Of what was recorded of it.
     digest: Option<u64>,
     is_recorded: bool,
@@ -76,8 +79,8 @@ impl Mapping {
         Some(xxhash_rust::xxh3::xxh3_64(&bytes[..len]))
     }
 
-    fn is_unchanged_in(&self, file: BorrowedFd) -> bool {
-        version(file) == self.seen || self.digest.is_some() && self.digest_of(file) == self.digest
+    pub fn is_of(&self, shown: Inode) -> bool {
+        self.file.shown == shown
     }
 
     /// Live. `None` if the file has been deleted.
@@ -132,11 +135,11 @@ impl Session<'_> {
         }
         self.settle();
         let (question, mut is_replayed) = (Question::about(call.number, call.args[1]), true);
-        let (result, seen) = self.remember(question, |session| {
+        let (result, seen, since) = self.remember(question, |session| {
             session.require(fd);
             is_replayed = false;
-            let seen = version(borrow(fd));
-            (call.execute(), seen)
+            let (since, seen) = (session.read_tick(), version(borrow(fd)));
+            (call.execute(), seen, since)
         });
         if result < 0 {
             return result;
@@ -146,6 +149,7 @@ impl Session<'_> {
             call: call.with(0, result as usize),
             file,
             seen,
+            since,
             description: self.outside.files.table.description(fd),
             holder: None,
             digest: None,
@@ -163,7 +167,12 @@ impl Session<'_> {
             let mut piece = vec![0; MOST_RECORDED.min(len - start)];
             self.remember_filling(question, &mut piece, |session, piece| {
                 session.require(fd);
-                let len = rustix::io::pread(borrow(fd), piece, (call.args[5] + start) as u64).unwrap_or(0);
+                let at = (call.args[5] + start) as u64;
+                // A descriptor for direct I/O refuses our buffer.
+                let read = rustix::io::pread(borrow(fd), &mut *piece, at);
+                let len = read
+                    .or_else(|_| rustix::io::pread(reopen(fd, OFlags::RDONLY)?, piece, at))
+                    .unwrap_or_else(|_| session.halt_for_mapping(&mapping));
                 ((), len)
             });
             copy.iter().for_each(|copy| _ = rustix::io::write(copy, &piece));
@@ -214,6 +223,7 @@ impl Session<'_> {
             )
         });
         (mapping.is_recorded, self.outside.has_writable_mapping) = (false, true);
+        self.claim_for_good(mapping.file.at.key());
         let file = mapping.file.at.find(THOROUGH);
         let (start, len) = (mapping.call.args[5] as u64, mapping.call.args[1] as u64);
         file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
@@ -227,8 +237,11 @@ impl Session<'_> {
             && changed.start <= own.start
             && own.end <= changed.end;
         let was_unchanged = self.remember(Question::about(call.number, 0), |session| {
-            let mapping = session.outside.files.mappings.get_mut(&slot).expect("the slot is in use");
-            mapping.file_now().is_none_or(|file| mapping.is_unchanged_in(file.as_fd()))
+            let mut mapping = session.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            let file = mapping.file_now();
+            let is_unchanged = session.is_unchanged(&mapping, file.as_ref());
+            session.outside.files.mappings.insert(slot, mapping);
+            is_unchanged
         });
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         if mapping.is_replayed && !was_unchanged {
@@ -268,13 +281,28 @@ impl Session<'_> {
     fn open_mapped(&mut self, mapping: &Mapping) -> OwnedFd {
         let opened = self.open_again(&mapping.file, THOROUGH).ok();
         let is_unchanged =
-            |file: &OwnedFd| mapping.file.at.is_on_another_host() || mapping.is_unchanged_in(file.as_fd());
-        opened.filter(is_unchanged).unwrap_or_else(|| self.halt_for_mapping(mapping))
+            mapping.file.at.is_on_another_host() || self.is_unchanged(mapping, opened.as_ref());
+        opened.filter(|_| is_unchanged).unwrap_or_else(|| self.halt_for_mapping(mapping))
+    }
+
+    /// Bytes that are the same now, or are gone, may have been otherwise meanwhile. Only the claims can rule that out.
+    fn is_unchanged(&mut self, mapping: &Mapping, file: Option<&OwnedFd>) -> bool {
+        if file.is_some_and(|file| version(file.as_fd()) == mapping.seen) {
+            return true;
+        }
+        let start = mapping.call.args[5] as u64;
+        let claim = Claim {
+            key: mapping.file.at.key(),
+            range: start..start + mapping.len_in_file() as u64,
+            action: Action::Write,
+        };
+        file.is_none_or(|file| mapping.digest.is_some() && mapping.digest_of(file.as_fd()) == mapping.digest)
+            && self.is_untouched(&[claim], mapping.since)
     }
 
     /// Checks the file, and puts it in the place of a copy. What the program has stored in a private mapping stays.
     fn map_real_file(&mut self, mapping: &Mapping) {
-        if mapping.is_orphaned {
+        if mapping.is_orphaned && self.is_unchanged(mapping, None) {
             return;
         }
         let (file, call) = (self.open_mapped(mapping), mapping.call);
@@ -296,7 +324,12 @@ impl Session<'_> {
     }
 
     pub(super) fn note_versions_of_mappings(&mut self) {
+        if self.outside.files.mappings.is_empty() {
+            return;
+        }
+        let now = self.read_tick();
         for mapping in self.outside.files.mappings.values_mut().filter(|mapping| !mapping.is_replayed) {
+            mapping.since = now;
             match mapping.file_now() {
                 Some(file) if version(file.as_fd()) != mapping.seen => {
                     mapping.seen = version(file.as_fd());
@@ -310,6 +343,13 @@ impl Session<'_> {
     /// This process has just been restored.
     pub(super) fn detach_mappings(&mut self) {
         self.outside.files.mappings.values_mut().for_each(|mapping| mapping.is_replayed = true);
+    }
+
+    /// Call before the program goes on. Beyond the last receipt, nothing else would catch what it does with wrong bytes.
+    pub fn check_mappings_after_replay(&mut self) {
+        if !self.recorder.is_replaying() {
+            self.attach_mappings();
+        }
     }
 
     /// Replay has ended.

@@ -171,7 +171,7 @@ impl Session<'_> {
                     return session.adopt_created(call, flags);
                 }
                 Target::Emptied(edit) if in_doubt && session.was_edited(call, Some(place), edit, since) => {
-                    unreachable!("emptying a file has no witness")
+                    call.with(2, call.args[2] & !O_TRUNC as usize).execute()
                 }
                 Target::Nothing => call.execute(),
                 _ => session.execute_claimed(call, &claims),

@@ -9,7 +9,7 @@
 //! makes those that are not in the files, unless another rank has written there since the run began.
 
 use super::claims::{Action, Claim, Stage, Tick};
-use super::location::reopen;
+use super::location::{refresh, reopen};
 use super::table::{Kind, State, is_listed};
 use crate::Session;
 use crate::session::Question;
@@ -24,7 +24,7 @@ use std::time::Duration;
 
 /// Replay holds a run in memory, so a rank settles after this many bytes.
 const MOST_UNSETTLED: u64 = 64 << 20;
-/// A claim on whole files gives way to one on what was written, once it is this old or there are so many ranges.
+/// A wide claim gives way to one on what was written, once it is this old or there are so many ranges.
 const MOST_UNPUBLISHED: (Duration, usize) = (Duration::from_millis(100), 4096);
 
 #[derive(Default)]
@@ -37,44 +37,46 @@ pub struct Run {
     claimed: Option<Duration>,
     len: u64,
     digest: crc32fast::Hasher,
-    count: u64,
+    /// Numbers the latest write among all of the rank's in this leg. Each run that writes anything advances the clock.
+    position: u64,
     /// The last write that an earlier incarnation is known to have made on this machine, whose cache has not been lost.
     pub made_here: u64,
 }
 
 impl Run {
-    /// Numbers the latest write among all of the rank's. Each run that writes anything advances the clock.
-    fn position(&self) -> u64 {
-        self.since.unwrap_or(0) * 2 * MOST_UNSETTLED + self.count
+    /// The new leg's clock starts again.
+    pub fn enter_leg(&mut self) {
+        (self.since, self.position) = (self.since.map(|_| 0), 0);
     }
 }
 
 /// What a run has done to one file.
 #[derive(Default)]
 pub struct Written {
-    /// `None` while the file is not claimed.
-    unpublished: Option<Vec<Range<u64>>>,
-    /// By their offsets. They do not overlap.
-    held_back: BTreeMap<u64, Vec<u8>>,
+    /// Contains all of `unpublished`.
+    claimed: Range<u64>,
+    unpublished: Vec<Range<u64>>,
+    /// By their offsets, each with its position in the run. They do not overlap.
+    held_back: BTreeMap<u64, (u64, Vec<u8>)>,
 }
 
 impl Written {
-    fn hold_back(&mut self, start: u64, bytes: &[u8]) {
+    fn hold_back(&mut self, position: u64, start: u64, bytes: &[u8]) {
         let end = start + bytes.len() as u64;
         for edge in [start, end] {
-            if let Some((&first, earlier)) = self.held_back.range_mut(..edge).next_back()
+            if let Some((&first, (made, earlier))) = self.held_back.range_mut(..edge).next_back()
                 && first + earlier.len() as u64 > edge
             {
-                let rest = earlier.split_off((edge - first) as usize);
+                let rest = (*made, earlier.split_off((edge - first) as usize));
                 self.held_back.insert(edge, rest);
             }
         }
         self.held_back.extract_if(start..end, |_, _| true).for_each(drop);
-        self.held_back.insert(start, bytes.to_vec());
+        self.held_back.insert(start, (position, bytes.to_vec()));
     }
 
     fn note(&mut self, range: Range<u64>) {
-        let ranges = self.unpublished.get_or_insert_default();
+        let ranges = &mut self.unpublished;
         match ranges.last_mut() {
             Some(last) if (last.start..=last.end).contains(&range.start) => {
                 last.end = last.end.max(range.end)
@@ -132,16 +134,17 @@ impl Session<'_> {
             let intent = self.intend(question, |session| session.read_tick());
             let files = &mut self.outside.files;
             (files.run.since, files.run.is_in_doubt) = (Some(intent.before), intent.in_doubt);
+            files.run.position = (intent.before + 1) * 2 * MOST_UNSETTLED;
             files.is_detached |= intent.in_doubt;
         }
         self.outside.files.table[fd].written.get_or_insert_default();
         let result = match self.recorder.recall() {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
-                self.claim_for_writing(fd);
+                self.claim_for_writing(fd, start..start + bytes.len() as u64);
                 self.await_lease_to_write(fd, start..start + bytes.len() as u64);
                 let result = write();
                 if result == bytes.len() as i64 {
-                    Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position() + 1);
+                    Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position + 1);
                     self.recorder.pass();
                 } else {
                     self.recorder.note(Some(question.encode(&result, &[])));
@@ -161,9 +164,9 @@ impl Session<'_> {
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
-        run.count += 1;
-        if run.is_in_doubt && run.position() > run.made_here {
-            written.hold_back(start, &bytes[..len]);
+        run.position += 1;
+        if run.is_in_doubt && run.position > run.made_here {
+            written.hold_back(run.position, start, &bytes[..len]);
         }
         if at.is_none() {
             file.found.offset = end;
@@ -171,9 +174,10 @@ impl Session<'_> {
         run.digest.update(&start.to_le_bytes());
         run.digest.update(&bytes[..len]);
         run.len += len as u64;
-        if run.len >= MOST_UNSETTLED {
+        // The program may read this through a mapping, so it must not be held back.
+        if run.len >= MOST_UNSETTLED || files.mappings.values().any(|mapping| mapping.is_of(inode)) {
             self.settle();
-        } else if written.unpublished.as_ref().is_some_and(|ranges| ranges.len() >= MOST_UNPUBLISHED.1) {
+        } else if written.unpublished.len() >= MOST_UNPUBLISHED.1 {
             self.publish_writes();
         }
         result
@@ -201,32 +205,43 @@ impl Session<'_> {
         self.outside.files.table.select(|file| file.written.is_some())
     }
 
-    /// Where the run will write is not known yet, so this claims whole files.
-    fn claim_for_writing(&mut self, fd: RawFd) {
+    /// A claim that has to be widened is doubled, so that a long run needs few.
+    fn claim_for_writing(&mut self, fd: RawFd, range: Range<u64>) {
         self.require(fd);
-        let written = self.outside.files.table[fd].written.get_or_insert_default();
-        if written.unpublished.is_none() {
-            written.unpublished = Some(Vec::new());
-            let table = &self.outside.files.table;
-            let whole = |fd| Claim::whole(table[fd as RawFd].found.at.key(), Action::Write);
-            let claims = self.written_files().into_iter().map(whole).collect();
-            self.recorder.await_lease();
-            self.claim(Stage::Begun, claims, None);
-            self.outside.files.run.claimed.get_or_insert_with(clock);
+        let claimed = &mut self.outside.files.table[fd].written.get_or_insert_default().claimed;
+        if claimed.start <= range.start && range.end <= claimed.end {
+            return;
         }
+        let len = claimed.end - claimed.start;
+        *claimed = match len {
+            0 => range,
+            _ if range.start < claimed.start => range.start.saturating_sub(len)..claimed.end.max(range.end),
+            _ => claimed.start..range.end.saturating_add(len),
+        };
+        let files = self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]);
+        let claims = files.filter_map(|file| {
+            Some(Claim {
+                key: file.found.at.key(),
+                range: file.written.as_ref()?.claimed.clone(),
+                action: Action::Write,
+            })
+        });
+        let claims = claims.collect();
+        self.recorder.await_lease();
+        self.claim(Stage::Begun, claims, None);
+        self.outside.files.run.claimed.get_or_insert_with(clock);
     }
 
     fn unpublished_claims(&self) -> Vec<Claim> {
         let files = self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]);
         let claims = files.flat_map(|file| {
-            let (key, ranges) =
-                (file.found.at.key(), file.written.iter().flat_map(|it| it.unpublished.iter().flatten()));
+            let (key, ranges) = (file.found.at.key(), file.written.iter().flat_map(|it| &it.unpublished));
             ranges.map(move |range| Claim { key, range: range.clone(), action: Action::Write })
         });
         claims.collect()
     }
 
-    /// Ends the claim on whole files, if there is one. Timing may decide when, so this makes no receipt.
+    /// Ends the wide claim, if there is one. Timing may decide when, so this makes no receipt.
     pub(super) fn publish_writes(&mut self) {
         if self.outside.files.run.claimed.take().is_some() {
             self.claim(Stage::Ended, self.unpublished_claims(), None);
@@ -235,7 +250,14 @@ impl Session<'_> {
                 .table
                 .files()
                 .flat_map(|file| &mut file.written)
-                .for_each(|it| it.unpublished = None);
+                .for_each(|it| (it.claimed, it.unpublished) = (0..0, Vec::new()));
+        }
+    }
+
+    /// A successor of this capture is in doubt only of later writes.
+    pub(super) fn renew_run(&mut self) {
+        if self.outside.files.run.since.is_some() && !self.outside.files.run.is_in_doubt {
+            self.outside.files.run.since = Some(self.read_tick());
         }
     }
 
@@ -259,7 +281,7 @@ impl Session<'_> {
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
             let file = &self.outside.files.table[*fd];
             let (key, doing) = (file.found.at.key(), format!("writing {}", file.name()));
-            let claim = |(start, bytes): &(u64, Vec<u8>)| Claim {
+            let claim = |(_, start, bytes): &(u64, u64, Vec<u8>)| Claim {
                 key,
                 range: *start..start + bytes.len() as u64,
                 action: Action::Write,
@@ -269,27 +291,30 @@ impl Session<'_> {
                 self.halt_for_rival(&doing, rival.rank);
             }
         }
-        for (fd, missing) in missing {
-            missing.into_iter().for_each(|(start, bytes)| self.write_again(fd, start, &bytes));
-        }
+        // Another rank may be waiting for the last of them as a sign that the others are there.
+        let mut writes =
+            Vec::from_iter(missing.iter().flat_map(|(fd, missing)| missing.iter().map(move |it| (*fd, it))));
+        writes.sort_by_key(|&(_, &(position, ..))| position);
+        writes.into_iter().for_each(|(fd, (_, start, bytes))| self.write_again(fd, *start, bytes));
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
-        Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position());
+        Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position);
     }
 
-    /// Of the writes that were held back, the parts that the file does not have.
-    fn missing_writes(&mut self, fd: RawFd) -> Vec<(u64, Vec<u8>)> {
+    /// Of the writes that were held back, the parts that the file does not have, each with its position and offset.
+    fn missing_writes(&mut self, fd: RawFd) -> Vec<(u64, u64, Vec<u8>)> {
         let written = self.outside.files.table[fd].written.get_or_insert_default();
-        // Opening it anew makes a network file system ask the server.
-        let file = reopen(fd, OFlags::RDONLY);
-        let missing = std::mem::take(&mut written.held_back).into_iter().filter_map(|(start, bytes)| {
-            let mut held = vec![0; bytes.len()];
-            let len =
-                file.as_ref().map_or(0, |file| rustix::io::pread(file, &mut held[..], start).unwrap_or(0));
-            let differs = |&index: &usize| index >= len || held[index] != bytes[index];
-            let (first, last) = ((0..bytes.len()).find(differs)?, (0..bytes.len()).rfind(differs)?);
-            Some((start + first as u64, bytes[first..=last].to_vec()))
-        });
+        let file = reopen(fd, OFlags::RDONLY).and_then(|file| refresh(&file).map(|_| file));
+        let missing =
+            std::mem::take(&mut written.held_back).into_iter().filter_map(|(start, (position, bytes))| {
+                let mut held = vec![0; bytes.len()];
+                let len = file
+                    .as_ref()
+                    .map_or(0, |file| rustix::io::pread(file, &mut held[..], start).unwrap_or(0));
+                let differs = |&index: &usize| index >= len || held[index] != bytes[index];
+                let (first, last) = ((0..bytes.len()).find(differs)?, (0..bytes.len()).rfind(differs)?);
+                Some((position, start + first as u64, bytes[first..=last].to_vec()))
+            });
         let missing = missing.collect();
         // NFS writes back the whole of a page that it has read, and with it stale copies of other ranks' bytes.
         let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
@@ -360,10 +385,10 @@ mod tests {
     fn a_later_write_takes_the_place_of_what_it_covers() {
         let mut written = Written::default();
         for (start, bytes) in [(0, "aaaaaa"), (8, "bbbb"), (2, "cc"), (5, "dddd")] {
-            written.hold_back(start, bytes.as_bytes());
+            written.hold_back(0, start, bytes.as_bytes());
         }
         let held: Vec<_> =
-            written.held_back.iter().map(|(&at, it)| (at, str::from_utf8(it).unwrap())).collect();
+            written.held_back.iter().map(|(&at, it)| (at, str::from_utf8(&it.1).unwrap())).collect();
         assert_eq!(held, [(0, "aa"), (2, "cc"), (4, "a"), (5, "dddd"), (9, "bbb")]);
     }
 }
