@@ -18,6 +18,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
 | [Disks and the event loop](blocking.md) | whatever may wait needs a token that the loop never has, and the protocol asks again later |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
+| [Acting on proof](acting-on-proof.md) | files are known by identity, every change is claimed under a clock that is a file's length, and locks outlive a rank |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |

@@ -54,7 +54,7 @@ pub struct Site {
     pub tenants: BTreeMap<Rank, Tenant>,
     pub fetched: BTreeMap<Rank, Fetched>,
     /// What ranks that have stopped left on their boards, for a successor on this machine.
-    pub writes_made: BTreeMap<Rank, u64>,
+    pub writes_made: BTreeMap<Rank, [u64; 2]>,
     pub console: Option<Console>,
     /// When output was last transmitted to a console.
     pub last_output: Time,
@@ -223,7 +223,7 @@ impl World for Surroundings<'_> {
         let undo = regrow_undo::Undo::in_job(site.job.path());
         let premises = Premises {
             undo: undo.directory(),
-            writes_made: site.writes_made.remove(&life.rank).unwrap_or(0),
+            writes_made: site.writes_made.remove(&life.rank).unwrap_or_default(),
             job: &site.job,
             machine: &site.name,
             store: &site.store,

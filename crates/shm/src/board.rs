@@ -5,7 +5,7 @@
 //! 0      4                   8               12               16               20            24    32
 //!
 //! | writes made | incarnation | rank | claims | undo | regrow | code server | complaint |
-//! 32            40            44     48       4144   8240     12336         16432
+//! 32            48            52     56       4152   8248     12344         16440
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
@@ -24,9 +24,9 @@ const CHILD_STATUS: u64 = 16;
 const SPANS_HOSTS: u64 = 20;
 const CUT: u64 = 24;
 const WRITES_MADE: u64 = 32;
-const INCARNATION: u64 = 40;
-const RANK: u64 = 44;
-const CLAIMS: u64 = 48;
+const INCARNATION: u64 = 48;
+const RANK: u64 = 52;
+const CLAIMS: u64 = 56;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
@@ -133,14 +133,17 @@ impl<F: AsFd> Board<F> {
         self.set_long_word(CUT, cut);
     }
 
-    /// How many of the rank's writes to files are known to have reached this machine's kernel. A successor on the same
+    /// The last of the rank's writes that is known to have reached this machine's kernel, and a digest of its run.
+    /// A successor on the same
     /// machine starts with its predecessor's number.
-    pub fn writes_made(&self) -> u64 {
-        self.long_word(WRITES_MADE)
+    pub fn writes_made(&self) -> [u64; 2] {
+        let mut words = [[0; 8]; 2];
+        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), WRITES_MADE);
+        words.map(u64::from_ne_bytes)
     }
 
-    pub fn set_writes_made(&self, count: u64) {
-        self.set_long_word(WRITES_MADE, count);
+    pub fn set_writes_made(&self, made: [u64; 2]) {
+        let _ = rustix::io::pwrite(&self.0, made.map(u64::to_ne_bytes).as_flattened(), WRITES_MADE);
     }
 
     pub fn incarnation(&self) -> u32 {

@@ -48,7 +48,7 @@ pub struct Premises<'a> {
     pub store: &'a Path,
     pub undo: &'a Path,
     /// See [`Board::writes_made`].
-    pub writes_made: u64,
+    pub writes_made: [u64; 2],
     pub launcher: &'a Arc<Launcher>,
     pub registry: &'a Arc<Registry>,
     pub workers: &'a Workers,
@@ -264,7 +264,7 @@ impl Tenant {
         self.process.iter().flat_map(Process::pids).collect()
     }
 
-    pub fn writes_made(&self) -> u64 {
+    pub fn writes_made(&self) -> [u64; 2] {
         self.board.writes_made()
     }
 

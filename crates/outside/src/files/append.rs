@@ -59,7 +59,11 @@ impl Session<'_> {
                 (result, end) = (result + written, reached);
             }
             session.sync(fd);
-            let range = end.saturating_sub(result.max(0) as u64)..end;
+            // A file server's client does not learn where its bytes landed, so then only their bounds are claimed.
+            let range = match session.outside.files.table[fd].found.at.host {
+                Some(_) => end.saturating_sub(result.max(0) as u64)..end,
+                None => size..session.persist("find the end of a file", |_| regrow_undo::identity::true_size(borrow(fd))),
+            };
             ((result, end), Vec::from_iter((result > 0).then(|| Claim { range, ..claim.clone() })))
         });
         self.put_off_sync(fd);
@@ -135,7 +139,9 @@ fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) 
     let (mut taken, mut doubted) = (Vec::new(), Vec::new());
     for Rival { claim, is_made, .. } in rivals {
         match claim.action {
-            Action::Append { .. } if *is_made => taken.push(claim.range.clone()),
+            Action::Append { len, .. } if *is_made && claim.range.end - claim.range.start <= len => {
+                taken.push(claim.range.clone())
+            }
             Action::Append { len, digest } => doubted.push((claim.range.start, len, digest)),
             _ => return Ok(None),
         }
@@ -247,6 +253,14 @@ mod tests {
         let (contents, others) = ([&b"line\n"[..], &[b'a'; 4091]].concat(), [other(false, 0, b"line\n")]);
         assert_eq!(own(&contents, &[b'a'; 9000], 0, &others), None);
         assert_eq!(own(b"line\n", &[b'a'; 9000], 0, &others), Some((0, 0)));
+    }
+
+    #[test]
+    fn a_line_whose_place_is_not_known_is_never_taken_for_the_ranks_own() {
+        let mut others = [other(true, 0, b"tick\n")];
+        others[0].claim.range = 0..10;
+        assert_eq!(own(b"tock\ntick\n", b"tick\n", 0, &others), None);
+        assert_eq!(own(b"tock\ntick\n", b"tock\n", 0, &others), Some((0, 5)));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //! so the rank looks at them when it has ended.
 
 use super::change::Edit;
-use super::claims::{Action, Log};
+use super::claims::{Action, Claim, Log};
 use super::names::Name;
 use super::table::{Kind, State};
 use super::{MOST_RECORDED, Place, flags_of, second_place};
@@ -63,7 +63,10 @@ pub fn claim_for_child(board: &Board<BorrowedFd>, call: Syscall) -> rustix::io::
         (_, Some(flags), _) => {
             let overwrites = flags & O_TRUNC != 0 || flags & O_ACCMODE != O_RDONLY && flags & O_APPEND == 0;
             let made = (flags & O_CREAT != 0).then(|| name(place)).transpose()?.and_then(if_absent);
-            vec![made, overwrites.then(edit).flatten()]
+            // What it will append is not known, so any bytes there may be its.
+            let append = |claim| Claim { action: Action::Append { len: u64::MAX, digest: 0 }, ..claim };
+            let appends = !overwrites && flags & O_ACCMODE != O_RDONLY;
+            vec![made, overwrites.then(edit).flatten(), appends.then(edit).flatten().map(append)]
         }
         (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
             let (from, to) = (name(place)?, name(to)?);

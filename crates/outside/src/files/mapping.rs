@@ -293,7 +293,7 @@ impl Session<'_> {
         let start = mapping.call.args[5] as u64;
         let claim = Claim {
             key: mapping.file.at.key(),
-            range: start..start + mapping.len_in_file() as u64,
+            range: start..start + mapping.addresses().len() as u64,
             action: Action::Write,
         };
         file.is_none_or(|file| mapping.digest.is_some() && mapping.digest_of(file.as_fd()) == mapping.digest)

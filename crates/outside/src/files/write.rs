@@ -40,10 +40,15 @@ pub struct Run {
     /// Numbers the latest write among all of the rank's in this leg. Each run that writes anything advances the clock.
     position: u64,
     /// The last write that an earlier incarnation is known to have made on this machine, whose cache has not been lost.
-    pub made_here: u64,
+    /// With it goes the digest of the run so far.
+    pub made_here: [u64; 2],
 }
 
 impl Run {
+    fn progress(&self) -> [u64; 2] {
+        [self.position, self.digest.clone().finalize().into()]
+    }
+
     /// The new leg's clock starts again.
     pub fn enter_leg(&mut self) {
         (self.since, self.position) = (self.since.map(|_| 0), 0);
@@ -144,7 +149,6 @@ impl Session<'_> {
                 self.await_lease_to_write(fd, start..start + bytes.len() as u64);
                 let result = write();
                 if result == bytes.len() as i64 {
-                    Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position + 1);
                     self.recorder.pass();
                 } else {
                     self.recorder.note(Some(question.encode(&result, &[])));
@@ -164,8 +168,9 @@ impl Session<'_> {
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
+        let ranges = written.unpublished.len();
         run.position += 1;
-        if run.is_in_doubt && run.position > run.made_here {
+        if run.is_in_doubt && run.position > run.made_here[0] {
             written.hold_back(run.position, start, &bytes[..len]);
         }
         if at.is_none() {
@@ -174,10 +179,16 @@ impl Session<'_> {
         run.digest.update(&start.to_le_bytes());
         run.digest.update(&bytes[..len]);
         run.len += len as u64;
+        if !run.is_in_doubt && len == bytes.len() {
+            Board(borrow(fd::BOARD)).set_writes_made(run.progress());
+        } else if run.is_in_doubt && run.position == run.made_here[0] && run.progress() != run.made_here {
+            let name = file.name();
+            self.diverge(&format!("what it wrote to {name} differs from the first time"));
+        }
         // The program may read this through a mapping, so it must not be held back.
         if run.len >= MOST_UNSETTLED || files.mappings.values().any(|mapping| mapping.is_of(inode)) {
             self.settle();
-        } else if written.unpublished.len() >= MOST_UNPUBLISHED.1 {
+        } else if ranges >= MOST_UNPUBLISHED.1 {
             self.publish_writes();
         }
         result
@@ -298,7 +309,7 @@ impl Session<'_> {
         writes.into_iter().for_each(|(fd, (_, start, bytes))| self.write_again(fd, *start, bytes));
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
-        Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.position);
+        Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.progress());
     }
 
     /// Of the writes that were held back, the parts that the file does not have, each with its position and offset.

@@ -5,9 +5,10 @@ use super::past::{File, Past};
 use crate::identity::Generation;
 use crate::record::Id;
 use crate::{Error, Undo, as_path};
+use rustix::fs::{Dir, FileType};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 /// After so many entries it begins no further directory. What it has not found by then is refused.
@@ -47,11 +48,22 @@ impl Past {
             {
                 continue;
             }
-            for entry in directory.read_dir().into_iter().flatten().flatten() {
+            // These may be anybody's directories, so their times of access are left alone.
+            let listing = crate::directory::open_unnoticed(&directory).and_then(Dir::new);
+            for entry in listing.into_iter().flatten().map_while(Result::ok) {
+                let name = entry.file_name().to_bytes();
+                if matches!(name, b"." | b"..") {
+                    continue;
+                }
+                let path = directory.join(as_path(name));
                 entries += 1;
-                queue.extend(entry.file_type().is_ok_and(|it| it.is_dir()).then(|| entry.path()));
+                let is_directory = match entry.file_type() {
+                    FileType::Unknown => path.symlink_metadata().is_ok_and(|it| it.is_dir()),
+                    kind => kind == FileType::Directory,
+                };
+                queue.extend(is_directory.then(|| path.clone()));
                 for file in by_inode.get_mut(&entry.ino()).into_iter().flatten() {
-                    let path = entry.path().into_os_string().into_vec();
+                    let path = path.clone().into_os_string().into_vec();
                     // With no name to spare at the cut, an untouched one is where somebody else has put it.
                     let is_old_name = self.is_untouched(&path);
                     if (!is_old_name || file.has_other_names()) && file.is_at(&path)? {

@@ -1,0 +1,73 @@
+# A successor acts on files only on proof
+
+The code is `crates/outside/src/files`, and [docs/limits.md](../docs/limits.md#the-rule-for-files) states the rule. This entry replaces what
+[Files](files.md) says of finding files again, of claims and of locks.
+
+## The problem
+
+An independent review got nine wrong answers with exit code 0, each from one killed rank. In each, recovery had guessed: that a file of the same
+size was the same file, that a lock which had only been tried guarded nothing, that a nameless file was private, that a name ending in `.py` was
+software, or that nobody could have seen a write before the rank's next message.
+
+## Which file is it?
+
+| Option | Verdict |
+|---|---|
+| The path, checked by size | the defect |
+| `open_by_handle_at` | needs privilege |
+| Log every rename, and follow them | misses `mv` in a child, and needs weeks of history |
+| **Compare file handles, and search outwards from the last path** | chosen. The working directory is one more file in the table |
+
+The price is that a file system which numbers inodes anew on each client now halts the job, where the size used to let it pass.
+
+## Was the change made, and has anybody answered it?
+
+These options were weighed by reasoning. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Compare the bytes with those before and after | a flag that another rank has lowered again looks as if it had never been raised. Reading before each write also makes NFS write back whole pages, with stale copies of other ranks' bytes |
+| The file's time of change | ranks that write different parts of one file change it too |
+| Claims ordered by calendars, as appends had | an allowance of 5 s for skew would halt the usual parallel output, in which one rank fills a file and all then write over it |
+| Logical clocks on messages | they show that one change came before another, and not that it did not |
+| **Claims ordered by the length of a shared file** | writing never shortens a file, so its length is a clock that needs no lock, on any file system |
+
+A successor holds back the last run's writes until it needs a new receipt. It then knows all that its predecessor can have written, and reads the logs once.
+
+## Locks
+
+Halting whenever another rank had had a turn would have been little code. But a survivor that expected a lock to be taken would already have seen it
+free. So locks are written down and outlive the process, and SQLite and MPI-IO's atomic mode now survive failures.
+
+## What it costs
+
+`bench/outside.c` with one rank, on a quiet computer's own disk, in microseconds. Three runs of each, by turns.
+
+| | 7d0a127 | a484cd6 |
+|---|---|---|
+| write 8 KiB | 6.2-6.8 | 7.6-7.8 |
+| write a line, then send | 33-42 | 97-110 |
+| append a line | 43-56 | 67-69 |
+| rename | 59-66 | 102-104 |
+
+One rank wrote no claims before. On GlusterFS over a 2 ms round trip, the audit's program that does little but change files was 2.8 times slower (one short run, at ad750e6).
+The aim of less code was missed: `crates/outside` grew from 5,957 lines to about 9,300, with the calls that used to be refused, locks, mappings and kept code.
+
+## What the tests and reviews found
+
+`tests/random-files --seed 1000 --programs 100000 --jobs 32` at 2c24a82 ran 100,358 programs with 4,426 kills in 682 s, with no wrong answer. All 563 jobs
+that order their use of files by messages were right. Of 281 that race through files, 5 halted; of 281 that delete or change files under other ranks, 166 did.
+Before that it had found a lock that a mapping keeps after `close`, directories that a rank removes while it has them open, lost extended attributes, and
+a scratch file made again on another file system.
+
+**That was far from enough.** A review that read the code then got wrong files in nine ways, and a second review in five more. Nearly all involved what
+the random programs lack: children, mappings of files that change, resuming, and two ranks in doubt at once. [Those that remain](../docs/limits.md#known-defects) are listed.
+The pattern is that claims are made by path, in children, and so every write that does not pass a path is a hole. A child should claim at each write, as a rank does.
+
+Wrong guesses:
+
+- That placeholders could be `/dev/null`. A `chmod` that reached one, in a test run as root, changed the machine's own. They are now files in memory.
+- That opening a file anew makes a network file system ask its server. GlusterFS answers sizes from its cache until the file is synced, so the clock stood still for a second.
+- That the offset after an append says where the bytes landed. With four machines on GlusterFS it was wrong in 221 of 400 writes.
+- That a rank may wait for a lock inside the kernel. It could not be captured there, so `regrow stop` deadlocked.
+- That equal bytes prove a mapping unchanged, and that emptying an empty file is harmless.
