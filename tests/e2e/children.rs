@@ -28,3 +28,75 @@ fn a_child_that_was_still_running_halts_the_job() {
     job.wait_for_line("under way").kill_rank(1);
     job.assert_halts(&["while a child process was running"]);
 }
+
+/// Rank 1 has learnt something from a child, in one of the ways of `shared_memory.c`.
+fn learning(way: &str, interval: &str) -> Job {
+    let options = format!("-n 2 --machines 5 --checkpoint-every {interval}");
+    let mut job = Job::run(&options, &Program::new("shared_memory.c", way));
+    job.wait_for_line("round done");
+    job
+}
+
+fn assert_replayed(way: &str) {
+    let mut job = learning(way, "1h");
+    job.kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+fn assert_not_replayed(way: &str, reason: &str) {
+    let mut job = learning(way, "1h");
+    job.kill_rank(1).tell("stop");
+    job.assert_halts(&[reason]);
+}
+
+#[test]
+fn what_a_child_writes_to_a_file_in_memory_is_replayed() {
+    ["memfd", "posix"].into_iter().for_each(assert_replayed);
+}
+
+#[test]
+fn what_a_child_stores_in_its_own_mapping_of_a_file_in_memory_is_replayed() {
+    assert_replayed("stored");
+}
+
+#[test]
+fn what_a_child_appends_to_a_scratch_file_is_replayed() {
+    assert_replayed("appended");
+}
+
+#[test]
+fn what_is_read_from_a_scratch_file_while_a_child_runs_is_replayed() {
+    assert_replayed("early");
+}
+
+#[test]
+fn what_a_command_writes_to_a_pipe_that_it_inherits_is_replayed() {
+    assert_replayed("command");
+}
+
+#[test]
+fn a_file_in_memory_keeps_its_seals_through_a_checkpoint() {
+    let mut job = learning("memfd", "1s");
+    job.wait_for_checkpoints(2).kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn an_eventfd_that_a_child_had_halts_a_replay() {
+    assert_not_replayed("counter", "with a child process");
+}
+
+#[test]
+fn a_pipe_that_the_rank_had_read_before_a_child_had_it_halts_a_replay() {
+    assert_not_replayed("reused", "with a child process");
+}
+
+#[test]
+fn memory_that_a_child_could_change_halts_a_replay() {
+    ["anonymous", "spawned"].into_iter().for_each(|way| assert_not_replayed(way, "with a child process"));
+}
+
+#[test]
+fn system_v_shared_memory_halts_a_replay() {
+    assert_not_replayed("segment", "it used System V shared memory");
+}

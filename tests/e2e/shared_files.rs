@@ -95,6 +95,13 @@ fn a_mapped_file_that_was_changed_and_changed_back_is_not_taken_for_unchanged() 
 }
 
 #[test]
+fn a_mapped_file_that_grew_is_not_taken_for_unchanged() {
+    let mut job = sharing("grown", "1h");
+    job.wait_for_line("waiting").kill_rank(1).tell("go").tell("stop");
+    job.assert_halts(&["/data", "has changed"]);
+}
+
+#[test]
 fn a_successor_does_not_wait_for_a_rank_that_computes_after_writing_elsewhere_in_the_file() {
     let mut job = sharing("apart", "1h");
     job.wait_for_line("waiting")

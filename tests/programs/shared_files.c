@@ -204,6 +204,24 @@ static void undone(void) {
     REQUIRE(seen == '1', "replay saw another byte");
 }
 
+/* Rank 1 sees its mapping grow, and rank 0 then deletes the file, so that only the claims tell. */
+static void grown(void) {
+    if (round_number > 0) return;
+    if (rank == 0) make("data", "0");
+    barrier();
+    input = open("data", O_RDWR);
+    volatile char *data = mmap(NULL, 2, PROT_READ, MAP_SHARED, input, 0);
+    barrier();
+    if (rank == 0) pwrite(input, "1", 1, 1);
+    barrier();
+    char seen = data[1];
+    barrier();
+    if (rank == 0) unlink("data");
+    barrier();
+    if (rank == 1) access("data", F_OK), say("waiting"), await("go");
+    REQUIRE(seen == '1', "replay saw another byte");
+}
+
 /* Rank 0 writes its part of a file and computes, while rank 1 goes on with its own part. */
 static void apart(void) {
     if (round_number > 0) return;
@@ -234,7 +252,7 @@ int main(int argc, char **argv) {
     } ways[] = {{"moved", moved}, {"named", named}, {"copied", copied}, {"mapped", mapped}, {"tried", tried},
                 {"awaited", awaited}, {"flag", flag}, {"child", child},
                 {"token", token}, {"nameless", nameless}, {"refused", refused},
-                {"header", header}, {"undone", undone}, {"apart", apart}, {"resumed", resumed}};
+                {"header", header}, {"undone", undone}, {"grown", grown}, {"apart", apart}, {"resumed", resumed}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;

@@ -7,6 +7,7 @@
 
 use crate::children::{Start, pipes};
 use crate::files::{self, Place};
+use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::{children, code, identity, script, time, undoing};
@@ -42,6 +43,9 @@ enum Kind {
     Wait,
     Pipe,
     Network,
+    /// It reaches what the kernel keeps for any process on this machine, and no receipt can hold.
+    Ipc(&'static str),
+    MemoryFile,
     /// It could reach files behind our back. Its callers have other ways, for older kernels.
     Refused(&'static str),
     Descriptor,
@@ -88,7 +92,11 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
         SYS_wait4 | SYS_waitid | SYS_rt_sigsuspend => Kind::Wait,
-        SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_poll | SYS_ppoll => Kind::Pipe,
+        SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 | SYS_poll | SYS_ppoll => Kind::Pipe,
+        SYS_memfd_create => Kind::MemoryFile,
+        SYS_shmat => Kind::Ipc("System V shared memory"),
+        SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
+        SYS_msgsnd | SYS_msgrcv | SYS_mq_open => Kind::Ipc("a message queue"),
         SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise => Kind::Memory,
         SYS_connect | SYS_bind => Kind::Network,
         SYS_openat2 => Kind::Refused("`openat2` with flags in `resolve`"),
@@ -165,6 +173,8 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Leave => children::leave(call),
         Kind::Wait => children::wait(call),
         Kind::Network => warn_of_network(call),
+        Kind::Ipc(what) => use_only_once(call, what),
+        Kind::MemoryFile => threads::enter(Patience::Endless, |session| session.create_in_memory(call)),
         Kind::Refused(name) => {
             match (call.number == SYS_openat2).then(|| files::without_openat2(call)).flatten() {
                 Some(plain) => answer(plain, self::kind(plain.number)?),
@@ -197,6 +207,18 @@ fn ask_machine(call: Syscall) -> Option<Returned> {
         let piece = call.with(0, call.args[0] + done).with(1, len);
         threads::enter(Patience::Brief, |session| session.observe_counted(piece, 0))
     })
+}
+
+/// Lets the call be made, and halts the job if replay comes to it.
+fn use_only_once(call: Syscall, what: &'static str) -> Option<Returned> {
+    threads::enter(Patience::Endless, |session| {
+        if session.intend(Question::about(call.number, 0), |_| ()).in_doubt {
+            session.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
+        }
+        session.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
+        session.recorder.await_lease();
+    });
+    None
 }
 
 /// Local sockets are left out: the C library tries one whenever it looks up a user.

@@ -1,6 +1,7 @@
 //! A command that is run by `system`, as Fortran's `execute_command_line` does, is one change to the
 //! world with one result. If it is in doubt, the user can be told which command it was.
 
+use super::pipes::{self, Given};
 use super::printing::{self, Diverted};
 use crate::Session;
 use crate::session::Question;
@@ -31,7 +32,13 @@ unsafe extern "C" fn system(command: *const c_char) -> c_int {
 impl Session<'_> {
     fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {
         let question = Question::new(libc::SYS_execve, command);
-        let in_doubt = self.intend(question, |_| ()).in_doubt;
+        let unseen = self.intend(question, |_| pipes::has_unrecorded(Given::Inheritable));
+        let in_doubt = unseen.in_doubt;
+        if in_doubt && unseen.before {
+            self.halt_for_unseen_exchange();
+        } else if pipes::hand_over(in_doubt, Given::Inheritable).is_none() && !in_doubt {
+            self.halt_for_child();
+        }
         let (lent, mut printed) = (self.lend_files(), None);
         let status = self.remember(question, |session| {
             if in_doubt {

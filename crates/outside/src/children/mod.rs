@@ -21,6 +21,7 @@ use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::undoing::others::{Loan, has_descendants};
 use libc::*;
+use pipes::Given;
 use printing::Diverted;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -56,7 +57,15 @@ impl Children {
         !self.unreaped.is_empty() || is_starting_child() || self.has_left
     }
 
-    fn has_replayed(&self) -> bool {
+    pub fn has_unreaped(&self) -> bool {
+        !self.unreaped.is_empty()
+    }
+
+    pub fn outdate_lent(&mut self) {
+        self.unreaped.values_mut().for_each(|child| child.lent.outdate());
+    }
+
+    pub fn has_replayed(&self) -> bool {
         self.unreaped.values().any(|child| child.printed.is_none())
     }
 }
@@ -141,10 +150,21 @@ pub fn address(call: Syscall) -> Option<Returned> {
     })?
 }
 
-/// Whether memory is shared with any child that this process forks. The rank's link to its daemon is not used.
-fn shares_memory() -> bool {
-    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    maps.lines().any(|line| line.contains(" rw-s ") && !line.contains("memfd:regrow-"))
+/// Whether a child could change the rank's memory: through its copy of a shared mapping, or by writing to one of the
+/// `scratch` files that is mapped. The rank's link to its daemon is not used.
+fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
+    if !is_a_copy && scratch.is_empty() {
+        return false;
+    }
+    let maps = std::fs::read("/proc/self/maps").unwrap_or_default();
+    String::from_utf8_lossy(&maps).lines().filter(|line| !line.contains("memfd:regrow-")).any(|line| {
+        let mut fields = line.split_whitespace();
+        let (access, inode) = (fields.nth(1).unwrap_or(""), fields.nth(2).and_then(|it| it.parse().ok()));
+        // The child may make its copy writable.
+        let is_nameless = line.ends_with(" (deleted)");
+        let is_scratch = is_nameless && scratch.iter().any(|file| Some(file.1) == inode);
+        is_scratch || is_a_copy && access.ends_with('s') && (is_nameless || access.contains('w'))
+    })
 }
 
 impl Session<'_> {
@@ -155,10 +175,11 @@ impl Session<'_> {
             self.recorder.bequeath(false);
             return Start::Unrecorded;
         }
-        let unseen =
-            self.intend(Question::about(START, 0), |_| pipes::has_sockets() || is_a_copy && shares_memory());
+        let unseen = self.intend(Question::about(START, 0), |session| {
+            pipes::has_unrecorded(Given::Any) || shares_memory(is_a_copy, &session.scratch_inodes())
+        });
         if !unseen.in_doubt {
-            pipes::hand_over(false).unwrap_or_else(|| self.halt_for_child());
+            pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
             self.outside.children.loan = self.await_lease_for_child();
@@ -166,14 +187,10 @@ impl Session<'_> {
             return Start::Live;
         }
         if unseen.before {
-            self.recorder.halt(
-                "it shared memory or a socket with a child process, and what passed through that was not \
-                 recorded. Use pipes or files instead"
-                    .into(),
-            );
+            self.halt_for_unseen_exchange();
         }
         let result = self.remember(Question::about(START, 1), |session| session.halt_for_child());
-        pipes::hand_over(true);
+        pipes::hand_over(true, Given::Any);
         self.adopt_child(result, Child { printed: None, lent: Lent::default() });
         self.outside.files.expect_attaching();
         Start::Replayed(result)
@@ -230,6 +247,14 @@ impl Session<'_> {
                 "had left a process running in the background, which is not started again. Check what it left".into(),
             );
         }
+    }
+
+    pub(crate) fn halt_for_unseen_exchange(&mut self) -> ! {
+        self.recorder.halt(
+            "it shared memory, a socket, an eventfd or a used pipe with a child process, and what passed through \
+             that was not recorded. Use new pipes or files instead"
+                .into(),
+        )
     }
 
     pub(crate) fn halt_for_child(&mut self) -> ! {

@@ -1,11 +1,12 @@
 //! Pipes between a rank and its children. What is read from one is a receipt, and replay writes nothing.
 //!
 //! A pipe counts as a child's if the rank made it, and had not read from it when it next started a child.
-//! The others are how its threads wake each other. Replay makes real pipes too, so their numbers agree.
+//! The others are how its threads wake each other, and replay halts at a child that may have had one. Replay makes
+//! real pipes too, so their numbers agree.
 
 use crate::files::{self, MOST_RECORDED};
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, buffer};
+use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::threads::{self, Patience};
 use libc::*;
 use std::os::fd::RawFd;
@@ -16,8 +17,8 @@ const UNUSED: u8 = 1;
 const LIVE: u8 = 2;
 /// Its child was an earlier incarnation's.
 const REPLAYED: u8 = 3;
-/// One of a pair of sockets, whose many calls are not recorded.
-const SOCKET: u8 = 4;
+/// One of a pair of sockets, an `eventfd`, or a pipe that the rank has read by itself. Its calls are not recorded.
+const UNRECORDED: u8 = 4;
 /// It was a pipe to `tee`, whose work the rank has taken over.
 const COPIED: u8 = 5;
 
@@ -57,19 +58,34 @@ pub fn is_copied_to_logs(fd: RawFd) -> bool {
     state(fd) == COPIED
 }
 
-pub fn has_sockets() -> bool {
-    all(SOCKET).next().is_some()
+/// Which of the rank's descriptors a child can get.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Given {
+    Any,
+    /// Only those that survive `exec`, as with `system`.
+    Inheritable,
+}
+
+fn is_given(wanted: u8, given: Given) -> bool {
+    let is_inheritable = |fd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.is_empty());
+    all(wanted).any(|fd| given == Given::Any || is_inheritable(fd))
+}
+
+pub fn has_unrecorded(given: Given) -> bool {
+    is_given(UNRECORDED, given)
 }
 
 /// A child is about to start. `None` if it might be given a pipe whose contents have been lost.
-pub fn hand_over(is_replayed: bool) -> Option<()> {
-    all(UNUSED).for_each(|fd| set(fd, if is_replayed { REPLAYED } else { LIVE }));
-    all(REPLAYED).next().is_none().then_some(())
+pub fn hand_over(is_replayed: bool, given: Given) -> Option<()> {
+    if is_given(UNUSED, given) {
+        all(UNUSED).for_each(|fd| set(fd, if is_replayed { REPLAYED } else { LIVE }));
+    }
+    (!is_given(REPLAYED, given)).then_some(())
 }
 
 pub fn concerns_us(call: Syscall) -> bool {
     match call.number {
-        SYS_pipe | SYS_pipe2 | SYS_socketpair => true,
+        SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 => true,
         _ if END.load(Relaxed) == 0 => false,
         SYS_poll | SYS_ppoll => polled(call).any(|fd| matches!(state(fd), LIVE | REPLAYED)),
         SYS_dup2 | SYS_dup3 => is_listed(call.int(0)) || is_listed(call.int(1)),
@@ -96,12 +112,17 @@ pub fn route(call: Syscall) -> Option<Returned> {
     };
     match call.number {
         SYS_pipe | SYS_pipe2 | SYS_socketpair => {
-            let (ends, state) = if call.number == SYS_socketpair { (3, SOCKET) } else { (0, UNUSED) };
+            let (ends, state) = if call.number == SYS_socketpair { (3, UNRECORDED) } else { (0, UNUSED) };
             let result = call.execute();
             if result == 0 {
                 call.input::<[RawFd; 2]>(ends).into_iter().flatten().for_each(|fd| set(fd, state));
             }
             Some(result)
+        }
+        SYS_eventfd2 => {
+            let counter = call.execute();
+            set(counter as RawFd, UNRECORDED);
+            Some(counter)
         }
         SYS_close => {
             set(fd, UNLISTED);
@@ -122,9 +143,9 @@ pub fn route(call: Syscall) -> Option<Returned> {
         SYS_poll | SYS_ppoll => exchange(call, polled(call).any(|fd| state(fd) == REPLAYED)),
         _ => match state(fd) {
             UNUSED if matches!(call.number, SYS_read | SYS_readv) => {
-                let inode = |fd| rustix::fs::fstat(crate::syscall::borrow(fd)).map(|status| status.st_ino);
+                let inode = |fd| rustix::fs::fstat(borrow(fd)).map(|status| status.st_ino);
                 let own = inode(fd);
-                all(UNUSED).filter(|&end| inode(end) == own).for_each(|end| set(end, UNLISTED));
+                all(UNUSED).filter(|&end| inode(end) == own).for_each(|end| set(end, UNRECORDED));
                 None
             }
             COPIED if matches!(call.number, SYS_write | SYS_writev) => {

@@ -194,6 +194,9 @@ impl Session<'_> {
                 result
             }
             (SYS_fcntl, F_GETLK | F_OFD_GETLK) => self.test_lock(call, asked),
+            (SYS_lseek, _) if self.is_scratch(Some(fd)) && !self.is_private_scratch(fd) => {
+                self.ask(call, asked, Filled::Whole(0, 0))
+            }
             _ if self.outside.files.table[fd].state == State::Scratch => call.execute(),
             (SYS_ioctl, _) => self.ask(call, asked, Filled::Whole(2, size_of::<c_int>())),
             (SYS_fstatfs, _) => self.ask(call, asked, Filled::Whole(1, size_of::<statfs>())),

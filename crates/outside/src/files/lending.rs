@@ -3,7 +3,9 @@
 
 use super::change::Edit;
 use super::claims::{Action, Claim, Log};
+use super::location::reopen;
 use super::names::Name;
+use super::scratch::Attributes;
 use super::table::{Kind, State};
 use super::{MOST_RECORDED, Place, flags_of, second_place};
 use crate::Session;
@@ -26,18 +28,36 @@ fn extent(fd: RawFd) -> Extent {
     (rustix::fs::tell(borrow(fd)).unwrap_or(0), size)
 }
 
-/// When the file was last changed. A write in place shows in nothing else.
-fn changed(fd: RawFd) -> Duration {
+/// When a file was last changed, since a write in place shows in nothing else. With that goes a digest if the file is
+/// in memory, where a seal or a store through a mapping may leave the time as it was.
+type Stamp = (Duration, Option<u128>);
+
+fn changed(fd: RawFd) -> Stamp {
     let time = |it: rustix::fs::Stat| Duration::new(it.st_ctime as u64, it.st_ctime_nsec as u32);
-    rustix::fs::fstat(borrow(fd)).map_or(Duration::MAX, time)
+    let digest = rustix::fs::fcntl_get_seals(borrow(fd)).ok().map(|seals| {
+        let mut hasher = xxhash_rust::xxh3::Xxh3::with_seed(seals.bits().into());
+        let (mut piece, mut at) = (vec![0; MOST_RECORDED], 0);
+        while let Ok(len @ 1..) = read_at(fd, &mut piece, at) {
+            hasher.update(&piece[..len]);
+            at += len as u64;
+        }
+        hasher.digest128()
+    });
+    (rustix::fs::fstat(borrow(fd)).map_or(Duration::MAX, time), digest)
+}
+
+/// The program's description may be for writing only.
+fn read_at(fd: RawFd, piece: &mut [u8], at: u64) -> rustix::io::Result<usize> {
+    rustix::io::pread(borrow(fd), &mut *piece, at)
+        .or_else(|_| rustix::io::pread(reopen(fd, OFlags::RDONLY)?, piece, at))
 }
 
 /// The same, once a further change is sure to give another time. `None` if times are kept in seconds, and it is too soon.
-fn changed_for_certain(fd: RawFd) -> Option<Duration> {
+fn changed_for_certain(fd: RawFd) -> Option<Stamp> {
     let (before, now) = (changed(fd), rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse));
-    let age = Duration::new(now.tv_sec as u64, now.tv_nsec as u32).saturating_sub(before);
+    let age = Duration::new(now.tv_sec as u64, now.tv_nsec as u32).saturating_sub(before.0);
     super::sleep(JIFFY.saturating_sub(age));
-    (before.subsec_nanos() != 0 || age > Duration::from_secs(2)).then_some(before)
+    (before.0.subsec_nanos() != 0 || age > Duration::from_secs(2)).then_some(before)
 }
 
 /// What another process has written must not die in this machine's cache, since replay will not write it again.
@@ -89,9 +109,16 @@ pub fn claim_for_child(board: &Board<BorrowedFd>, call: Syscall) -> rustix::io::
 /// What the table does not follow, as it was before a child started.
 #[derive(Default)]
 pub struct Lent {
-    scratch: Vec<(RawFd, Extent, Option<Duration>)>,
+    scratch: Vec<(RawFd, Extent, Option<Stamp>)>,
     /// The descriptions on which the kernel showed locks.
     locked: Vec<RawFd>,
+}
+
+impl Lent {
+    /// Replay has been given a later state of the scratch files, so a return to this one would be a change too.
+    pub fn outdate(&mut self) {
+        self.scratch.clear();
+    }
 }
 
 impl Session<'_> {
@@ -141,6 +168,7 @@ impl Session<'_> {
         for (fd, (offset, size)) in used {
             let file = &mut self.outside.files.table[fd];
             if file.state == State::Scratch {
+                self.outside.children.outdate_lent();
                 self.take_back_scratch(question, fd, size, lent.is_none());
                 let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(offset));
             } else {
@@ -158,15 +186,33 @@ impl Session<'_> {
                 if is_replayed {
                     session.halt_for_child();
                 }
-                let len = rustix::io::pread(borrow(fd), piece, start).unwrap_or(0);
+                let len = read_at(fd, piece, start).unwrap_or(0);
                 (len, len)
             });
-            if is_replayed {
-                let _ = rustix::io::pwrite(borrow(fd), &piece[..len], start);
+            let is_there = |mut own: Vec<u8>| read_at(fd, &mut own, start) == Ok(len) && own == piece[..len];
+            if is_replayed && !is_there(vec![0; len]) {
+                self.rewrite_scratch(fd, |file| {
+                    let written = rustix::io::pwrite(file, &piece[..len], start)?;
+                    if written == len { Ok(()) } else { Err(rustix::io::Errno::NOSPC) }
+                });
             }
         }
+        let attributes = self.remember(question, |_| Attributes::of(fd));
         if is_replayed {
-            let _ = rustix::fs::ftruncate(borrow(fd), size);
+            if extent(fd).1 != size {
+                self.rewrite_scratch(fd, |file| rustix::fs::ftruncate(file, size));
+            }
+            attributes.apply(fd);
         }
+    }
+
+    /// The program's description may be for reading only, or for appending.
+    fn rewrite_scratch(&mut self, fd: RawFd, change: impl FnOnce(BorrowedFd) -> rustix::io::Result<()>) {
+        let file = &self.outside.files.table[fd];
+        let result = match file.is_writable() && file.found.flags & O_APPEND == 0 {
+            true => change(borrow(fd)),
+            false => reopen(fd, OFlags::WRONLY).and_then(|file| change(file.as_fd())),
+        };
+        result.unwrap_or_else(|errno| self.halt_for_scratch(fd, errno));
     }
 }

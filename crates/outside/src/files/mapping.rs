@@ -131,6 +131,9 @@ impl Session<'_> {
     pub(super) fn map(&mut self, call: Syscall) -> Returned {
         let fd = call.int(4);
         if self.outside.files.table[fd].state == State::Scratch {
+            if self.outside.children.has_replayed() {
+                self.halt_for_unseen_exchange();
+            }
             return call.execute();
         }
         self.settle();

@@ -134,6 +134,24 @@ impl Session<'_> {
         result
     }
 
+    /// `memfd_create`. Such a file is a scratch file from the start, so replay really makes it.
+    pub(crate) fn create_in_memory(&mut self, call: Syscall) -> Returned {
+        if !crate::threads::is_recorded_thread() {
+            self.warn_of_thread(&format!("/memfd:{}", show(call.path(0))));
+        }
+        let (made, mut inode) = (call.execute(), None);
+        let (result, found) = self
+            .remember(Question::about(call.number, call.args[1]), |session| session.opened(made, &mut inode));
+        if made != result {
+            self.diverge(&format!("`memfd_create` gave {made}, and {result} the first time"));
+        }
+        if let Some(found) = found {
+            self.list(result as RawFd, found, inode);
+            self.outside.files.table[result as RawFd].state = State::Scratch;
+        }
+        result
+    }
+
     /// Others must be able to tell who created a file, so the call is made either as one that must create it or as one
     /// that cannot. `None` if another process has been quicker, and it must be tried again.
     fn open_changing(

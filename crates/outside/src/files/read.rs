@@ -149,10 +149,10 @@ impl Session<'_> {
                 None => rustix::io::read(borrow(fd), buffer),
             })
         };
-        let file = &self.outside.files.table[fd];
-        if file.state == State::Scratch {
+        if self.is_private_scratch(fd) {
             return read(buffer);
         }
+        let file = &self.outside.files.table[fd];
         let (is_input, start) = (file.found.kind == Kind::Input, at.unwrap_or(file.found.offset));
         let asked = [fd as u64, start, buffer.len() as u64].map(u64::to_le_bytes);
         let question = Question::new(SYS_read, asked.as_flattened());

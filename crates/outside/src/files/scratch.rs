@@ -1,4 +1,4 @@
-//! Files that lose their name while they are open, as Fortran's scratch units do at once.
+//! Files that lose their name while they are open, as Fortran's scratch units do at once, or that never had one.
 //!
 //! If no other process has it open, such a file dies with the rank, so it is treated as memory: checkpoints contain
 //! it, and replay makes it anew, from what it held when its name went. One that is shared stays an ordinary file,
@@ -18,7 +18,7 @@ use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_undo::identity::FileId;
 use rustix::fs::{
-    AtFlags, CWD, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags, Timespec, Timestamps, XattrFlags,
+    AtFlags, CWD, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom, StatxFlags, Timespec, Timestamps, XattrFlags,
 };
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
@@ -38,12 +38,14 @@ pub struct Attributes {
     mode: u32,
     times: [(i64, i64); 2],
     extended: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Of a file in memory.
+    seals: u32,
     /// Of a symbolic link.
     target: Option<Vec<u8>>,
 }
 
 impl Attributes {
-    fn of(fd: RawFd) -> Attributes {
+    pub(super) fn of(fd: RawFd) -> Attributes {
         let Ok(status) = rustix::fs::stat(proc_path(fd)) else { return Attributes::default() };
         let filled = |fill: &dyn Fn(&mut [u8]) -> rustix::io::Result<usize>| {
             let mut bytes = vec![0; MOST_IN_ATTRIBUTE];
@@ -54,6 +56,7 @@ impl Attributes {
         let extended = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
         Attributes {
             mode: status.st_mode,
+            seals: rustix::fs::fcntl_get_seals(at(fd)).map_or(0, |seals| seals.bits()),
             target: rustix::fs::readlinkat(at(fd), c"", Vec::new()).ok().map(CString::into_bytes),
             times: [
                 (status.st_atime, status.st_atime_nsec as i64),
@@ -67,7 +70,7 @@ impl Attributes {
         }
     }
 
-    fn apply(&self, fd: RawFd) {
+    pub(super) fn apply(&self, fd: RawFd) {
         for (name, value) in &self.extended {
             let _ = rustix::fs::setxattr(proc_path(fd), &name[..], value, XattrFlags::empty());
         }
@@ -80,6 +83,7 @@ impl Attributes {
             AtFlags::empty(),
         );
         let _ = rustix::fs::chmod(proc_path(fd), Mode::from_raw_mode(self.mode));
+        let _ = rustix::fs::fcntl_add_seals(at(fd), SealFlags::from_bits_retain(self.seals));
     }
 }
 
@@ -179,12 +183,26 @@ impl Session<'_> {
             if self.outside.files.table[fd].state != State::Attached
                 && let Err(errno) = self.substitute(fd, &mut anew, &kept.contents)
             {
-                let name = self.outside.files.table[fd].name();
-                self.recorder.halt(format!("its scratch file {name} cannot be made again: {errno}"));
+                self.halt_for_scratch(fd, errno);
             }
             self.outside.files.table[fd].state = State::Scratch;
         }
         anew.into_iter().for_each(|anew| kept.attributes.apply(anew.as_raw_fd()));
+    }
+
+    pub(super) fn halt_for_scratch(&mut self, fd: RawFd, errno: rustix::io::Errno) -> ! {
+        let name = self.outside.files.table[fd].name();
+        self.recorder.halt(format!("its scratch file {name} cannot be made again: {errno}"))
+    }
+
+    /// Whether replay can find the answer in the file itself. While a child has that too, reads and seeks are receipts.
+    pub(super) fn is_private_scratch(&self, fd: RawFd) -> bool {
+        self.outside.files.table[fd].state == State::Scratch && !self.outside.children.has_unreaped()
+    }
+
+    pub(crate) fn scratch_inodes(&self) -> Vec<Inode> {
+        let scratch = self.outside.files.table.select(|file| file.state == State::Scratch);
+        scratch.into_iter().filter_map(|fd| Some(inode_of(&examine(borrow(fd), b"").ok()?))).collect()
     }
 
     fn substitute(

@@ -9,7 +9,7 @@ use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
 use super::Options;
 use super::writer::Writer;
-use crate::image::{Descriptor, Lock, LockKind, Record, Source};
+use crate::image::{Descriptor, IN_MEMORY, Lock, LockKind, Record, Source};
 use crate::procfs::{self, Lossy, ProcPath};
 use crate::scratch::{LEFT_OUT, Table};
 use crate::{launcher, sys};
@@ -123,7 +123,8 @@ fn source<'n>(
         FileType::Fifo => Err("a pipe to another process"),
         _ if !name.starts_with(b"/") => Err("a kernel object"),
         FileType::RegularFile if unlinked => {
-            Ok(first_or_sibling(Source::Unlinked { directory: &name[..last_slash], size }))
+            let directory = if name.starts_with(IN_MEMORY) { IN_MEMORY } else { &name[..last_slash] };
+            Ok(first_or_sibling(Source::Unlinked { directory, size }))
         }
         FileType::Directory if unlinked => Err("a deleted directory"),
         _ if launcher::can_be_reopened(&file.status) => Ok(Source::Path(name)),

@@ -44,6 +44,9 @@ impl Header {
     }
 }
 
+/// The directory of an unlinked file that came from `memfd_create`.
+pub const IN_MEMORY: &[u8] = b"/memfd:";
+
 /// Bytes of the image.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Extent {

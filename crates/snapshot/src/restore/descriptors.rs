@@ -16,7 +16,7 @@ use super::script::Script;
 use super::{as_path, file_error};
 use crate::RestoreError;
 use crate::error::{Doing, Failure};
-use crate::image::{Descriptor, Image, Lock, LockKind, Source};
+use crate::image::{Descriptor, IN_MEMORY, Image, Lock, LockKind, Source};
 use crate::procfs::{self, ProcPath};
 use crate::sys::{self, syscall};
 
@@ -202,9 +202,13 @@ fn create_unlinked(directory: &[u8], size: u64) -> Result<OwnedFd, Errno> {
     let create_in = |directory| fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR);
     // Its directory may have been moved or removed since.
     let nearest = as_path(directory).ancestors().find(|path| path.is_dir());
-    let fd = create_in(nearest.unwrap_or(as_path(directory)))
-        .or_else(|_| create_in(as_path(b"/var/tmp")))
-        .or_else(|_| fs::memfd_create("unlinked", MemfdFlags::empty()))?;
+    let in_memory = || fs::memfd_create("unlinked", MemfdFlags::ALLOW_SEALING);
+    let fd = match directory {
+        IN_MEMORY => in_memory(),
+        _ => create_in(nearest.unwrap_or(as_path(directory)))
+            .or_else(|_| create_in(as_path(b"/var/tmp")))
+            .or_else(|_| in_memory()),
+    }?;
     fs::ftruncate(&fd, size)?;
     Ok(fd)
 }
