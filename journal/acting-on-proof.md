@@ -39,6 +39,21 @@ A successor holds back the last run's writes until it needs a new receipt. It th
 Halting whenever another rank had had a turn would have been little code. But a survivor that expected a lock to be taken would already have seen it
 free. So locks are written down and outlive the process, and SQLite and MPI-IO's atomic mode now survive failures.
 
+## Children's claims
+
+Children claimed by path, once and beforehand. So a write through a descriptor that was inherited, or opened earlier, was in no log.
+
+| Option | Verdict |
+|---|---|
+| Claim every file that a child has open for writing, for its whole life | halts ordinary programs: all ranks write one file, and one of them calls `system` or keeps a `popen` |
+| The same, dropped afterwards if the file's time of change has stood still | the other ranks' writes move it |
+| Count the child's writes in `/proc/PID/io` | says nothing until the child has ended, nor of mappings and truncations |
+| Begin and end a claim at each write | three syncs on a file server for each `write` |
+| **Claim before a change, and end that at the thread's next `close`. Claim whole files, for as long as the child or its descendants live, only where changes may pass unseen** | chosen. A sequence of writes takes one claim, and scattered ones at most 33 |
+
+A program counts as unwatched if its own code has a `syscall` instruction that may write. Libraries are not searched, since that would take long at every start.
+One wrong guess was that Regrow's own calls in a child bypass the C library. Its `close` does not, and ended each claim as soon as it was made.
+
 ## What it costs
 
 `bench/outside.c` with one rank, on a quiet computer's own disk, in microseconds. Three runs of each, by turns.
@@ -62,7 +77,7 @@ a scratch file made again on another file system.
 
 **That was far from enough.** A review that read the code then got wrong files in nine ways, and a second review in five more. Nearly all involved what
 the random programs lack: children, mappings of files that change, resuming, and two ranks in doubt at once. [Those that remain](../docs/limits.md#known-defects) are listed.
-The pattern is that claims are made by path, in children, and so every write that does not pass a path is a hole. A child should claim at each write, as a rank does.
+The pattern is that claims are made by path, in children, and so every write that does not pass a path is a hole. [Children now claim more](#childrens-claims).
 
 Wrong guesses:
 

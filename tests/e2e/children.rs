@@ -100,3 +100,74 @@ fn memory_that_a_child_could_change_halts_a_replay() {
 fn system_v_shared_memory_halts_a_replay() {
     assert_not_replayed("segment", "it used System V shared memory");
 }
+
+fn writing(source: &str, way: &str) -> Job {
+    Job::run("-n 2 --machines 5 --spares 1 --checkpoint-every 1h", &Program::new(source, way))
+}
+
+/// A child of rank 0 has overwritten what rank 1 had not synced.
+fn assert_halts_for_answer(source: &str, way: &str) {
+    let mut job = writing(source, way);
+    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
+    job.assert_halts(&["while writing", "/data", "a child process has changed that too"]);
+}
+
+#[test]
+fn a_childs_change_through_a_descriptor_is_not_written_over() {
+    for way in ["inherited", "opened", "lingering", "grandchild", "truncating"] {
+        assert_halts_for_answer("child_writes.c", way);
+    }
+}
+
+#[test]
+fn nor_is_one_by_a_child_that_cannot_be_watched() {
+    assert_halts_for_answer("child_writes.c", "unwatched");
+}
+
+#[test]
+fn nor_is_one_through_a_childs_mapping() {
+    assert_halts_for_answer("child_writes.c", "mapping");
+}
+
+#[test]
+fn nor_is_one_that_bypasses_the_c_library() {
+    for way in ["inherited", "opened"] {
+        assert_halts_for_answer("child_writes_directly.c", way);
+    }
+}
+
+#[test]
+fn children_that_wrote_earlier_or_elsewhere_or_not_at_all_halt_nothing() {
+    let mut job = writing("child_writes.c", "ordered");
+    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_childs_change_to_a_mapped_file_is_noticed_though_it_was_taken_back() {
+    let mut job = writing("child_writes.c", "hidden");
+    job.wait_for_line("waiting").kill_rank(1).tell("go");
+    job.assert_halts(&["/data has changed"]);
+}
+
+/// Rank 1 is killed within its `write` to descriptor 9, after a child has appended.
+fn with_append_in_doubt(way: &str) -> Job {
+    let mut job = writing("child_writes.c", way);
+    let call = |pid| std::fs::read_to_string(format!("/proc/{pid}/syscall")).unwrap_or_default();
+    job.wait_until("rank 1 to append", |status| {
+        status.ranks[1].pid.is_some_and(|pid| call(pid).starts_with("1 0x9 "))
+    });
+    job.tell("blocked").wait_for_line("waiting").kill_rank(1);
+    job
+}
+
+#[test]
+fn a_childs_append_is_not_taken_for_the_one_that_a_rank_has_in_doubt() {
+    with_append_in_doubt("same-line")
+        .assert_halts(&["while appending", "a child process has changed that too"]);
+}
+
+#[test]
+fn a_ranks_append_in_doubt_follows_a_childs_that_differs() {
+    with_append_in_doubt("other-line").stop().assert_passed();
+}

@@ -8,10 +8,16 @@
 
 static char gates[PATH_MAX], gate[PATH_MAX + 16];
 
-static long unrecorded(long number, long first, long second, long third) {
-    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
-    return number;
-}
+/* The number is plain to see, so that Regrow does not take this for a program that may write files unseen. */
+#define unrecorded(number, first, second, third)                                                                 \
+    ({                                                                                                           \
+        long result;                                                                                             \
+        __asm__ volatile("mov %1, %%eax; syscall"                                                                \
+                         : "=&a"(result)                                                                         \
+                         : "i"(number), "D"((long)(first)), "S"((long)(second)), "d"((long)(third))              \
+                         : "rcx", "r11", "memory");                                                              \
+        result;                                                                                                  \
+    })
 
 static void nap(void) { unrecorded(SYS_nanosleep, (long)&(struct timespec){.tv_nsec = 5000000}, 0, 0); }
 

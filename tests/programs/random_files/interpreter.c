@@ -18,6 +18,8 @@
 enum { MOST_RANKS = 16 };
 
 static char top[PATH_MAX];
+/* The word before the call, if a child is to make that. */
+static const char *maker;
 static int batons[MOST_RANKS][2];
 
 static char *read_script(const char *path) {
@@ -51,10 +53,26 @@ static void enter(int number) {
     }
 }
 
+/* Its exit status is the call's error, so a count is given as 0. */
+static long make_call_in_child(int line) {
+    int status;
+    if (!fork()) {
+        char path[32];
+        if (!strcmp(maker, "child_by_path")) {
+            sprintf(path, "/proc/self/fd/%d", fd(0));
+            int own = open(path, fcntl(fd(0), F_GETFL) & (O_ACCMODE | O_APPEND | O_PATH));
+            if (own >= 0) slot(0)->fd = own;
+        }
+        _exit(make_call(line) < 0 ? errno : 0);
+    }
+    REQUIRE(wait(&status) > 0 && WIFEXITED(status), "a child failed");
+    return (errno = WEXITSTATUS(status)) ? -1 : 0;
+}
+
 /* A program that is not where its script thinks could climb out of its directory by "..", and change what it finds. */
 static long make_call_unless_lost(int line, int must_succeed) {
     if (current->is_lost && !is("close")) return errno = ECANCELED, -1;
-    long result = make_call(line);
+    long result = maker ? make_call_in_child(line) : make_call(line);
     current->is_lost |= result < 0 && must_succeed;
     return result;
 }
@@ -92,6 +110,7 @@ int main(int argc, char **argv) {
         if (!is_job) pass_baton(previous, owner);
         previous = owner;
         if (owner != rank) continue;
+        maker = strncmp(line, "child", 5) ? NULL : strsep(&line, "\t");
         call = strsep(&line, "\t");
         for (int i = 0; i < MOST_ARGUMENTS; i++) words[i] = strsep(&line, "\t");
         if (is_job) wait_at_gate(number, is("report"));

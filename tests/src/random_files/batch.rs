@@ -28,6 +28,19 @@ pub struct Step {
 }
 
 impl Line {
+    /// Sometimes, if the call changes nothing in the process that makes it. A child may first open the file for itself.
+    fn leave_to_child(&mut self, rng: &mut Rng) {
+        let name = self.text.split('\t').next().unwrap_or_default();
+        let child = match name {
+            _ if self.text.contains("$PID") || rng.usize(..3) > 0 => return,
+            "pwrite" | "pwritev" | "ftruncate" if rng.bool() => "child_by_path",
+            "write" | "writev" | "pwrite" | "pwritev" | "pwritev2" | "ftruncate" | "truncate" => "child",
+            "sendfile" | "copy_file_range" | "mkdir" | "mkdirat" | "symlink" | "symlinkat" => "child",
+            _ => return,
+        };
+        self.text = format!("{child}\t{}", self.text);
+    }
+
     pub fn program(&self) -> Option<usize> {
         self.call.as_ref().map(|call| call.program)
     }
@@ -41,6 +54,7 @@ pub struct Batch {
     pub programs: usize,
     pub checkpoint_every: Duration,
     pub has_archives: bool,
+    pub has_children: bool,
     pub is_on_tmpfs: bool,
     pub is_protected: bool,
     pub faults: Vec<Fault>,
@@ -89,6 +103,11 @@ impl Batch {
         }
         (0..ranks).for_each(|rank| add(rank, "report".into(), None));
 
+        if settings.children {
+            let parents = lines.iter_mut().filter(|line| line.rank % 2 == 0);
+            parents.for_each(|line| line.leave_to_child(&mut rng));
+        }
+
         let mut batch = Batch {
             seed,
             class,
@@ -96,6 +115,7 @@ impl Batch {
             programs,
             checkpoint_every,
             has_archives,
+            has_children: settings.children,
             is_on_tmpfs,
             is_protected: !settings.unprotected,
             faults: Vec::new(),

@@ -84,6 +84,9 @@ pub struct Settings {
     /// The most kills in one job
     #[arg(long, default_value_t = Settings::default().faults)]
     pub faults: usize,
+    /// Have every other rank leave some of its changes to children
+    #[arg(long)]
+    pub children: bool,
     /// Test the tester: run with protection off, and only delay the ranks that would be killed
     #[arg(long)]
     pub unprotected: bool,
@@ -91,7 +94,14 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { class: None, without: Vec::new(), batch: 200, faults: 6, unprotected: false }
+        Settings {
+            class: None,
+            without: Vec::new(),
+            batch: 200,
+            faults: 6,
+            children: false,
+            unprotected: false,
+        }
     }
 }
 
@@ -107,6 +117,7 @@ impl Settings {
             (!without.is_empty()).then(|| format!(" --without {}", without.join(","))),
             (self.batch != usual.batch).then(|| format!(" --batch {}", self.batch)),
             (self.faults != usual.faults).then(|| format!(" --faults {}", self.faults)),
+            self.children.then(|| " --children".into()),
             self.unprotected.then(|| " --unprotected".into()),
         ];
         arguments.into_iter().flatten().collect()

@@ -143,10 +143,13 @@ impl Trial<'_> {
         }
     }
 
-    /// An honest halt follows a fault, and names the file that is the cause.
+    /// An honest halt follows a fault, and names the file that is the cause, or is for a rank that died with its child.
     fn judge_halt(&self, stderr: &str) -> Verdict {
         let report = stderr.lines().find(|line| line.contains("halted")).unwrap_or(stderr);
-        if self.batch.class != Class::Ordered && !self.blows.is_empty() && report.contains("/out/") {
+        let is_for_file = self.batch.class != Class::Ordered && report.contains("/out/");
+        let is_for_own_child =
+            self.batch.has_children && report.contains("while a child process was running");
+        if !self.blows.is_empty() && (is_for_file || is_for_own_child) {
             let reason = report.split_once("cannot go on: ").map_or(report, |parts| parts.1);
             let words = reason.split(' ').filter(|word| !word.starts_with("(deleted)"));
             let is_particular = |word: &str| word.contains(|it: char| it == '/' || it.is_ascii_digit());

@@ -19,7 +19,7 @@ use crate::files::Lent;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
-use crate::undoing::others::{Loan, has_descendants};
+use crate::undoing::others::{Loan, has_descendants, insist_on, is_alive};
 use libc::*;
 use pipes::Given;
 use printing::Diverted;
@@ -55,6 +55,11 @@ impl Children {
     #[inline]
     pub fn may_be_running(&self) -> bool {
         !self.unreaped.is_empty() || is_starting_child() || self.has_left
+    }
+
+    /// Whether a process of that family may be alive. One that cannot be watched may have closed the board.
+    pub(crate) fn may_have(&self, family: u64) -> bool {
+        self.unreaped.values().any(|child| child.lent.family == family) || is_alive(family)
     }
 
     pub fn has_unreaped(&self) -> bool {
@@ -131,7 +136,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         session.recorder.bequeath(call.number == SYS_exit_group);
         session.outside.children.has_left = session.recorder.has_joined();
         if call.number != SYS_exit_group && session.recorder.has_joined() {
-            session.become_another_program();
+            session.become_another_program(call);
         } else {
             session.leave_to_script(call.int(0));
         }
@@ -183,6 +188,9 @@ impl Session<'_> {
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
             self.outside.children.loan = self.await_lease_for_child();
+            if is_a_copy {
+                insist_on(crate::files::claim_for_program);
+            }
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }
@@ -197,7 +205,7 @@ impl Session<'_> {
     }
 
     /// Nothing is recorded from here on, so it must happen only once.
-    fn become_another_program(&mut self) {
+    fn become_another_program(&mut self, call: Syscall) {
         if self.intend(Question::about(SYS_execve, 1), |_| ()).in_doubt {
             self.recorder.halt(
                 "it failed after it had called `exec`, and how far the new program got cannot be known. Run \
@@ -208,6 +216,7 @@ impl Session<'_> {
         // `execvp` tries one path after another, and the loan for the last must not end this one.
         self.outside.children.loan = None;
         self.outside.children.loan = self.await_lease_for_child();
+        insist_on(|| crate::files::claim_before_exec(call));
     }
 
     fn adopt_child(&mut self, result: Returned, child: Child) {
@@ -234,10 +243,13 @@ impl Session<'_> {
 
     /// Live, before a capture. What a process in the background has written is synced once it has ended.
     pub(crate) fn look_for_descendants(&mut self) {
-        if self.outside.children.has_descendants && !has_descendants() {
+        if !self.outside.children.has_descendants {
+            return;
+        } else if !has_descendants() {
             crate::files::sync_working_directory();
             self.outside.children.has_descendants = false;
         }
+        self.end_claims_of_children();
     }
 
     /// The rank has been restored from an archive. To halt would leave no way to go on.

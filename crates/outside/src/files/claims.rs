@@ -4,6 +4,7 @@
 //! claims/clock     its length is the time
 //! claims/7.2.0     rank 7, incarnation 2, part 0: entries, each between two zero bytes
 //! claims/2147500000.0.0    the same for all the ranks' children on one computer
+//! claims/open/     the claims of children that have not ended yet (`child_claims`)
 //! ```
 //!
 //! Calendars cannot order two changes that are one message apart. The length of a file can, since writing never
@@ -17,6 +18,7 @@ use regrow_shm::clock;
 use regrow_undo::identity::true_size;
 use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -38,6 +40,16 @@ pub type Tick = u64;
 
 pub fn key(what: &impl Serialize) -> Key {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(what).expect("a Vec has room"))
+}
+
+/// The first zero ends whatever a failed write has left.
+fn frame(what: &impl Serialize) -> Vec<u8> {
+    [&[0], &postcard::to_stdvec_cobs(what).expect("a Vec has room")[..]].concat()
+}
+
+fn frames<T: DeserializeOwned>(bytes: &mut [u8]) -> Vec<T> {
+    let frames = bytes.split_mut(|&byte| byte == 0).skip(1).filter(|frame| !frame.is_empty());
+    frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,8 +215,7 @@ impl Log {
         let is_news = entry.stage == Stage::Ended && !entry.claims.is_empty();
         entry.tick = if is_news || self.latest == 0 { self.tick(is_news)? } else { self.latest };
         let file = self.open(self.own_part(self.part).as_bytes(), OFlags::APPEND)?;
-        // The first zero ends whatever a failed write has left.
-        self.write(&file, &[&[0], &postcard::to_stdvec_cobs(entry).expect("a Vec has room")[..]].concat())?;
+        self.write(&file, &frame(entry))?;
         if rustix::fs::tell(&file)? >= FULL.0 && clock() >= self.part_began + FULL.1 {
             let _ = self
                 .part
@@ -233,11 +244,44 @@ impl Log {
         Ok(self.parts()?.range(..CHILDREN).count() < self.ranks as usize)
     }
 
-    /// For a child, which is never replayed, and so claims a change once and beforehand.
-    pub fn claim_as_child(directory: Vec<u8>, claims: Vec<Claim>) -> Result<()> {
-        let mut log = Log { directory, rank: CHILDREN | super::own_disk::this_host(), ..Log::default() };
-        log.begin(0)?;
-        log.append(&mut Entry { stage: Stage::Ended, tick: 0, claims, outcome: None })
+    pub fn of_children(directory: Vec<u8>) -> Log {
+        Log { directory, rank: CHILDREN | super::own_disk::this_host(), ..Log::default() }
+    }
+
+    /// Adds to the open claims of `holder`, which is one or more children.
+    pub fn open_claims(&mut self, holder: &str, claims: &[Claim]) -> Result<()> {
+        let file = self.open(format!("open/{holder}").as_bytes(), OFlags::APPEND)?;
+        self.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
+        self.write(&file, &frame(&claims))
+    }
+
+    /// They are in the log before they cease to be open, so whoever reads the open ones first misses none.
+    pub fn end_claims(&mut self, holder: &str) -> Result<()> {
+        let claims = self.claims_of(holder)?;
+        self.begin(0)?;
+        self.append(&mut Entry { stage: Stage::Ended, tick: 0, claims, outcome: None })?;
+        rustix::fs::unlink(self.path(format!("open/{holder}").as_bytes()))
+    }
+
+    pub fn holders(&self) -> Result<Vec<String>> {
+        Ok(self.list(b"open")?.into_iter().filter(|name| !name.starts_with('.')).collect())
+    }
+
+    fn claims_of(&self, holder: &str) -> Result<Vec<Claim>> {
+        let (mut bytes, _) = match self.read(format!("open/{holder}").as_bytes(), u64::MAX) {
+            // Another client of the file server has just ended them.
+            Err(Errno::STALE | Errno::NOENT) => return Ok(Vec::new()),
+            read => read?.unwrap_or_default(),
+        };
+        Ok(frames::<Vec<Claim>>(&mut bytes).concat())
+    }
+
+    /// The open claims of children that concern one of `own`.
+    fn open_rivals(&self, own: &[Claim]) -> Result<Vec<Claim>> {
+        let all = self.holders()?.into_iter().map(|holder| self.claims_of(&holder));
+        let mut claims = all.collect::<Result<Vec<_>>>()?.concat();
+        claims.retain(|claim| own.iter().any(|own| own.overlaps(claim)));
+        Ok(claims)
     }
 
     /// A rank's latest entry, and then those of the changes that it has ended at `since` or later. `None` if some of
@@ -248,9 +292,7 @@ impl Log {
             let (name, mut most) = (format!("{rank}.{incarnation}.{part}"), 16 << 10);
             let entries = loop {
                 let Some((mut bytes, is_all)) = self.read(name.as_bytes(), most)? else { return Ok(None) };
-                let frames = bytes.split_mut(|&byte| byte == 0).skip(1).filter(|frame| !frame.is_empty());
-                let entries: Vec<Entry> =
-                    frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect();
+                let entries: Vec<Entry> = frames(&mut bytes);
                 if is_all || entries.first().is_some_and(|entry| entry.tick < since) {
                     break entries;
                 }
@@ -332,6 +374,9 @@ impl Session<'_> {
     /// Whether any rank, this one included, has claimed any of `what` at `since` or later.
     pub(super) fn is_claimed(&mut self, what: &[Claim], since: Tick) -> bool {
         self.in_job_directory(|log| {
+            if !log.open_rivals(what)?.is_empty() {
+                return Ok(true);
+            }
             for (rank, parts) in log.parts()? {
                 let entries = log.entries(rank, &parts, since)?.unwrap_or_default();
                 if entries.iter().any(|entry| entry.overlapping(what, since).next().is_some()) {
@@ -347,6 +392,9 @@ impl Session<'_> {
         let touches =
             |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
         self.in_job_directory(|log| {
+            if !log.open_rivals(what)?.is_empty() {
+                return Ok(false);
+            }
             for (rank, parts) in log.parts()? {
                 if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
                     return Ok(false);
@@ -374,7 +422,9 @@ impl Session<'_> {
     pub(super) fn rivals(&mut self, own: &[Claim], since: Tick, is_shared: bool, doing: &str) -> Vec<Rival> {
         self.require_logs_of_all(is_shared, doing);
         let (own_rank, began) = (self.outside.files.claims.rank, clock());
-        let (mut rivals, mut parts) = (Vec::new(), self.in_job_directory(|log| log.parts()));
+        let open = self.in_job_directory(|log| log.open_rivals(own)).into_iter();
+        let mut rivals = Vec::from_iter(open.map(|claim| Rival { rank: CHILDREN, claim, is_made: false }));
+        let mut parts = self.in_job_directory(|log| log.parts());
         for rank in Vec::from_iter(parts.keys().copied().filter(|&rank| rank != own_rank)) {
             let mut awaited = None;
             let entries = loop {

@@ -1,18 +1,13 @@
-//! A child's use of files. It claims those that it changes by name. Those that it inherits it reads and writes unseen,
-//! so the rank looks at them when it has ended.
+//! What a child does to the files that it inherits is not in the rank's table, so the rank looks at them when it has ended.
 
-use super::change::Edit;
-use super::claims::{Action, Claim, Log};
+use super::MOST_RECORDED;
 use super::location::reopen;
-use super::names::Name;
 use super::scratch::Attributes;
 use super::table::{Kind, State};
-use super::{MOST_RECORDED, Place, flags_of, second_place};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Syscall, borrow};
+use crate::syscall::borrow;
 use libc::*;
-use regrow_shm::Board;
 use rustix::fs::{Mode, OFlags, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::time::Duration;
@@ -72,46 +67,13 @@ pub fn sync_working_directory() {
     }
 }
 
-/// In a child: comes before a call that may change a file, so that no successor makes a change again over this one.
-pub fn claim_for_child(board: &Board<BorrowedFd>, call: Syscall) -> rustix::io::Result<()> {
-    let Some(place) = crate::route::place_of(call) else { return Ok(()) };
-    let name = |place: Place| Name::of(place.directory, call.path(place.argument));
-    let if_absent = |name: Name| name.file.is_none().then(|| name.claim(Action::MakeName));
-    let if_present = |name: &Name| name.file.map(|_| name.claim(Action::RemoveName));
-    let edit = || Edit::of(call, Some(place)).map(|edit| edit.claim);
-    let claims = match (call.number, flags_of(call, place), second_place(call)) {
-        (_, Some(flags), _) => {
-            let overwrites = flags & O_TRUNC != 0 || flags & O_ACCMODE != O_RDONLY && flags & O_APPEND == 0;
-            let made = (flags & O_CREAT != 0).then(|| name(place)).transpose()?.and_then(if_absent);
-            // What it will append is not known, so any bytes there may be its.
-            let append = |claim| Claim { action: Action::Append { len: u64::MAX, digest: 0 }, ..claim };
-            let appends = !overwrites && flags & O_ACCMODE != O_RDONLY;
-            vec![made, overwrites.then(edit).flatten(), appends.then(edit).flatten().map(append)]
-        }
-        (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
-            let (from, to) = (name(place)?, name(to)?);
-            vec![if_present(&from), if_present(&to), Some(to.claim(Action::MakeName))]
-        }
-        (SYS_unlink | SYS_unlinkat | SYS_rmdir, ..) => vec![if_present(&name(place)?)],
-        (SYS_mkdir | SYS_mkdirat | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat, ..) => {
-            vec![if_absent(name(place)?)]
-        }
-        (SYS_truncate | SYS_chmod | SYS_fchmodat | SYS_utimensat, ..) => vec![edit()],
-        _ => Vec::new(),
-    };
-    let claims = Vec::from_iter(claims.into_iter().flatten());
-    if claims.is_empty() || call.path(place.argument) == b"/dev/null" {
-        return Ok(());
-    }
-    Log::claim_as_child(board.claims(), claims)
-}
-
 /// What the table does not follow, as it was before a child started.
 #[derive(Default)]
 pub struct Lent {
     scratch: Vec<(RawFd, Extent, Option<Stamp>)>,
     /// The descriptions on which the kernel showed locks.
     locked: Vec<RawFd>,
+    pub family: u64,
 }
 
 impl Lent {
@@ -136,7 +98,14 @@ impl Session<'_> {
         Lent {
             scratch: scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect(),
             locked: self.lend_locks(),
+            family: crate::undoing::others::new_family(),
         }
+    }
+
+    /// Live. Claims that cannot be ended stay open, which is safe.
+    pub(crate) fn end_claims_of_children(&self) {
+        let has_gone = |family| !self.outside.children.may_have(family);
+        let _ = super::child_claims::end_claims_of_families(&self.outside.files.claims, has_gone);
     }
 
     /// `lent` is `None` if an earlier incarnation ran the child.
@@ -149,6 +118,7 @@ impl Session<'_> {
                 is_live = true;
                 let has_descendants = crate::undoing::others::has_descendants();
                 sync_working_directory();
+                session.end_claims_of_children();
                 let table = &session.outside.files.table;
                 let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
                     State::Scratch => !lent.scratch.contains(&(fd, now, Some(changed(fd)))),

@@ -19,6 +19,7 @@
 mod append;
 mod attach;
 mod change;
+mod child_claims;
 mod claims;
 mod copy;
 mod descriptors;
@@ -39,10 +40,13 @@ mod table;
 mod write;
 pub mod writing_through;
 
+pub use child_claims::{
+    claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread, open_for_program,
+};
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,
 };
-pub use lending::{Lent, claim_for_child, sync_working_directory};
+pub use lending::{Lent, sync_working_directory};
 pub use location::path_of;
 pub use locks::lock_for_child;
 pub use mapping::before_remapping;

@@ -32,16 +32,31 @@ impl Library {
             libc::dlvsym(libc::RTLD_NEXT, c"clock_gettime".as_ptr(), c"GLIBC_2.17".as_ptr()) as usize
         };
         let info = found?;
-        let base = info.dlpi_addr as usize;
         // SAFETY: the C library is never unloaded, so its headers stay.
         let segments = unsafe { std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) };
+        let library = Library { clock_gettime, ..Library::of(info.dlpi_addr as usize, segments)? };
+        library.text.contains(&clock_gettime).then_some(library)
+    }
+
+    /// The same for the program itself. This takes no lock.
+    pub fn program() -> Option<Library> {
+        // SAFETY: the kernel or the loader has said where the program's headers are mapped, and they stay there.
+        let segments: &[libc::Elf64_Phdr] = unsafe {
+            let first = std::ptr::NonNull::new(libc::getauxval(libc::AT_PHDR) as *mut _)?;
+            std::slice::from_raw_parts(first.as_ptr(), libc::getauxval(libc::AT_PHNUM) as usize)
+        };
+        let headers = segments.iter().find(|it| it.p_type == libc::PT_PHDR)?;
+        Library::of(segments.as_ptr() as usize - headers.p_vaddr as usize, segments)
+    }
+
+    fn of(base: usize, segments: &[libc::Elf64_Phdr]) -> Option<Library> {
         let code = segments.iter().find(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_X != 0)?;
         let start = base + code.p_vaddr as usize;
         let text = start / PAGE * PAGE..(start + code.p_memsz as usize).next_multiple_of(PAGE);
         let unwind_table =
             base + segments.iter().find(|it| it.p_type == libc::PT_GNU_EH_FRAME)?.p_vaddr as usize;
-        let library = Library { base, text, clock_gettime, unwind_table };
-        (library.text.contains(&clock_gettime) && !library.function_table().is_empty()).then_some(library)
+        let library = Library { base, text, clock_gettime: 0, unwind_table };
+        (!library.function_table().is_empty()).then_some(library)
     }
 
     pub fn code(&self, range: Range<usize>) -> &[u8] {

@@ -20,6 +20,11 @@ pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
     if let Some(place) = crate::route::place_of(call) {
         return keep_for_path(keeper, call, place);
     }
+    changed_through_descriptor(call).map_or(Ok(()), |(fd, range)| keeper.before_writing(borrow(fd), range))
+}
+
+/// Which file the call changes, and which of its bytes. An append has none.
+pub fn changed_through_descriptor(call: Syscall) -> Option<(RawFd, Range<u64>)> {
     let argument = |index: usize| call.args[index] as u64;
     let total = || parts(call).map(|part| part.len() as u64).sum();
     let (index, range) = match call.number {
@@ -44,16 +49,16 @@ pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
         SYS_mmap if call.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED && is_writable(call.int(4)) => {
             (4, argument(5)..argument(5).saturating_add(argument(1)))
         }
-        _ => return Ok(()),
+        _ => return None,
     };
-    if call.int(index) < 0 { Ok(()) } else { keeper.before_writing(borrow(call.int(index)), range) }
+    (call.int(index) >= 0).then_some((call.int(index), range))
 }
 
 fn flags(fd: RawFd) -> OFlags {
     (fd >= 0).then(|| rustix::fs::fcntl_getfl(borrow(fd)).ok()).flatten().unwrap_or(OFlags::empty())
 }
 
-fn is_writable(fd: RawFd) -> bool {
+pub fn is_writable(fd: RawFd) -> bool {
     flags(fd).intersects(OFlags::ACCMODE)
 }
 

@@ -4,7 +4,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-mod calls;
+pub mod calls;
 pub mod others;
 
 use crate::Session;

@@ -7,8 +7,9 @@ use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
-use rustix::fs::{FlockOperation, Mode, OFlags};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use rustix::fs::{FlockOperation, Mode, OFlags, SeekFrom};
+use std::cell::Cell;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -16,6 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 static HAS_LOAN: AtomicBool = AtomicBool::new(false);
 /// The cut that the job had passed when this child started.
 static FIRST_CUT: AtomicU64 = AtomicU64::new(0);
+/// Numbers the latest child, and all that descend from it.
+static FAMILY: AtomicU64 = AtomicU64::new(0);
 static KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
 
 /// While this lives, a child inherits the board. It has a number of its own there, so as not to be taken for a script.
@@ -23,14 +26,16 @@ pub struct Loan(());
 
 impl Loan {
     pub(super) fn begin() -> Loan {
-        // A description of its own, whose lock lasts for as long as any descendant has it.
+        // A description of its own, whose locks last for as long as any descendant has it. Its offset tells them their family.
         let own = rustix::fs::open(c"/proc/self/fd/1004", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
         let lent = own.as_ref().map_or(fd::BOARD, |own| {
             let _ = rustix::fs::flock(own, FlockOperation::LockShared);
+            let _ = rustix::fs::seek(own, SeekFrom::Start(FAMILY.load(Relaxed)));
+            lock_for_family(own.as_raw_fd(), F_OFD_SETLK, F_RDLCK, FAMILY.load(Relaxed));
             own.as_raw_fd()
         });
         Syscall { number: SYS_dup2, args: [lent as usize, fd::LENT_BOARD as usize, 0, 0, 0, 0] }.execute();
-        watch();
+        note_loan();
         Loan(())
     }
 }
@@ -39,6 +44,35 @@ impl Drop for Loan {
     fn drop(&mut self) {
         HAS_LOAN.store(false, Relaxed);
         Syscall { number: SYS_close, args: [fd::LENT_BOARD as usize, 0, 0, 0, 0, 0] }.execute();
+    }
+}
+
+/// Call before each loan to a child.
+pub fn new_family() -> u64 {
+    FAMILY.fetch_add(1, Relaxed) + 1
+}
+
+/// In a child.
+pub fn own_family() -> rustix::io::Result<u64> {
+    rustix::fs::tell(borrow(fd::LENT_BOARD))
+}
+
+/// Each family locks one byte of the board. The result is the kind of lock that a query has found.
+fn lock_for_family(board: RawFd, command: i32, kind: i32, family: u64) -> i32 {
+    let mut lock = flock { l_type: kind as i16, l_whence: 0, l_start: family as i64, l_len: 1, l_pid: 0 };
+    let args = [board as usize, command as usize, &raw mut lock as usize, 0, 0, 0];
+    Syscall { number: SYS_fcntl, args }.execute();
+    lock.l_type.into()
+}
+
+pub fn is_alive(family: u64) -> bool {
+    lock_for_family(fd::BOARD, F_OFD_GETLK, F_WRLCK, family) != F_UNLCK
+}
+
+/// Halts the job unless `claim` succeeds. The board must have been lent.
+pub fn insist_on(claim: impl Fn() -> rustix::io::Result<()>) {
+    if let Err(complaint) = patiently(|_| claim()) {
+        crate::script::halt_by(&Board(borrow(fd::LENT_BOARD)), &complaint);
     }
 }
 
@@ -51,6 +85,13 @@ pub fn has_descendants() -> bool {
 
 /// Call as a program starts.
 pub fn watch() {
+    note_loan();
+    if HAS_LOAN.load(Relaxed) {
+        insist_on(crate::files::claim_for_program);
+    }
+}
+
+fn note_loan() {
     if let Some(board) = Board::lent() {
         FIRST_CUT.store(board.cut(), Relaxed);
         HAS_LOAN.store(true, Relaxed);
@@ -64,16 +105,28 @@ pub fn is_child() -> bool {
 
 /// A call by a child.
 pub fn route(call: Syscall) -> Option<Returned> {
+    thread_local!(static IS_INSIDE: Cell<bool> = const { Cell::new(false) });
+    // Regrow's own descriptors are closed through the C library too, between a claim and its call.
+    let was_inside = IS_INSIDE.replace(true);
+    if !was_inside {
+        crate::files::end_claims_of_thread(call);
+    }
+    let result = answer(call);
+    IS_INSIDE.set(was_inside);
+    result
+}
+
+fn answer(call: Syscall) -> Option<Returned> {
     match call.number {
         // Python closes every descriptor before it starts a program.
         SYS_close if call.int(0) == fd::LENT_BOARD => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
             let board = Board(borrow(fd::LENT_BOARD));
-            if let Err(complaint) = patiently(|_| crate::files::claim_for_child(&board, call)) {
-                crate::script::halt_by(&board, &complaint);
-            }
+            insist_on(|| crate::files::claim_for_child(call));
+            let claim_opened = |_: &Returned| insist_on(crate::files::claim_for_program);
             keep_for(&board, call)
+                .or_else(|| crate::files::open_for_program(call).inspect(claim_opened))
                 .or_else(|| writing_through::open(call))
                 .or_else(|| crate::files::lock_for_child(&board, call))
         }

@@ -1,0 +1,232 @@
+//! **A child claims what it may change, and the claim is open for as long as it may.**
+//!
+//! ```text
+//! claims/open/7.3.4711    thread 4711, which descends from the third child of rank 7
+//! claims/open/7.3         all that descend from that child, which are its *family*
+//! ```
+//!
+//! A thread claims each change before its call, and ends its claims when it next closes a descriptor, calls `exec` or exits.
+//! A change that passes no call is claimed for the family, as soon as it becomes possible: before a shared mapping, and
+//! before a writable descriptor gets to code that cannot be watched. The rank ends whatever is left once the family has gone.
+
+use super::change::Edit;
+use super::claims::{Action, Claim, Log};
+use super::location::{Location, path_of};
+use super::names::Name;
+use super::table::Inode;
+use super::{Place, bytes_written_by, flags_of, parts, second_place, writing_through};
+use crate::patch::program_bypasses_library;
+use crate::syscall::{Returned, Syscall, borrow};
+use crate::undoing::calls::{changed_through_descriptor, is_writable};
+use libc::*;
+use regrow_shm::{Board, fd};
+use rustix::fs::{Dir, Mode, OFlags};
+use rustix::io::{Errno, FdFlags, Result};
+use std::collections::BTreeMap;
+use std::os::fd::RawFd;
+use std::sync::Mutex;
+
+/// After so many claims on one file a thread claims all of it, so that a long run of writes needs few.
+const MOST_EXACT: usize = 32;
+/// What is appended is not known, so any bytes there may be the child's.
+const ANY_APPEND: Action = Action::Append { len: u64::MAX, digest: 0 };
+const LONGEST_DIGESTED: usize = 16 << 10;
+
+/// A thread's open claims on bytes.
+type Held = BTreeMap<Inode, Vec<Claim>>;
+
+/// A process, and those of its threads that have open claims. To forget them only leaves them to the rank.
+static THREADS: Mutex<(i32, BTreeMap<i32, Held>)> = Mutex::new((0, BTreeMap::new()));
+
+fn thread() -> i32 {
+    rustix::thread::gettid().as_raw_nonzero().get()
+}
+
+/// `None` if another thread has the lock, or had it when this process was forked.
+fn with_threads<T>(action: impl FnOnce(&mut BTreeMap<i32, Held>) -> T) -> Option<T> {
+    let (mut threads, process) = (THREADS.try_lock().ok()?, crate::threads::real_pid());
+    if threads.0 != process {
+        *threads = (process, BTreeMap::new());
+    }
+    Some(action(&mut threads.1))
+}
+
+/// The log, and what this process's family is called there.
+fn family() -> Result<(Log, String)> {
+    let board = Board(borrow(fd::LENT_BOARD));
+    let name = format!("{}.{}", board.rank(), crate::undoing::others::own_family()?);
+    Ok((Log::of_children(board.claims()), name))
+}
+
+fn claim_for_thread(claims: &[Claim]) -> Result<()> {
+    if claims.is_empty() {
+        return Ok(());
+    }
+    with_threads(|threads| _ = threads.entry(thread()).or_default());
+    family().and_then(|(mut log, family)| log.open_claims(&format!("{family}.{}", thread()), claims))
+}
+
+fn claim_for_family(claims: &[Claim]) -> Result<()> {
+    if claims.is_empty() {
+        return Ok(());
+    }
+    family().and_then(|(mut log, family)| log.open_claims(&family, claims))
+}
+
+/// In a child: comes before each of the program's own calls. The thread has finished its earlier ones.
+pub fn end_claims_of_thread(call: Syscall) {
+    if matches!(call.number, SYS_close | SYS_dup2 | SYS_dup3 | SYS_execve | SYS_execveat | SYS_exit_group)
+        && with_threads(|threads| threads.remove(&thread())).flatten().is_some()
+    {
+        // If this fails they stay open, which is safe.
+        let _ = family().and_then(|(mut log, family)| log.end_claims(&format!("{family}.{}", thread())));
+    }
+}
+
+/// In a child: comes before each call, so that no successor makes a change again over one of the child's.
+pub fn claim_for_child(call: Syscall) -> Result<()> {
+    if matches!(call.number, SYS_execve | SYS_execveat) {
+        claim_before_exec(call)
+    } else if matches!(call.number, SYS_io_setup | SYS_io_uring_setup) {
+        claim_descriptors(|_| true)
+    } else if let Some(place) = crate::route::place_of(call) {
+        claim_for_thread(&claims_by_path(call, place)?)
+    } else {
+        claim_by_descriptor(call)
+    }
+}
+
+fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
+    if call.path(place.argument) == b"/dev/null" {
+        return Ok(Vec::new());
+    }
+    let name = |place: Place| Name::of(place.directory, call.path(place.argument));
+    let if_absent = |name: Name| name.file.is_none().then(|| name.claim(Action::MakeName));
+    let if_present = |name: &Name| name.file.map(|_| name.claim(Action::RemoveName));
+    let edit = || Edit::of(call, Some(place)).map(|edit| edit.claim);
+    let claims = match (call.number, flags_of(call, place), second_place(call)) {
+        (_, Some(flags), _) => {
+            let made = (flags & O_CREAT != 0).then(|| name(place)).transpose()?.and_then(if_absent);
+            vec![made, (flags & O_TRUNC != 0).then(edit).flatten()]
+        }
+        (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
+            let (from, to) = (name(place)?, name(to)?);
+            vec![if_present(&from), if_present(&to), Some(to.claim(Action::MakeName))]
+        }
+        (SYS_unlink | SYS_unlinkat | SYS_rmdir, ..) => vec![if_present(&name(place)?)],
+        (SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat, ..)
+        | (SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat, ..) => vec![if_absent(name(place)?)],
+        (
+            SYS_truncate | SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_lchown | SYS_fchownat,
+            ..,
+        )
+        | (SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat, ..)
+        | (SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr, ..) => vec![edit()],
+        _ => Vec::new(),
+    };
+    Ok(claims.into_iter().flatten().collect())
+}
+
+/// `None` unless it is a regular file that another rank could have open.
+fn shareable(fd: RawFd) -> Option<Inode> {
+    let status = (fd >= 0).then(|| rustix::fs::fstat(borrow(fd)).ok())??;
+    let is_in_memory = || status.st_nlink == 0 && path_of(fd).starts_with(b"/memfd:");
+    (status.st_mode & S_IFMT == S_IFREG && !is_in_memory()).then_some((status.st_dev, status.st_ino))
+}
+
+fn claim_by_descriptor(call: Syscall) -> Result<()> {
+    if matches!(
+        call.number,
+        SYS_ftruncate | SYS_fallocate | SYS_fchmod | SYS_fchown | SYS_fsetxattr | SYS_fremovexattr
+    ) {
+        let is_resize = matches!(call.number, SYS_ftruncate | SYS_fallocate);
+        let edit = (call.int(0) >= 0 && (!is_resize || is_writable(call.int(0))))
+            .then(|| Edit::of(call, None))
+            .flatten();
+        return claim_for_thread(edit.map(|edit| edit.claim).as_slice());
+    }
+    let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
+    let Some(inode) = shareable(fd).filter(|_| is_writable(fd)) else { return Ok(()) };
+    let held = with_threads(|threads| threads.get(&thread())?.get(&inode).cloned());
+    let held = held.flatten().unwrap_or_default();
+    let key = held.first().map_or_else(|| Location::of(borrow(fd)).map(|at| at.key()), |it| Ok(it.key))?;
+    if call.number == SYS_mmap {
+        // The mapping may be made writable, and longer.
+        return claim_for_family(&[Claim { key, range: range.start..u64::MAX, action: Action::Write }]);
+    }
+    let is_exact = held.len() < MOST_EXACT;
+    let claim = match call.number {
+        _ if range.is_empty() => Claim::whole(key, appended(call).filter(|_| is_exact).unwrap_or(ANY_APPEND)),
+        _ if !is_exact => Claim::whole(key, Action::Write),
+        SYS_pwrite64 | SYS_pwritev => Claim { key, range, action: Action::Write },
+        // Another process that shares the offset may write first.
+        _ => Claim { key, range: range.start..u64::MAX, action: Action::Write },
+    };
+    // An append whose bytes are claimed stands for one copy of them, and so for no other append.
+    let covers = |held: &Claim| {
+        matches!(held.action, Action::Write | ANY_APPEND)
+            && (held.action == Action::Write || claim.action != Action::Write)
+            && held.range.start <= claim.range.start
+            && claim.range.end <= held.range.end
+    };
+    if !held.iter().any(covers) {
+        claim_for_thread(std::slice::from_ref(&claim))?;
+        with_threads(|threads| threads.entry(thread()).or_default().entry(inode).or_default().push(claim));
+    }
+    Ok(())
+}
+
+fn appended(call: Syscall) -> Option<Action> {
+    let len = match call.number {
+        SYS_write | SYS_pwrite64 => call.args[2],
+        SYS_writev | SYS_pwritev | SYS_pwritev2 => parts(call).map(|part| part.len()).sum(),
+        _ => return None,
+    };
+    let digest = || crc32fast::hash(&bytes_written_by(call));
+    (1..=LONGEST_DIGESTED).contains(&len).then(|| Action::Append { len: len as u64, digest: digest() })
+}
+
+/// Claims the whole of each file that this process can write through a descriptor that `wanted` picks.
+fn claim_descriptors(wanted: impl Fn(RawFd) -> bool) -> Result<()> {
+    let listing = rustix::fs::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let mut claims = Vec::new();
+    for entry in Dir::new(listing)? {
+        let Ok(fd) = entry?.file_name().to_string_lossy().parse() else { continue };
+        if wanted(fd) && is_writable(fd) && shareable(fd).is_some() {
+            match Location::of(borrow(fd)) {
+                // Another thread has just closed it.
+                Err(Errno::BADF) => {}
+                file => claims.push(Claim::whole(file?.key(), Action::Write)),
+            }
+        }
+    }
+    claim_for_family(&claims)
+}
+
+/// In a child, or in a rank that has lent the board to the program that is to take its place.
+pub fn claim_before_exec(call: Syscall) -> Result<()> {
+    if call.number == SYS_execve && !crate::script::cannot_be_watched(call) {
+        return Ok(());
+    }
+    claim_descriptors(|fd| rustix::io::fcntl_getfd(borrow(fd)) == Ok(FdFlags::empty()))
+}
+
+/// Call as a child's program starts, and in a rank that has lent the board to a copy of itself.
+pub fn claim_for_program() -> Result<()> {
+    if program_bypasses_library() { claim_descriptors(|_| true) } else { Ok(()) }
+}
+
+/// In a child: makes the call, if it opens a file that the program could then write unseen. Claim it afterwards.
+pub fn open_for_program(call: Syscall) -> Option<Returned> {
+    let flags = flags_of(call, crate::route::place_of(call)?)?;
+    (flags & O_ACCMODE != O_RDONLY && program_bypasses_library())
+        .then(|| writing_through::open(call).unwrap_or_else(|| call.execute()))
+}
+
+/// In the rank: ends the claims of those of its families that `has_gone` picks.
+pub fn end_claims_of_families(own: &Log, has_gone: impl Fn(u64) -> bool) -> Result<()> {
+    let (mut log, prefix) = (Log::of_children(own.directory.clone()), format!("{}.", own.rank));
+    let family = |name: &str| name.strip_prefix(&prefix)?.split('.').next()?.parse().ok();
+    let holders = log.holders()?.into_iter().filter(|name| family(name).is_some_and(&has_gone));
+    holders.into_iter().try_for_each(|name| log.end_claims(&name))
+}
