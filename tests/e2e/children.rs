@@ -171,3 +171,8 @@ fn a_childs_append_is_not_taken_for_the_one_that_a_rank_has_in_doubt() {
 fn a_ranks_append_in_doubt_follows_a_childs_that_differs() {
     with_append_in_doubt("other-line").stop().assert_passed();
 }
+
+#[test]
+fn a_child_takes_no_descriptor_from_a_program_that_has_a_thousand() {
+    writing("child_writes.c", "crowded").stop().assert_passed();
+}

@@ -8,6 +8,7 @@
 #include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -147,6 +148,17 @@ static void appended(const char *line, const char *expected) {
     require_contents(expected);
 }
 
+/* Children start while the program has descriptors with numbers on both sides of Regrow's. */
+static void crowded(void) {
+    struct rlimit limit;
+    getrlimit(RLIMIT_NOFILE, &limit), limit.rlim_cur = limit.rlim_max, setrlimit(RLIMIT_NOFILE, &limit);
+    int copies[1010];
+    for (int index = 0; index < 1010; index++) copies[index] = dup(DATA);
+    system("true"), system("true");
+    for (int index = 0; index < 1010; index++)
+        REQUIRE(pread(copies[index], &(char){0}, 1, 0) == 1, "descriptor %d is lost", copies[index]);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     way = argv[1];
@@ -155,6 +167,7 @@ int main(int argc, char **argv) {
     if (rank == 0) pwrite(DATA, "0", 1, 0);
     barrier();
     if (is("ordered")) ordered();
+    else if (is("crowded")) crowded();
     else if (is("hidden")) hidden();
     else if (is("same-line")) appended("line", "0lineline");
     else if (is("other-line")) appended("other", "0otherline");

@@ -56,7 +56,7 @@ impl Checkpointer {
     ) -> Result<Returned, CaptureError> {
         // Without checkpoints the senders' logs would fill, so in the end one is taken regardless.
         let options = Options {
-            ignore_fds: &fd::ALL,
+            ignore_fds: &fd::UNCAPTURED,
             placeholder_fds: &outside.placeholders(),
             copied_memory: &outside.recorded_mappings(),
             forgets_directory: outside.knows_working_directory(),

@@ -60,6 +60,9 @@ pub mod fd {
     pub const IMAGE: RawFd = 1008;
     /// The board again, as a rank's children have it once the job has passed a cut.
     pub const LENT_BOARD: RawFd = 1009;
+    /// What a capture leaves out. A rank keeps [`LENT_BOARD`] taken between children, so that the program is never given it.
+    pub const UNCAPTURED: [RawFd; 8] =
+        [LINK, BELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1], LENT_BOARD];
     /// The kept dynamic loader, and the directory of a kept program. They are open only while that is being started.
     pub const LOADER: RawFd = 1020;
     pub const PROGRAM_DIRECTORY: RawFd = 1021;

@@ -31,7 +31,7 @@ pub fn concerns_us(call: Syscall) -> bool {
     let listed = |index| is_listed(call.int(index));
     match call.number {
         SYS_close_range | SYS_getcwd | SYS_fchdir => true,
-        SYS_close => listed(0) || fd::ALL.contains(&call.int(0)),
+        SYS_close => listed(0) || fd::UNCAPTURED.contains(&call.int(0)),
         SYS_mmap => call.int(3) & MAP_ANONYMOUS == 0 && listed(4),
         SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => true,
         SYS_dup2 | SYS_dup3 | SYS_sendfile => listed(0) || listed(1),
@@ -249,7 +249,11 @@ impl Session<'_> {
                 .filter(|&fd| (first..=last).contains(&(fd as u32)))
                 .for_each(|fd| self.close(fd));
         }
-        close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1])
+        let result = close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1]);
+        if (first..=last).contains(&(fd::LENT_BOARD as u32)) {
+            crate::undoing::others::reserve_number();
+        }
+        result
     }
 
     pub(super) fn warn_of_thread(&mut self, path: &str) {

@@ -101,7 +101,7 @@ fn refusal(reason: &str) -> Option<OwnedFd> {
 fn capture(child: i32) -> Option<OwnedFd> {
     let file = rustix::fs::memfd_create(IMAGE, MemfdFlags::CLOEXEC).ok()?;
     regrow_snapshot::launcher_gave(fd::OUTPUTS);
-    let options = Options { ignore_fds: &fd::ALL, leaves_out_children: true, ..Options::default() };
+    let options = Options { ignore_fds: &fd::UNCAPTURED, leaves_out_children: true, ..Options::default() };
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
         Ok(Captured::Original { len, .. }) => rustix::fs::ftruncate(&file, len).ok().map(|()| file),
         Err(error) => refusal(&error.to_string()),

@@ -43,8 +43,14 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         HAS_LOAN.store(false, Relaxed);
-        Syscall { number: SYS_close, args: [fd::LENT_BOARD as usize, 0, 0, 0, 0, 0] }.execute();
+        reserve_number();
     }
+}
+
+/// A loan replaces whatever has its number, so that must never be a descriptor of the program's.
+pub fn reserve_number() {
+    let args = [fd::BOARD as usize, fd::LENT_BOARD as usize, O_CLOEXEC as usize, 0, 0, 0];
+    Syscall { number: SYS_dup3, args }.execute();
 }
 
 /// Call before each loan to a child.
