@@ -23,6 +23,10 @@ So that one call is made in the assembly of `patch/entry.rs`, which then comes b
 A wrong start: reads and waits were first made inside the session, like those of files. A thread that feeds the child from a file
 would then wait for the thread that waits for the child. They are now made outside it, and recorded afterwards.
 
+A child's stdout and stderr were at first two files in memory. An independent review showed that `echo x >/dev/stderr` truncated one, that merged
+streams changed order, and that a process in the background was never heard. Now an output that is a file is inherited as it is, and the console is
+replaced by a real pipe. A process that shares the rank's memory empties it, since the rank may be waiting, and a thread would change the program's heap and locks.
+
 A failure during a child's life halts the job even if the child is harmless, since nothing watches it.
 
 ## Scripts

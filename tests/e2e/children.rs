@@ -176,3 +176,16 @@ fn a_ranks_append_in_doubt_follows_a_childs_that_differs() {
 fn a_child_takes_no_descriptor_from_a_program_that_has_a_thousand() {
     writing("child_writes.c", "crowded").stop().assert_passed();
 }
+
+#[test]
+fn what_children_print_comes_out_whole_and_in_order() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("child_output.c", ""));
+    job.wait_for_line("under way").kill_machines(&["m1"]).wait_for_recovery();
+    job.tell("stop").wait_for_line("late").tell("end");
+    let outcome = job.finish();
+    let (numbers, words): (Vec<_>, Vec<_>) =
+        outcome.stdout.lines().filter(|&line| line != "under way").partition(|line| line.starts_with('n'));
+    assert_eq!(words.join(" "), "one two three four five six seven eight ".repeat(2) + "late");
+    assert_eq!(numbers.len(), 200_000);
+    assert_eq!(outcome.read("saved"), "a\nb\nc\n".repeat(2));
+}

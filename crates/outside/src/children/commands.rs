@@ -2,7 +2,7 @@
 //! world with one result. If it is in doubt, the user can be told which command it was.
 
 use super::pipes::{self, Given};
-use super::printing::{self, Diverted};
+use super::printing;
 use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};
@@ -52,7 +52,7 @@ impl Session<'_> {
             let loan = session.await_lease_for_child();
             let status = run();
             drop(loan);
-            printed = Some(diverted.map(|diverted| diverted.map(Diverted::end)));
+            printed = Some(diverted.end());
             status
         });
         self.take_back_files(question, (!in_doubt).then_some(&lent));

@@ -10,6 +10,7 @@
 mod commands;
 pub mod pipes;
 mod printing;
+mod relay;
 mod waiting;
 
 pub use waiting::wait;
@@ -37,7 +38,7 @@ static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 #[derive(Default)]
 pub struct Children {
     unreaped: BTreeMap<i32, Child>,
-    starting: ([Option<Diverted>; 2], Lent),
+    starting: (Diverted, Lent),
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -114,7 +115,7 @@ pub fn started(result: Returned) {
     threads::enter(Patience::Endless, |session| {
         let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
         session.outside.children.loan = None;
-        let printed = diverted.map(|diverted| diverted.map(Diverted::end));
+        let printed = diverted.end();
         session.remember(Question::about(START, 1), |_| result);
         session.adopt_child(result, Child { printed: Some(printed), lent });
     });

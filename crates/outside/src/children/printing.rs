@@ -1,65 +1,91 @@
-//! What a child prints is part of the rank's output, which replay has to produce again. So the child is
-//! given files in memory as its stdout and stderr, and the rank prints what they hold once it has ended.
+//! What a child prints is part of the rank's output, which replay has to produce again. So the child is given pipes of
+//! its own in place of the daemon's, and the rank prints what came through them once the child has ended.
+//!
+//! An output that is a file needs none of this. The child inherits it like any other file.
 
 use super::pipes;
+use super::relay::Relay;
 use crate::Session;
 use crate::files::replace_descriptor;
 use crate::session::Question;
 use crate::syscall::borrow;
-use rustix::fs::MemfdFlags;
+use rustix::fs::FileType;
 use rustix::io::fcntl_dupfd_cloexec;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 const OUTPUTS: [RawFd; 2] = [1, 2];
 const PIECE: usize = 64 << 10;
 /// Replay has none of these descriptors, so they must not take numbers that the program would be given.
-const ASIDE: RawFd = 800;
+pub(super) const ASIDE: RawFd = 800;
 
-pub type Printed = [Option<OwnedFd>; 2];
+/// One for each output. If both are the same pipe they share the first, which keeps their order.
+pub type Printed = [Option<Relay>; 2];
 
-/// One of the rank's outputs, while a file in memory stands in for it.
+/// The rank's outputs, while other pipes stand in for them.
+#[derive(Default)]
 pub struct Diverted {
-    fd: RawFd,
-    original: OwnedFd,
-    memory: OwnedFd,
+    originals: [Option<OwnedFd>; 2],
+    relays: Printed,
 }
 
-pub fn divert() -> [Option<Diverted>; 2] {
-    OUTPUTS.map(|fd| {
-        let original = fcntl_dupfd_cloexec(borrow(fd), ASIDE).ok().filter(|_| !pipes::is_ranks_own(fd))?;
-        let memory = rustix::fs::memfd_create("output", MemfdFlags::CLOEXEC).ok()?;
-        let memory = fcntl_dupfd_cloexec(memory, ASIDE).ok()?;
-        replace_descriptor(memory.as_raw_fd(), fd);
-        Some(Diverted { fd, original, memory })
-    })
+pub fn divert() -> Diverted {
+    let pipes = OUTPUTS.map(|fd| {
+        let status = rustix::fs::fstat(borrow(fd)).ok().filter(|_| !pipes::is_ranks_own(fd))?;
+        FileType::from_raw_mode(status.st_mode)
+            .is_fifo()
+            .then_some((status.st_ino, pipes::is_copied_to_logs(fd)))
+    });
+    let mut diverted = Diverted::default();
+    for (output, fd) in OUTPUTS.into_iter().enumerate().filter(|&(output, _)| pipes[output].is_some()) {
+        let Ok(original) = fcntl_dupfd_cloexec(borrow(fd), ASIDE) else { continue };
+        if pipes[0] == pipes[1] && diverted.relays[0].is_some() {
+            replace_descriptor(OUTPUTS[0], fd);
+        } else if let Ok((relay, entrance)) = Relay::start(&original) {
+            replace_descriptor(entrance.as_raw_fd(), fd);
+            diverted.relays[output] = Some(relay);
+        }
+        diverted.originals[output] = Some(original);
+    }
+    diverted
 }
 
 impl Diverted {
-    pub fn end(self) -> OwnedFd {
-        replace_descriptor(self.original.as_raw_fd(), self.fd);
-        self.memory
+    pub fn end(self) -> Printed {
+        for (original, fd) in self.originals.iter().zip(OUTPUTS) {
+            original.iter().for_each(|original| replace_descriptor(original.as_raw_fd(), fd));
+        }
+        self.relays
     }
 }
 
 impl Session<'_> {
     /// `printed` is `None` if an earlier incarnation ran the child.
-    pub(super) fn print_for_child(&mut self, question: Question, printed: Option<Printed>) {
-        let memory = |output: usize| printed.as_ref().and_then(|printed| printed[output].as_ref());
+    pub(super) fn print_for_child(&mut self, question: Question, mut printed: Option<Printed>) {
         let lens = self.remember(question, |session| {
-            if printed.is_none() {
-                session.halt_for_child();
-            }
-            let size = |memory| rustix::fs::fstat(memory).map_or(0, |status| status.st_size as usize);
-            [0, 1].map(|output| memory(output).map_or(0, size))
+            let printed = printed.as_mut().unwrap_or_else(|| session.halt_for_child());
+            printed.each_mut().map(|relay| relay.as_mut().map_or(0, Relay::finish))
         });
         for (output, len) in lens.into_iter().enumerate() {
+            let relay = printed.as_mut().and_then(|printed| printed[output].take());
             for start in (0..len).step_by(PIECE) {
                 let mut piece = vec![0; PIECE.min(len - start)];
                 self.remember_filling(question, &mut piece, |session, piece| {
-                    let memory = memory(output).unwrap_or_else(|| session.halt_for_child());
-                    ((), rustix::io::pread(memory, piece, start as u64).unwrap_or(0))
+                    (
+                        (),
+                        relay
+                            .as_ref()
+                            .unwrap_or_else(|| session.halt_for_child())
+                            .read_at(piece, start as u64),
+                    )
                 });
                 self.write_for_program(OUTPUTS[output], &piece);
+            }
+            if relay.is_some_and(Relay::pass_on_the_rest) && pipes::is_copied_to_logs(OUTPUTS[output]) {
+                self.recorder.warn(
+                    "has left a process in the background. What that prints from now on is shown, but does not \
+                     reach the files of `tee`"
+                        .into(),
+                );
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use super::UNREAPED;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
+use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
 use libc::*;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,6 +34,12 @@ pub fn wait(call: Syscall) -> Option<Returned> {
             let result = made.unwrap_or_else(|| session.halt_for_child());
             (result, if has_news(result) { filled.len() } else { 0 })
         });
+        if result == failure(ECHILD) && is_wait4 {
+            // A program that ignores `SIGCHLD` learns in this way that its children have ended.
+            let is_meant = |&pid: &i32| [-1, pid].contains(&call.int(0));
+            let ended = Vec::from_iter(session.outside.children.unreaped.keys().copied().filter(is_meant));
+            ended.into_iter().for_each(|pid| session.bury_child(pid));
+        }
         if !has_news(result) {
             return result;
         }
