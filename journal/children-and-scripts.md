@@ -45,6 +45,21 @@ A call that changes nothing is let through, so `cp input work/` may be repeated:
 compared with what the file holds. The shell's `wait` is diverted too. Otherwise it runs the lines after a crashed program
 in the moment before the daemon ends it.
 
+## What a script hands to the program
+
+An independent review ran `RUN=$(cat next) ./model`, where the job rewrites `next`. Only the arguments were checked, so the
+restarted rank had another number, and the job ended with code 0. A pipe did the same.
+
+| Option for the environment | Why not |
+|---|---|
+| Halt if it differs | `$$`, `$RANDOM` and `$HOSTNAME` differ in ordinary scripts |
+| Set the first one's variables in the new process | libraries have read theirs already, and the stack's address depends on their length |
+| **Record it first of all, and `exec` the program again with that** | chosen |
+
+Recording the reads from a pipe is not enough, since the part that had not been read may differ too. Draining it would rob
+other processes of the script. So the rank waits for the writer to end, looks at all of it with `tee(2)`, and records a digest.
+The price is a halt for a pipe of over 1 MiB or with a slow writer, which used to be trusted.
+
 ## The rest of a script, after a restore
 
 | Option | Why not |

@@ -81,3 +81,51 @@ fn a_rank_that_a_script_starts_late_is_not_taken_for_a_restarted_one() {
     job.tell("stop").tell("go").wait("the job to end", |job| job.has_ended().then_some(()));
     assert_ne!(job.finish().status.ranks[0].pid, script);
 }
+
+fn handed_and_killed(how: &str) -> Job {
+    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", how).through("handed.sh"));
+    job.wait_for_line("under way").kill_rank(0);
+    job
+}
+
+fn assert_recovers_and_prints(how: &str, last_line: &str) {
+    let mut job = handed_and_killed(how);
+    job.wait_for_recovery();
+    assert_eq!(job.stop().stdout.lines().skip(1).collect::<Vec<_>>(), ["under way", last_line]);
+}
+
+#[test]
+fn a_program_gets_its_first_environment_from_a_script_that_runs_again() {
+    assert_recovers_and_prints("variable", "run 1");
+}
+
+#[test]
+fn a_pipe_that_holds_the_same_again_is_accepted() {
+    assert_recovers_and_prints("same", "run 1");
+}
+
+#[test]
+fn a_pipe_that_holds_something_else_halts_the_job_even_if_it_had_not_been_read() {
+    for how in ["pipe", "late", "substitution"] {
+        handed_and_killed(how).assert_halts(&["other input through a pipe"]);
+    }
+}
+
+#[test]
+fn a_pipe_that_cannot_be_checked_halts_the_job() {
+    handed_and_killed("endless").assert_halts(&["nothing proves that the pipe at descriptor 0"]);
+}
+
+#[test]
+fn a_link_to_stdout_is_opened_again_in_replay() {
+    assert_recovers_and_prints("link", "run 0");
+}
+
+#[test]
+fn what_is_read_from_an_inherited_random_device_is_replayed() {
+    let mut job = handed_and_killed("random");
+    job.wait_for_recovery();
+    let outcome = job.stop();
+    let next: u32 = outcome.read("next").trim().parse().unwrap();
+    assert!(outcome.stdout.ends_with(&format!("run {}\n", next - 2)), "{}", outcome.stdout);
+}

@@ -22,6 +22,8 @@ const OWN_EXECUTABLE: &[u8] = b"/proc/self/exe";
 static PROGRAM: OnceLock<Name> = OnceLock::new();
 /// What the process had loaded when it became the rank. The error is a file that is not kept.
 static BUILD: OnceLock<Result<Vec<Name>, String>> = OnceLock::new();
+/// The addresses of the lists of arguments and variables. Set only if the process is the rank from its start.
+static START: OnceLock<[usize; 2]> = OnceLock::new();
 
 /// The process must have one thread.
 pub fn divert_loader() {
@@ -35,10 +37,30 @@ pub fn divert_loader() {
 /// Starts the process again from the kept copy of its program, unless it is that. Something that is not
 /// watched, such as a static launcher, has then started it. Nothing of the program's may have run yet.
 pub fn become_kept_program(arguments: *const *const c_char, environment: *const *const c_char) {
+    START.get_or_init(|| [arguments as usize, environment as usize]);
     if !loader::is_diverted() {
-        let args = [c"/proc/self/exe".as_ptr() as usize, arguments as usize, environment as usize, 0, 0, 0];
-        run_kept(Syscall { number: SYS_execve, args });
+        own_start().and_then(run_kept);
     }
+}
+
+/// The call that would start this program again as it was started.
+fn own_start() -> Option<Syscall> {
+    let &[arguments, environment] = START.get()?;
+    let args = [c"/proc/self/exe".as_ptr() as usize, arguments, environment, 0, 0, 0];
+    Some(Syscall { number: SYS_execve, args })
+}
+
+/// `None` if the program had been running before it became the rank.
+pub fn count_variables() -> Option<usize> {
+    Some(words(own_start()?, 2).len())
+}
+
+/// Starts the program again with these variables, each of which ends with a zero. It returns if that cannot be done.
+/// To set them here would be too late for the libraries that have read theirs, and would leave the stack elsewhere.
+pub fn start_again(variables: &[&[u8]]) -> Option<Returned> {
+    let path = [PROGRAM.get()?.origin().as_os_str().as_bytes(), b"\0"].concat();
+    let list = Vec::from_iter(variables.iter().map(|variable| variable.as_ptr() as usize).chain([0]));
+    run_kept(own_start()?.with(0, path.as_ptr() as usize).with(2, list.as_ptr() as usize))
 }
 
 /// A call by the loader, or one that asks where the program is.

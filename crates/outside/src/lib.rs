@@ -141,11 +141,13 @@ impl Session<'_> {
                 "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
             ));
         }
+        self.require_first_environment();
         self.join_leg();
         self.check_build();
         self.learn_identity();
         self.set_clocks();
         self.adopt_inherited_files();
+        self.require_first_pipes();
         threads::open(entrance);
     }
 

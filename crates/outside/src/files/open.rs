@@ -64,6 +64,23 @@ fn share_description(one: BorrowedFd, other: BorrowedFd) -> bool {
     seen.is_ok_and(|seen| seen != flags)
 }
 
+/// The file at `fd`, if it is a pipe that the process was started with. Any path may lead there, by way of `/dev/stdout`.
+fn inherited_pipe(fd: RawFd) -> Option<Found> {
+    let name = Some(super::path_of(fd)).filter(|name| name.starts_with(b"pipe:"))?;
+    let is_same = |&other: &RawFd| other != fd && super::path_of(other) == name;
+    let other = regrow_shm::fd::OUTPUTS.into_iter().chain(open_descriptors().ok()?).find(is_same)?;
+    (!crate::children::pipes::is_ranks_own(other)).then_some(Found {
+        kind: Kind::Pipe(other),
+        at: Location::default(),
+        flags: rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32,
+        mode: 0,
+        offset: 0,
+        shown: (0, 0),
+        digest: None,
+        is_linkable: false,
+    })
+}
+
 /// What an open is about to change.
 #[derive(Serialize, Deserialize)]
 enum Target {
@@ -111,6 +128,13 @@ impl Session<'_> {
             });
             return result;
         };
+        if let Kind::Pipe(other) = found.kind {
+            if inode.is_none() {
+                let pipe = reopen(other, OFlags::from_bits_retain(found.flags as u32));
+                replace_descriptor(pipe.unwrap_or_else(|_| self.stray()).as_raw_fd(), fd);
+            }
+            return result;
+        }
         let shown = found.shown;
         let scratch =
             self.outside.files.table.select(|file| file.state == State::Scratch && file.found.shown == shown);
@@ -255,7 +279,10 @@ impl Session<'_> {
     fn opened(&mut self, result: Returned, inode: &mut Option<Inode>) -> Opened {
         let described = (result >= 0).then(|| self.describe(borrow(result as RawFd))).flatten();
         *inode = (result >= 0).then(|| described.as_ref().map_or((0, 0), |&(_, inode)| inode));
-        (result, described.map(|(found, _)| found))
+        (
+            result,
+            described.map(|(found, _)| found).or_else(|| inode.and_then(|_| inherited_pipe(result as RawFd))),
+        )
     }
 
     /// `inode` is `None` in replay.
@@ -356,6 +383,10 @@ impl Session<'_> {
         result
     }
 
+    pub(crate) fn inherited_descriptors(&mut self) -> Vec<RawFd> {
+        self.persist("list its descriptors", |_| open_descriptors())
+    }
+
     /// Lists what the process was started with: its working directory, its stdin, and whatever a script redirected.
     pub(crate) fn adopt_inherited_files(&mut self) {
         let mut inodes = Vec::new();
@@ -363,9 +394,11 @@ impl Session<'_> {
         let question = Question::new(SYS_execve, &std::fs::read("/proc/self/cmdline").unwrap_or_default());
         let inherited: Vec<(RawFd, Result<Found, RawFd>)> = self.remember(question, |session| {
             let mut inherited: Vec<(RawFd, Result<Found, RawFd>)> = Vec::new();
-            for fd in session.persist("list its descriptors", |_| open_descriptors()) {
+            for fd in session.inherited_descriptors() {
                 let Some((mut found, inode)) = session.describe(borrow(fd)) else { continue };
-                if found.kind == Kind::Generated || !found.at.path.starts_with(b"/") {
+                let tells_nothing = found.flags & O_ACCMODE == O_WRONLY
+                    || matches!(&found.at.path[..], b"/dev/null" | b"/dev/zero" | b"/dev/full");
+                if found.kind == Kind::Generated && tells_nothing || !found.at.path.starts_with(b"/") {
                     continue;
                 }
                 found.offset = rustix::fs::tell(borrow(fd)).unwrap_or(0);

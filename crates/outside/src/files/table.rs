@@ -44,6 +44,8 @@ pub enum Kind {
     Removed,
     /// Its contents are made as they are read, like those of `/dev/urandom` and `/proc/meminfo`.
     Generated,
+    /// A pipe that the process has at this descriptor too. It is never listed, and replay opens it again.
+    Pipe(RawFd),
 }
 
 /// Changes whenever a file's contents do.

@@ -3,7 +3,7 @@
 //! Its processes run side by side, so one sequence of receipts cannot hold what they do, and an incarnation
 //! that starts from nothing runs them again. They are watched instead. The first time they may do anything.
 //! After that they may do whatever leaves every file as it is (`changes`), and all else halts the job
-//! before it is done.
+//! before it is done. They must also hand the program what they did the first time (`input`).
 //!
 //! After a checkpoint they are not run again. Those that wait for the rank are part of it (`waiting`, `keeping`).
 
@@ -11,6 +11,7 @@
 
 mod changes;
 mod family;
+mod input;
 mod keeping;
 mod tee;
 mod waiting;
