@@ -54,6 +54,11 @@ Children claimed by path, once and beforehand. So a write through a descriptor t
 A program counts as unwatched if its own code has a `syscall` instruction that may write. Libraries are not searched, since that would take long at every start.
 One wrong guess was that Regrow's own calls in a child bypass the C library. Its `close` does not, and ended each claim as soon as it was made.
 
+`tests/random-files --children --seed 1 --programs 3000 --batch 50` at 4dee31c ran 3,039 programs with 449 kills, and no wrong answer. Of 66 jobs ordered by
+messages, 38 were right and 21 halted because a rank died with its own child. The other 7 halted for memory shared with a child, and count as failures. The likely
+cause is a read-only shared mapping of a deleted file, since none of 34 did so with `--without map-shared`. Earlier runs had found that a program with a thousand
+descriptors lost its stdout to a child's board, and that calls which failed with `EBADF` were claimed.
+
 ## What it costs
 
 `bench/outside.c` with one rank, on a quiet computer's own disk, in microseconds. Three runs of each, by turns.
