@@ -31,8 +31,13 @@ wrong checksum. After an error or a hang it is kept, served if it can be, and le
 
 **A vault tells of a hang unasked.** At first it only left such copies out of its answers, and each rank asks every 5 s, at moments of its own.
 In a test with two finished ranks, one had repaired its copy within a second, and the job said that redundancy was restored while the other still counted on the
-same disk. Now all writers are told in the same tick, and asking is only for a message that is lost. The claim can still be early, if one rank's daemon takes longer to pass the
-news on than another's takes to make and report a whole copy. Closing that would need the vault's state in the ledger, and a receipt from each rank. It was not built.
+same disk. Now all writers are told in the same tick, and asking is only for a message that is lost.
+
+**A vault that has lost a copy is recounted.** Telling all writers at once still left a race: one rank's daemon could take longer to pass the news on than another's
+took to make and report a whole copy. So the first report of a loss puts the vault in the roster's `recounts`. Every rank that uses it asks it again, and
+reports once it has an answer that the vault gave after seeing that roster. Until then the vault counts as a lost copy for that rank, and redundancy is not said to be restored.
+Letting the vault report to consensus itself would only have moved the race to its own proposal. The price is one report from each of the vault's ranks,
+and `can_lose` may be lower than the truth until the slowest has made it. A loss that no scrubber has found yet is still counted as a copy.
 
 **Shortages go through consensus.** `status` could have added up what daemons say, but metrics, `top` and the voters all take `can_lose` from the ledger.
 The voters also need to know which machines have the last copies, to wait for those if they fall silent. A report costs nothing until a copy is lost.

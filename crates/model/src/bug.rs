@@ -64,7 +64,7 @@ impl Bug {
             (Bug::ReleaseEarly, Message::Saved { .. })
             | (Bug::DurableEarly, Message::Holding { .. })
             | (Bug::ReadTooFew, Message::Sealed { .. }) => speaks_for_all = true,
-            (Bug::TrustWhatWasFound, Message::Holding { writer, checkpoints }) => {
+            (Bug::TrustWhatWasFound, Message::Holding { writer, checkpoints, .. }) => {
                 let incarnation = writer.life.incarnation;
                 checkpoints.iter_mut().for_each(|id| id.incarnation = incarnation);
                 speaks_for_all = incarnation > 0;

@@ -57,6 +57,8 @@ pub enum Message {
     Holding {
         writer: Writer,
         checkpoints: Vec<CheckpointId>,
+        /// The recount of this vault that it knows to be under way, or 0.
+        recount: u64,
     },
     /// Asks a vault to send its copy to another.
     Forward {

@@ -1,10 +1,14 @@
 //! Copies of checkpoints that vaults have lost, on machines that are still there.
+//!
+//! A vault that has lost one rank's copy may have lost those of others, whose reports may be slow to come. So it is
+//! *recounted*: it counts for no rank until that rank has asked it again and reported.
 
 use super::Ledger;
 use crate::What;
 use regrow_protocol::roster::Shortage;
-use regrow_protocol::{Life, MachineId};
-use std::collections::BTreeSet;
+use regrow_protocol::{Life, MachineId, Rank};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 impl Ledger {
     pub(super) fn is_shortage_news(&self, life: Life, report: u64) -> bool {
@@ -13,11 +17,35 @@ impl Ledger {
 
     pub(super) fn note_shortage(&mut self, life: Life, report: u64, shortage: &Shortage) {
         let (_, known) = self.shortages.insert(life, (report, shortage.clone())).unwrap_or_default();
-        let news = shortage.lost_on.difference(&known.lost_on).map(|&id| self.roster.name(id).to_owned());
-        let machines = Vec::from_iter(news.collect::<BTreeSet<_>>());
-        if !machines.is_empty() {
+        let news = &shortage.lost_on - &known.lost_on;
+        if !news.is_empty() {
+            let roster = self.revise();
+            Arc::make_mut(&mut roster.recounts).extend(news.iter().map(|&id| (id, roster.version)));
+            let names = BTreeSet::from_iter(news.iter().map(|&id| roster.name(id).to_owned()));
+            let machines = Vec::from_iter(names);
             self.degraded = true;
             self.record(What::CopiesLost { rank: life.rank, machines, lacking: shortage.lacking });
+        }
+    }
+
+    /// Each vault that is being recounted, with each rank that uses it and has not reported since.
+    fn awaited_recounts(&self) -> impl Iterator<Item = (Rank, MachineId)> {
+        let recounts = self.roster.recounts.iter().filter(|&(&vault, _)| !self.roster.is_lost(vault));
+        recounts.flat_map(move |(&vault, &version)| {
+            let users = self.roster.ranks.runs().filter(move |(_, placement)| {
+                placement.sets.last().is_some_and(|set| set.members.contains(&vault))
+            });
+            users
+                .flat_map(|(ranks, it)| ranks.map(|rank| Life { rank, incarnation: it.incarnation }))
+                .filter(move |life| self.shortages.get(life).is_none_or(|(_, it)| it.recounted < version))
+                .map(move |life| (life.rank, vault))
+        })
+    }
+
+    pub(super) fn end_recounts(&mut self) {
+        let awaited = BTreeSet::from_iter(self.awaited_recounts().map(|(_, vault)| vault));
+        if awaited.len() < self.roster.recounts.len() && self.roster.end.is_none() {
+            Arc::make_mut(&mut self.revise().recounts).retain(|vault, _| awaited.contains(vault));
         }
     }
 
@@ -33,11 +61,19 @@ impl Ledger {
 
     /// How many more machines the ranks that lack copies can do without. Any member that is gone may have had another.
     pub(super) fn margin_of_copies(&self, is_gone: impl Fn(MachineId) -> bool) -> usize {
-        let shortages = Vec::from_iter(self.shortages());
-        let used = shortages.chunk_by(|(one, _), (next, _)| one.rank == next.rank).map(|of_rank| {
-            let sets = self.roster.ranks[of_rank[0].0.rank as usize].sets.iter();
+        let mut lacking = BTreeMap::<Rank, usize>::new();
+        let mut counted = BTreeSet::new();
+        for (life, shortage) in self.shortages() {
+            *lacking.entry(life.rank).or_default() += shortage.lacking as usize;
+            counted.extend(shortage.lost_on.iter().map(|&vault| (life.rank, vault)));
+        }
+        for (rank, _) in self.awaited_recounts().filter(|it| !is_gone(it.1) && !counted.contains(it)) {
+            *lacking.entry(rank).or_default() += 1;
+        }
+        let used = lacking.into_iter().map(|(rank, lacking)| {
+            let sets = self.roster.ranks[rank as usize].sets.iter();
             let gone = sets.map(|set| set.members.iter().filter(|&&member| is_gone(member)).count()).max();
-            gone.unwrap_or(0) + of_rank.iter().map(|(_, shortage)| shortage.lacking as usize).sum::<usize>()
+            gone.unwrap_or(0) + lacking
         });
         (self.k - 1).saturating_sub(used.max().unwrap_or(0))
     }

@@ -166,6 +166,7 @@ impl Ledger {
             }
         }
         self.advance_drains();
+        self.end_recounts();
         // While more machines are being lost, what the job can lose is about to change, and is no news.
         if self.degraded && self.roster.end.is_none() && self.suspects.is_empty() && self.is_repaired() {
             self.degraded = false;

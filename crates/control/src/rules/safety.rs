@@ -111,6 +111,7 @@ impl Ledger {
         self.roster.ranks.distinct().all(is_whole)
             && self.voters.are_complete()
             && self.shortages().next().is_none()
+            && self.roster.recounts.is_empty()
     }
 
     /// How many machines of each platform are neither lost nor `silent`.

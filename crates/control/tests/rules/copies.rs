@@ -11,8 +11,21 @@ impl Job {
         lost: [u64; N],
         kept: [u64; M],
     ) -> &mut Job {
-        let shortage = Shortage { lacking: N as u32, lost_on: ids(lost), kept_on: ids(kept) };
+        let shortage = Shortage { lacking: N as u32, lost_on: ids(lost), kept_on: ids(kept), recounted: 0 };
         self.propose(0, |life| Proposal::Copies { life, report, shortage: shortage.clone() })
+    }
+
+    /// These ranks have asked their vaults again, and lack nothing.
+    fn recount(&mut self, report: u64, ranks: impl IntoIterator<Item = Rank>) -> &mut Job {
+        let shortage = Shortage { recounted: self.0.roster().version, ..Shortage::default() };
+        for rank in ranks {
+            self.propose(rank, |life| Proposal::Copies { life, report, shortage: shortage.clone() });
+        }
+        self
+    }
+
+    fn users_of(&self, vault: u64) -> Vec<Rank> {
+        (0..self.0.roster().ranks.len() as Rank).filter(|&rank| self.set(rank).contains(&vault)).collect()
     }
 
     fn last_event(&self) -> &What {
@@ -27,7 +40,7 @@ fn the_job_can_lose_fewer_machines_while_copies_are_lacking() {
     assert_eq!(job.0.can_lose(&ids([2])), 0);
     assert_eq!(job.report(2, [1, 2], [0]).can_lose(), 0);
     assert_eq!(job.last_event(), &What::CopiesLost { rank: 0, machines: vec!["m2".into()], lacking: 2 });
-    assert_eq!(job.report(4, [], []).can_lose(), 2);
+    assert_eq!(job.recount(4, [job.users_of(1), job.users_of(2)].concat()).can_lose(), 2);
     assert_eq!(job.last_event(), &What::RedundancyRestored { can_lose: 2 });
     assert_eq!(job.report(3, [2], [0, 3]).can_lose(), 2, "that report was overtaken");
 }
@@ -36,7 +49,23 @@ fn the_job_can_lose_fewer_machines_while_copies_are_lacking() {
 fn a_shortage_outlasts_a_restart_until_the_successor_has_stored_its_checkpoint() {
     let mut job = Job::on(7);
     assert_eq!(job.report(1, [1], [0, 2]).crash(0, 9, 0).can_lose(), 1);
+    assert_eq!(job.recount(1, job.users_of(1)).can_lose(), 1);
     assert_eq!(job.repair().can_lose(), 2);
+}
+
+#[test]
+fn one_ranks_repair_restores_nothing_while_another_may_still_count_on_the_same_disk() {
+    let mut job = Job::on(7);
+    let mut users = job.users_of(1);
+    let slow = users.pop().unwrap();
+    let lost = What::CopiesLost { rank: 0, machines: vec!["m1".into()], lacking: 1 };
+    assert_eq!(job.report(1, [1], [0, 2]).recount(2, users).can_lose(), 1);
+    assert_eq!(job.last_event(), &lost);
+    // This was on its way before the vault was asked again.
+    job.propose(slow, |life| Proposal::Copies { life, report: 1, shortage: Shortage::default() });
+    assert_eq!((job.can_lose(), job.last_event()), (1, &lost));
+    assert_eq!(job.recount(2, [slow]).can_lose(), 2);
+    assert_eq!(job.last_event(), &What::RedundancyRestored { can_lose: 2 });
 }
 
 #[test]

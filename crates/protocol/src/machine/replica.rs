@@ -121,8 +121,7 @@ impl Replica {
         }
     }
 
-    /// A disk that hangs takes all its copies at once. If each writer learnt of that only when it next asked,
-    /// one could repair its copy, and the job claim to be whole, while another still counted on the same disk.
+    /// A disk that hangs takes all its copies at once, and their writers need not wait until they next ask.
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
         self.logs.values_mut().for_each(|log| log.tape.tick());
         let mut has_news = false;
@@ -208,7 +207,8 @@ impl Replica {
         {
             let intact = self.checkpoints.iter().filter(|&(_, &copy)| copy == Copy::Intact);
             let checkpoints = intact.map(|(&id, _)| id).collect();
-            cx.world.send(peer, &Message::Holding { writer, checkpoints }, &[]);
+            let recount = cx.roster.recounts.get(&cx.config.me).copied().unwrap_or(0);
+            cx.world.send(peer, &Message::Holding { writer, checkpoints, recount }, &[]);
         }
     }
 }

@@ -115,6 +115,8 @@ pub struct Storing {
     previous: Option<Stored>,
     /// The latest report to the consensus group, and its number.
     reported: (u64, Shortage),
+    /// The latest recount that each member has answered, if it has had any.
+    recounts: BTreeMap<MachineId, u64>,
     durable: Option<CheckpointId>,
     /// How many of its predecessors' checkpoints became durable.
     inherited: u64,
@@ -141,6 +143,7 @@ impl Storing {
             latest: None,
             previous: None,
             reported: Default::default(),
+            recounts: BTreeMap::new(),
             durable: None,
             inherited,
             stored: 0,
@@ -283,10 +286,18 @@ impl Storing {
         self.members = set.members.clone();
         self.inquired = None;
         self.losses.retain(|machine, _| set.members.contains(machine));
+        self.recounts.retain(|machine, _| set.members.contains(machine));
         for stored in self.latest.iter_mut().chain(&mut self.previous) {
             stored.holders.clear();
             stored.answered.clear();
             stored.attempts.retain(|machine, _| set.members.contains(machine));
+        }
+    }
+
+    /// Goes with [`Storing::handle_holding`], for the same message.
+    pub fn note_recount(&mut self, from: MachineId, writer: Writer, recount: u64) {
+        if writer == self.writer && recount > self.recounts.get(&from).copied().unwrap_or(0) {
+            self.recounts.insert(from, recount);
         }
     }
 
@@ -341,16 +352,20 @@ impl Storing {
     }
 
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
-        self.report_shortage(cx);
+        let has_any =
+            self.previous.is_some() || self.latest.as_ref().is_some_and(|it| it.stage != Stage::Held);
+        let recounts = self.members.iter().filter_map(|id| Some((id, cx.roster.recounts.get(id)?)));
+        let is_recounting =
+            has_any && recounts.clone().any(|(id, recount)| self.recounts.get(id) < Some(recount));
+        let answered = recounts.map(|(_, &recount)| recount).max().filter(|_| !is_recounting);
+        self.report_shortage(answered.unwrap_or(0).max(self.reported.1.recounted), cx);
         let k = cx.config.replicas;
         let latest = self.latest.take_if(|latest| latest.stage != Stage::Held && latest.holders.len() < k);
         // That a new set lacks a checkpoint which is about to be superseded is no reason to copy it.
         let previous = self.previous.take_if(|previous| previous.lacking(k) > 0);
         let is_short = latest.is_some() || previous.is_some();
-        let has_any =
-            self.previous.is_some() || self.latest.as_ref().is_some_and(|it| it.stage != Stage::Held);
-        let interval = if is_short { URGENTLY } else { ROUTINELY };
-        if (is_short || has_any) && self.inquired.is_none_or(|inquired| cx.now >= inquired + interval) {
+        let interval = if is_short || is_recounting { URGENTLY } else { ROUTINELY };
+        if has_any && self.inquired.is_none_or(|inquired| cx.now >= inquired + interval) {
             self.inquire(cx);
         }
         if let Some(mut latest) = latest {
@@ -363,8 +378,8 @@ impl Storing {
         }
     }
 
-    fn report_shortage(&mut self, cx: &mut Context<impl World>) {
-        let (k, mut shortage) = (cx.config.replicas, Shortage::default());
+    fn report_shortage(&mut self, recounted: u64, cx: &mut Context<impl World>) {
+        let (k, mut shortage) = (cx.config.replicas, Shortage { recounted, ..Shortage::default() });
         for stored in self.previous.iter().chain(&self.latest).filter(|stored| stored.lacking(k) > 0) {
             shortage.lost_on.extend(&stored.lost_on);
             shortage.lacking =

@@ -34,6 +34,9 @@ pub struct Roster {
     pub round: Round,
     /// The latest round that was committed, or 0.
     pub committed: Round,
+    /// The vaults that have lost a copy and may have lost others, each with the version in which that became known.
+    /// Every rank that uses one must ask it again what it holds, and report.
+    pub recounts: Arc<BTreeMap<MachineId, u64>>,
     pub archives: Archives,
     pub orders: Arc<Orders>,
     pub end: Option<End>,
@@ -199,6 +202,8 @@ pub struct Shortage {
     pub lost_on: BTreeSet<MachineId>,
     /// The vaults that still have the durable checkpoint.
     pub kept_on: BTreeSet<MachineId>,
+    /// This takes account of the vaults' answers to all [recounts](Roster::recounts) up to this version.
+    pub recounted: u64,
 }
 
 /// How long a link has been bad.

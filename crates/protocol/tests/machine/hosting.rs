@@ -88,7 +88,11 @@ pub fn save(lone: &mut Lone) -> Vec<Act> {
 /// Two vaults say that they have the checkpoint of this number.
 pub fn store(lone: &mut Lone, number: u64) -> Vec<Act> {
     let writer = writer(lone);
-    let holding = Message::Holding { writer, checkpoints: vec![checkpoint(writer.life.incarnation, number)] };
+    let holding = Message::Holding {
+        recount: 0,
+        writer,
+        checkpoints: vec![checkpoint(writer.life.incarnation, number)],
+    };
     [ME, B].into_iter().flat_map(|vault| lone.hear(vault, holding.clone(), &[])).collect()
 }
 

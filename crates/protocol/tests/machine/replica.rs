@@ -57,7 +57,7 @@ fn a_checkpoint_that_arrives_after_the_seal_is_not_kept() {
 #[test]
 fn a_damaged_copy_no_longer_counts_for_its_writer_but_is_owned_up_to_in_recovery() {
     let (mut lone, id) = (replica(), checkpoint(0, 1));
-    let holding = |checkpoints| [Message::Holding { writer: FIRST, checkpoints }];
+    let holding = |checkpoints| [Message::Holding { recount: 0, writer: FIRST, checkpoints }];
     assert_eq!(sent_to(B, &lone.vault(VaultEvent::Arrived(id))), holding(vec![id]));
     assert_eq!(sent_to(B, &lone.vault(VaultEvent::Damaged(id))), holding(vec![]));
     assert_eq!(lone.hear(B, Message::Forward { checkpoint: id, to: C }, &[]), []);
@@ -76,6 +76,7 @@ fn every_writer_is_told_unasked_when_the_disk_hangs_and_when_it_returns() {
     for disk_hangs in [true, false] {
         lone.disk_hangs = disk_hangs;
         let holding = |(writer, id)| Message::Holding {
+            recount: 0,
             writer,
             checkpoints: Vec::from_iter((!disk_hangs).then_some(id)),
         };
@@ -87,7 +88,7 @@ fn every_writer_is_told_unasked_when_the_disk_hangs_and_when_it_returns() {
 fn a_copy_on_a_disk_that_hangs_never_counts_but_is_served_if_it_can_be() {
     let (mut lone, id) = (replica(), checkpoint(0, 1));
     lone.disk_hangs = true;
-    let nothing = Message::Holding { writer: FIRST, checkpoints: Vec::new() };
+    let nothing = Message::Holding { recount: 0, writer: FIRST, checkpoints: Vec::new() };
     assert_eq!(sent_to(B, &lone.vault(VaultEvent::Arrived(id))), [nothing]);
     assert_eq!(lone.hear(B, Message::Forward { checkpoint: id, to: C }, &[]), [Act::Forward(id, C)]);
 }

@@ -23,7 +23,7 @@ fn captured(replicas: usize, members: &[MachineId]) -> Lone {
 /// Each of `vaults` says, as a member of `set`, whether it has the checkpoint.
 fn tell(lone: &mut Lone, vaults: &[MachineId], set: u64, has_it: bool) {
     let checkpoints = Vec::from_iter(has_it.then_some(checkpoint(0, 1)));
-    let holding = Message::Holding { writer: Writer { life: life(0), set }, checkpoints };
+    let holding = Message::Holding { recount: 0, writer: Writer { life: life(0), set }, checkpoints };
     vaults.iter().for_each(|&vault| drop(lone.hear(vault, holding.clone(), &[])));
 }
 
@@ -117,6 +117,23 @@ fn the_durable_checkpoint_is_watched_and_repaired_while_its_successor_cannot_be_
     assert!(sent_to(ME, &acts).contains(&Message::Forward { checkpoint: checkpoint(0, 1), to: C }));
     tell(&mut lone, &[C], 2, true);
     assert_eq!(shortages(&lone.wait(SECOND)), [0]);
+}
+
+#[test]
+fn only_what_a_vault_has_said_since_its_recount_began_answers_that() {
+    let mut lone = captured(2, &[ME, B, C]);
+    tell(&mut lone, &[ME, B], 2, true);
+    let mut acts = lone.decide(|roster| roster.recounts = std::sync::Arc::new([(B, 7)].into()));
+    tell(&mut lone, &[B], 2, true);
+    acts.extend(lone.wait(SECOND));
+    assert_eq!(shortages(&acts), []);
+    assert!(sent_to(B, &acts).iter().any(|it| matches!(it, Message::Inquire { .. })));
+    let writer = Writer { life: life(0), set: 2 };
+    lone.hear(B, Message::Holding { writer, checkpoints: Vec::new(), recount: 7 }, &[]);
+    assert!(lone.wait(SECOND).iter().any(|act| matches!(
+        act,
+        Act::Propose(Proposal::Copies { shortage, .. }) if (shortage.lacking, shortage.recounted) == (1, 7)
+    )));
 }
 
 #[test]

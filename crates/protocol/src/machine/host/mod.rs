@@ -221,7 +221,8 @@ impl Host {
             (&Message::Saved { writer, end, sent, gap, .. }, Peer::Machine(from)) => {
                 self.saving.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
             }
-            (Message::Holding { writer, checkpoints }, Peer::Machine(from)) => {
+            (Message::Holding { writer, checkpoints, recount }, Peer::Machine(from)) => {
+                self.storing.note_recount(from, *writer, *recount);
                 self.handle_holding(from, *writer, checkpoints, cx);
             }
             (&Message::Taken { by, round, mark, .. }, _) => self.handle_taken(by, round, mark, cx),
