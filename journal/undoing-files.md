@@ -167,7 +167,9 @@ For the last we let three processes look and call in any order, among directorie
 a directory that was moved twice came back with a file that nobody had recorded. So a moved directory is now recorded as *listed*, after which any name in it without a record is new.
 A file that is found shorter than its records explain is a refusal. In 10,500 histories since, none was wrong and 4 were refused.
 
-    PROPTEST_CASES=2000 cargo test -p regrow-undo -- a_directory_may_move --nocapture    # prints REFUSED for each
+The test accepts a refusal only if a directory moved between some rank's look and its call, and no file was touched. It accepts three, and one more for each 500 histories.
+
+    PROPTEST_CASES=2000 cargo test -p regrow-undo -- a_directory_may_move
 
 Running the crate's tests without privilege found one more fault: a file's later name stayed in a directory that the job had protected, as a second link.
 

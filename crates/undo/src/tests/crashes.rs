@@ -291,43 +291,61 @@ proptest! {
     }
 }
 
-proptest! {
-    /// The same while directories change places, with paths that begin in one of them.
-    #[test]
-    fn a_directory_may_move_between_any_look_and_its_call(
-        turns in prop::collection::vec((0..3usize, 0..6, call_among_directories()), 0..24)
-    ) {
-        let (mut world, _) = model(false);
-        world.run(&[MakeDirectory("e"), Append("e/a", 30), Append("e/b", 40), Append("d/a", 50)]);
-        let listing = world.pass_cut();
-        let directories = ["", "d", "e"].map(|name| File::open(world.path(name)).unwrap());
-        let mut ranks = [(); 3].map(|()| (world.keeper(), None));
-        for (rank, base, next) in turns {
-            let (keeper, pending) = &mut ranks[rank];
-            let (is_looking, (base, call)) = (pending.is_none(), pending.take().unwrap_or((base, next)));
-            let base_of = |name: Name| if name.starts_with("./") { 1 + base as usize % 2 } else { 0 };
-            let at = |name: Name| At(directories[base_of(name)].as_fd(), name.as_bytes());
-            let path = |name: Name| crate::keeping::through(at(name).0).join(name);
-            match (is_looking, call.clone()) {
-                (false, Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
-                (false, Call::Remove(name)) => drop(fs::remove_file(path(name))),
-                (false, Call::Rewrite(name)) => {
-                    world.write(keeper, File::create(path(name)).ok().as_ref(), 0, 200).unwrap()
-                }
-                (true, Call::Move(from, to)) => keeper.before_moving(at(from), at(to), crate::Move::Replacing).unwrap(),
-                (true, Call::Remove(name)) => keeper.before_removing(at(name)).unwrap(),
-                (true, Call::Rewrite(name)) => {
-                    keeper.before_creating(at(name)).and_then(|()| keeper.before_writing_at(at(name), 0..u64::MAX)).unwrap()
-                }
+/// The same while directories change places, with paths that begin in one of them. About one history in 2,500 is refused.
+#[test]
+fn a_directory_may_move_between_any_look_and_its_call() {
+    let (config, refusals) = (ProptestConfig::with_source_file(file!()), std::cell::Cell::new(0));
+    proptest!(config.clone(), |(turns in prop::collection::vec((0..3usize, 0..6, call_among_directories()), 0..24))| {
+        refusals.update(|count| count + u32::from(is_refused(turns)));
+    });
+    assert!(refusals.get() <= 3 + config.cases / 500, "{} of {} were refused", refusals.get(), config.cases);
+}
+
+fn is_refused(turns: Vec<(usize, i32, Call)>) -> bool {
+    let (mut world, _) = model(false);
+    world.run(&[MakeDirectory("e"), Append("e/a", 30), Append("e/b", 40), Append("d/a", 50)]);
+    let listing = world.pass_cut();
+    let directories = ["", "d", "e"].map(|name| File::open(world.path(name)).unwrap());
+    let mut ranks = [(); 3].map(|()| (world.keeper(), None));
+    // A rank is overtaken if a directory moves between its look and its call.
+    let places =
+        || directories.each_ref().map(|it| fs::read_link(crate::keeping::through(it.as_fd())).unwrap());
+    let (mut moves, mut moves_seen, mut is_overtaken) = (0, [0; 3], false);
+    for (rank, base, next) in turns {
+        let before = places();
+        let (keeper, pending) = &mut ranks[rank];
+        let (is_looking, (base, call)) = (pending.is_none(), pending.take().unwrap_or((base, next)));
+        let base_of = |name: Name| if name.starts_with("./") { 1 + base as usize % 2 } else { 0 };
+        let at = |name: Name| At(directories[base_of(name)].as_fd(), name.as_bytes());
+        let path = |name: Name| crate::keeping::through(at(name).0).join(name);
+        match (is_looking, call.clone()) {
+            (false, Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
+            (false, Call::Remove(name)) => drop(fs::remove_file(path(name))),
+            (false, Call::Rewrite(name)) => {
+                world.write(keeper, File::create(path(name)).ok().as_ref(), 0, 200).unwrap()
             }
-            *pending = is_looking.then_some((base, call));
+            (true, Call::Move(from, to)) => {
+                keeper.before_moving(at(from), at(to), crate::Move::Replacing).unwrap()
+            }
+            (true, Call::Remove(name)) => keeper.before_removing(at(name)).unwrap(),
+            (true, Call::Rewrite(name)) => keeper
+                .before_creating(at(name))
+                .and_then(|()| keeper.before_writing_at(at(name), 0..u64::MAX))
+                .unwrap(),
         }
-        // A file may be lost between three processes, but not unnoticed.
-        match world.roll_back(2) {
-            Err(Error::Doubtful(_) | Error::Tampered(..)) => eprintln!("REFUSED"),
-            rolled => assert_eq!(rolled.map(|_| world.listing()).unwrap(), listing),
-        }
+        *pending = is_looking.then_some((base, call));
+        is_overtaken |= !is_looking && moves_seen[rank] != moves;
+        moves += u32::from(places() != before);
+        moves_seen[rank] = moves;
     }
+    // A file may be lost between three processes, but not unnoticed.
+    let left = world.listing();
+    let is_refused = match world.roll_back(2) {
+        Err(Error::Doubtful(_) | Error::Tampered(..)) if is_overtaken => true,
+        rolled => rolled.map(|_| false).unwrap(),
+    };
+    assert_eq!(world.listing(), if is_refused { left } else { listing });
+    is_refused
 }
 
 fn call_among_directories() -> impl Strategy<Value = Call> {
