@@ -10,16 +10,26 @@ the others have gone on. So a write must be harmless to repeat, and must touch n
 Each rank turns its view into the longest unbroken stretches of the file, and makes one `pread` or `pwrite` for each,
 through the C library. Those calls are recorded like the program's own, so MPI-IO has no code for failures.
 
-None of these was built, so there are no figures for them:
+Neither of these was built, so there are no figures for them:
 
 | Option | Why not |
 |---|---|
 | Link MPICH's ROMIO | Its data sieving reads a range, changes its own bytes and writes all of it back under a lock. Repeated after a failure, that would undo other ranks' later writes |
 | Two-phase collective writes | Every byte of output would also pass through a sender log. It would help views made of very short pieces, and can be added behind the same calls |
-| A shared pointer in a locked side file, as ROMIO keeps | A rank that fails while it holds the lock cannot be replayed. The ordered calls need no lock, since each rank can keep a copy of the pointer. The racing calls fail with an explanation |
 
 Collective calls wait for all ranks before and after. The standard does not ask for that, but the second wait
 also lets every rank fail when one does, rather than hang later.
+
+## The shared pointer
+
+At first `MPI_File_write_shared` and its like were refused on more than one rank, because a rank that failed while it held a lock could not be replayed.
+That excused 22 tests of MPICH's suite. Since [locks outlive a rank](acting-on-proof.md#locks), the pointer is kept in a locked side file, as ROMIO keeps it.
+A counter at one rank would have needed that rank to answer while it computes.
+
+Collective calls do not touch the side file. Between two of them the pointer only advances, so its true value is the furthest that any rank has seen,
+and one reduction finds that. The side file also holds the number of collective calls that have set the pointer, so an older value is ignored
+and nobody has to reset it. A program that only uses the `_ordered` calls still needs no locks. Opening a file costs three more small collectives, to agree on the
+side file's name, and closing it one. That was not measured.
 
 ## What it costs
 

@@ -170,12 +170,26 @@ static void shared_pointer(void) {
     OK(MPI_File_read_ordered_end(file, back, MPI_STATUS_IGNORE));
     MPI_Barrier(WORLD);
     CHECK(memcmp(own, back, rank * sizeof(int)) == 0 && ask(MPI_File_get_position_shared, file) == total);
-    if (size == 1) {
-        OK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
-        expect_counting(file, 0, 1);
-    } else if (is_regrow()) {
-        FAILS(MPI_ERR_UNSUPPORTED_OPERATION, MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+
+    /* Ranks that move the pointer by themselves, in turn, between collective calls that move it on and back. */
+    for (int round = 0; round < 2; round++) {
+        OK(MPI_File_seek_shared(file, total, MPI_SEEK_SET));
+        for (int turn = 0, value = total + rank; turn < size; turn++) {
+            MPI_Barrier(WORLD);
+            if (turn == rank) OK(MPI_File_write_shared(file, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+            MPI_Barrier(WORLD);
+            CHECK(ask(MPI_File_get_position_shared, file) == total + turn + 1);
+        }
+        MPI_Barrier(WORLD);
+        OK(MPI_File_write_ordered(file, &(int){total + size + rank}, 1, MPI_INT, MPI_STATUS_IGNORE));
+        make_visible(file);
     }
+    OK(MPI_File_seek_shared(file, -size, MPI_SEEK_CUR));
+    int value, sum;
+    OK(MPI_File_read_shared(file, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+    MPI_Allreduce(&value, &sum, 1, MPI_INT, MPI_SUM, WORLD);
+    CHECK(sum == size * (total + size) + total);
+    expect_counting(file, 0, total + 2 * size);
     close_everywhere(file);
 }
 

@@ -126,7 +126,7 @@ pub fn ordered<D: Direction>(
     let items = data.clone().and_then(|data| D::check(&file).and(file.view.borrow().items_in(&data)));
     let own = together(&file.comm, items)?.to_le_bytes();
     let all = collective::run(&file.comm, async |link| collective::allgather_bytes(link, &own).await)?;
-    let start = file.shared_pointer.get();
+    let start = file.shared_pointer.agree(&file.comm)?;
     let end_of =
         |ranks| start + all.as_chunks().0.iter().take(ranks).copied().map(u64::from_le_bytes).sum::<u64>();
     file.shared_pointer.set(end_of(file.comm.group.len()));
@@ -141,13 +141,10 @@ pub fn shared<D: Direction>(
     datatype: Type,
     out: impl Report,
 ) -> Result<()> {
-    if file.get()?.comm.group.len() > 1 {
-        return Err(Error::unsupported(
-            "Ranks cannot race for a shared file pointer, because a rank that failed in its turn could not be \
-             replayed. Use MPI_File_read_ordered and MPI_File_write_ordered, or explicit offsets.",
-        ));
-    }
-    ordered::<D>(file, buffer, count, datatype, out)
+    let (file, data) = (file.get()?, Data::new(buffer, count, datatype)?);
+    D::check(&file)?;
+    let items = file.view.borrow().items_in(&data)?;
+    out.report(transfer::<D>(&file, file.shared_pointer.advance(&file.comm, items)?, &data)?)
 }
 
 pub fn begin_at<D: Direction>(

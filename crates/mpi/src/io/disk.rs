@@ -110,7 +110,7 @@ impl Disk {
         while unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_SETLKW, &lock) } != 0 {
             let error = io::Error::last_os_error();
             if error.kind() != ErrorKind::Interrupted {
-                return self.explain("locked, as atomic mode needs", Err(error));
+                return self.explain("locked, as atomic mode and the shared pointer need", Err(error));
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! MPI-IO, as plain file calls.
 //!
 //! Each rank reads and writes exactly its own bytes, through the C library, where the calls are recorded
-//! like the program's own. Nothing is read, changed and written back, so writing again after a failure
+//! like the program's own. No data is read, changed and written back, so writing again after a failure
 //! can never undo what another rank has written since. Collective calls add only synchronization.
 
 pub mod access;
@@ -9,6 +9,7 @@ mod disk;
 pub mod open;
 pub mod pointer;
 pub mod settings;
+mod shared_pointer;
 mod tiling;
 mod transfer;
 pub mod view;
@@ -27,6 +28,7 @@ use crate::global::Global;
 use crate::handle::{Handle, object};
 use crate::info::Info;
 use disk::Disk;
+use shared_pointer::SharedPointer;
 use view::View;
 
 /// The handler of `MPI_FILE_NULL`, which new files inherit.
@@ -40,8 +42,7 @@ pub struct File {
     view: RefCell<View>,
     /// Both pointers count elementary types of the view.
     own_pointer: Cell<u64>,
-    /// Every rank has a copy, and they stay equal because only collective calls move it.
-    shared_pointer: Cell<u64>,
+    shared_pointer: SharedPointer,
     is_atomic: Cell<bool>,
     /// The bytes moved by a split collective that has begun and not ended.
     split: Cell<Option<u64>>,

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use super::view::View;
-use super::{Disk, File, highest, once, together};
+use super::{Disk, File, SharedPointer, highest, once, together};
 use crate::abi::Slot;
 use crate::comm::Comm;
 use crate::comm::create::agree_on_context;
@@ -54,13 +54,14 @@ pub fn file_open(
         0 => 0,
         _ => highest(&comm, together(&comm, disk.size())?)?,
     };
+    let shared_pointer = SharedPointer::new(&comm, &disk, start)?;
     out.create(File {
         disk,
         comm,
         mode,
         view: RefCell::new(View::of_bytes()),
         own_pointer: Cell::new(start),
-        shared_pointer: Cell::new(start),
+        shared_pointer,
         is_atomic: Cell::new(false),
         split: Cell::new(None),
         hints,
@@ -75,6 +76,7 @@ pub fn file_close(slot: Slot<File>) -> Result<()> {
     } else {
         once(&file.comm, || Disk::delete(file.disk.path()))?;
     }
+    file.shared_pointer.close(&file.comm)?;
     slot.free()
 }
 

@@ -28,7 +28,8 @@ pub fn file_seek(file: Handle<File>, offset: i64, whence: i32) -> Result<()> {
 pub fn file_seek_shared(file: Handle<File>, offset: i64, whence: i32) -> Result<()> {
     let file = file.get()?;
     common(&file, offset, "the offset")?;
-    let position = together(&file.comm, sought(&file, file.shared_pointer.get(), offset, whence))?;
+    let current = file.shared_pointer.agree(&file.comm)?;
+    let position = together(&file.comm, sought(&file, current, offset, whence))?;
     // Machines may have cached different sizes, and the copies of the pointer must stay equal.
     file.shared_pointer.set(highest(&file.comm, position)?);
     Ok(())
@@ -39,5 +40,6 @@ pub fn file_get_position(file: Handle<File>, position: Out) -> Result<()> {
 }
 
 pub fn file_get_position_shared(file: Handle<File>, position: Out) -> Result<()> {
-    position.set(file.get()?.shared_pointer.get())
+    let file = file.get()?;
+    position.set(file.shared_pointer.advance(&file.comm, 0)?)
 }

@@ -120,7 +120,7 @@ pub fn file_set_view(
 ) -> Result<()> {
     let file = file.get()?;
     if displacement == DISPLACEMENT_CURRENT && file.mode & MODE_SEQUENTIAL != 0 {
-        displacement = file.view.borrow().byte_offset(file.shared_pointer.get())? as i64;
+        displacement = file.view.borrow().byte_offset(file.shared_pointer.agree(&file.comm)?)? as i64;
     }
     let view = file.hints.update(hints).and(View::new(displacement, elementary, filetype, &representation));
     let view = view.and_then(|view| {
