@@ -39,6 +39,24 @@ A successor holds back the last run's writes until it needs a new receipt. It th
 Halting whenever another rank had had a turn would have been little code. But a survivor that expected a lock to be taken would already have seen it
 free. So locks are written down and outlive the process, and SQLite and MPI-IO's atomic mode now survive failures.
 
+**A rank polls for a lock.** While it waited in the kernel it could not be captured, and the holder might be waiting for that capture. Nor does the kernel
+know of a lock whose holder is recovering. So the rank tries without waiting, and pauses between tries for 50 µs at first and 4 ms at most. A failed try is a miss, as with
+`MPI_Test`, so a long wait costs one receipt. The price is up to 4 ms for each handover, and no queue among the waiters. Two things that the kernel did had to be done again:
+every 64 tries a rank looks for a deadlock in the job directory, and signals that would have interrupted the wait are let in only during a pause, where they give `EINTR`.
+
+## Offsets
+
+Replay touches no file, so a rank keeps each file's offset in its table. But a child that inherits the descriptor, or a signal handler, can move the kernel's
+offset unseen, and a successor would then read or write in the wrong place. A receipt for the offset before every call would have ended runs of writes, which share one.
+So `follow_offset` asks the kernel before each call that uses the offset, which costs an `lseek`, and makes a receipt only if the answer differs from the table.
+It syncs the file first, since replay will not write again whatever moved the offset.
+
+## `O_DIRECT`
+
+Regrow reads and writes through buffers of its own, which are not aligned as that flag demands. Rather than align every one, it clears the flag in the kernel
+after `open` and in `F_SETFL`, and keeps it in the table, where `F_GETFL` finds it. A program may use the flag to see other machines' writes, so on a shared file
+system the file's cached pages are dropped before each read. The price is that such files pass through the page cache, and that a call with a misaligned buffer succeeds.
+
 ## Children's claims
 
 Children claimed by path, once and beforehand. So a write through a descriptor that was inherited, or opened earlier, was in no log.
@@ -90,4 +108,6 @@ Wrong guesses:
 - That opening a file anew makes a network file system ask its server. GlusterFS answers sizes from its cache until the file is synced, so the clock stood still for a second.
 - That the offset after an append says where the bytes landed. With four machines on GlusterFS it was wrong in 221 of 400 writes.
 - That a rank may wait for a lock inside the kernel. It could not be captured there, so `regrow stop` deadlocked.
+- That a call fails if its directory was missing a moment before. A rank that polled with `unlink` claimed a name in no directory, and then removed a file whose
+  creator was in doubt and made it again. Such a call now claims the name in every directory. A test found this once it stopped the creator within its call.
 - That equal bytes prove a mapping unchanged, and that emptying an empty file is harmless.

@@ -15,6 +15,16 @@ fn assert_survives(mut job: Job) {
     job.stop().assert_passed();
 }
 
+/// Rank 1 has stopped within a call, and rank 0 has seen what that did.
+fn stopped_within(way: &str, interval: &str) -> Job {
+    let mut job = sharing(way, interval);
+    let pid = job.wait_for_line("waiting").status().ranks[1].pid.expect("rank 1 is running");
+    job.wait("rank 1 to stop", |_| {
+        std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?.contains("T (stopped)").then_some(())
+    });
+    job
+}
+
 #[test]
 fn open_files_and_the_working_directory_are_followed_when_another_rank_moves_and_replaces_them() {
     // Root could open the log again whatever its mode.
@@ -70,6 +80,21 @@ fn the_job_halts_if_that_write_may_have_died_with_the_machine_instead() {
 fn a_file_that_another_rank_has_removed_is_not_created_again() {
     let mut job = sharing("token", "1h");
     job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go").wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn the_job_halts_if_the_rank_fails_within_the_call_that_created_that_file() {
+    let mut job = stopped_within("creating", "1h");
+    job.tell("go").kill_machines(&["m1"]);
+    job.assert_halts(&["while creating", "/token", "rank 0 has changed that too"]);
+}
+
+#[test]
+fn no_turn_at_a_shared_file_pointer_is_lost_or_taken_twice() {
+    let mut job = stopped_within("pointer", "1s");
+    job.tell("go").kill_rank(1).wait_for_recovery();
+    job.wait_for_progress().kill_at_random(4, 5);
     job.stop().assert_passed();
 }
 

@@ -4,7 +4,10 @@
 #include "testing.h"
 #include <errno.h>
 #include <fcntl.h>
+#include <glob.h>
+#include <signal.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -21,10 +24,28 @@ static void barrier(void) { MPI_Barrier(MPI_COMM_WORLD); }
 
 static void say(const char *line) { puts(line), fflush(stdout); }
 
-/* Waits for the test by a call that Regrow does not see, so that nothing is saved or synced meanwhile. */
+/* A call that Regrow does not see, so that nothing is saved or synced for it. */
+static long unseen(long number, long first, long second, long third) {
+    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+    return number;
+}
+
+static int has_been_told(const char *word) { return unseen(SYS_access, (long)word, F_OK, 0) == 0; }
+
 static void await(const char *word) {
-    for (long result = -1; result != 0; usleep(1000))
-        __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_access), "D"(word), "S"(F_OK) : "rcx", "r11", "memory");
+    while (!has_been_told(word)) usleep(1000);
+}
+
+/* Has the kernel stop this process as it returns from its next such change in the directory. Regrow has then made the
+ * change, and has written nothing down about the result. A successor, which comes after `go`, is not stopped. */
+static void stop_within(int change, const char *directory) {
+    if (has_been_told("go")) return;
+    long first = unseen(SYS_inotify_init, 0, 0, 0), watch = unseen(SYS_fcntl, first, F_DUPFD, 500);
+    unseen(SYS_close, first, 0, 0);
+    REQUIRE(unseen(SYS_inotify_add_watch, watch, (long)directory, change) >= 0 &&
+                unseen(SYS_fcntl, watch, F_SETOWN, unseen(SYS_getpid, 0, 0, 0)) == 0 &&
+                unseen(SYS_fcntl, watch, F_SETFL, O_ASYNC) == 0 && unseen(SYS_fcntl, watch, F_SETSIG, SIGSTOP) == 0,
+            "%s cannot be watched", directory);
 }
 
 static void make(const char *path, const char *text) {
@@ -148,15 +169,54 @@ static void raise_flag(int by_child) {
 static void flag(void) { raise_flag(0); }
 static void child(void) { raise_flag(1); }
 
-/* The same with a name. */
-static void token(void) {
+/* The same with a name. Rank 1 stops either within the call that creates it, or after that. */
+static void pass_token(int stops_within) {
     if (round_number == 0) {
-        if (rank == 1) close(open("token", O_WRONLY | O_CREAT, 0666)), await("go");
-        while (rank == 0 && unlink("token") != 0) usleep(1000);
+        if (rank == 1) mkdir("box", 0777);
+        if (rank == 1 && stops_within) stop_within(IN_CREATE, "box");
+        if (rank == 1) close(open("box/token", O_WRONLY | O_CREAT, 0666)), await("go");
+        while (rank == 0 && unlink("box/token") != 0) usleep(1000);
         if (rank == 0) say("waiting");
         barrier();
     }
-    REQUIRE(access("token", F_OK) != 0, "the token was made twice");
+    REQUIRE(access("box/token", F_OK) != 0, "the token was made twice");
+}
+
+static void token(void) { pass_token(0); }
+static void creating(void) { pass_token(1); }
+
+/* The size of the file that holds MPI-IO's shared pointer, or -1. */
+static long pointer_size(void) {
+    glob_t found;
+    struct stat status = {.st_size = -1};
+    if (glob("box/.shared-pointer.*", 0, NULL, &found) == 0) stat(found.gl_pathv[0], &status), globfree(&found);
+    return status.st_size;
+}
+
+/* Both race to add numbers at the shared pointer, and each number must be there once. In the first round rank 1 stops
+ * in its turn, when it has moved the pointer and has not yet written, while rank 0 wants one. */
+static void pointer(void) {
+    enum { EACH = 4, ALL = 2 * EACH };
+    static MPI_File file;
+    long first = round_number * ALL, found[ALL], seen = 0;
+    if (round_number == 0) mkdir("box", 0777);
+    if (round_number % 5 == 0) {
+        MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
+        MPI_File_open(MPI_COMM_WORLD, "box/data", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_APPEND, MPI_INFO_NULL, &file);
+    }
+    if (round_number == 0 && rank == 1) stop_within(IN_MODIFY, "box");
+    while (round_number == 0 && rank == 0 && pointer_size() <= 0) usleep(1000);
+    if (round_number == 0 && rank == 0) say("waiting");
+    for (long number = first + rank; number < first + ALL; number += 2)
+        (number < first + ALL - 2 ? MPI_File_write_shared : MPI_File_write_ordered)(file, &number, 1, MPI_LONG, MPI_STATUS_IGNORE);
+    MPI_File_read_at(file, first * sizeof(long), found, ALL, MPI_LONG, MPI_STATUS_IGNORE);
+    for (int index = 0; index < ALL; index++)
+        if (found[index] >= first && found[index] < first + ALL) seen |= 1 << (found[index] - first);
+    REQUIRE(seen == (1 << ALL) - 1 && (round_number > 0 || found[0] == 1), "a turn was lost in round %ld", round_number);
+    require_size("box/data", (first + ALL) * sizeof(long));
+    if (round_number % 5 < 4) return;
+    MPI_File_close(&file);
+    REQUIRE(pointer_size() < 0, "the pointer's file was left behind");
 }
 
 /* Both have a file open that has no name. */
@@ -251,7 +311,8 @@ int main(int argc, char **argv) {
         void (*round)(void);
     } ways[] = {{"moved", moved}, {"named", named}, {"copied", copied}, {"mapped", mapped}, {"tried", tried},
                 {"awaited", awaited}, {"flag", flag}, {"child", child},
-                {"token", token}, {"nameless", nameless}, {"refused", refused},
+                {"token", token}, {"creating", creating}, {"pointer", pointer},
+                {"nameless", nameless}, {"refused", refused},
                 {"header", header}, {"undone", undone}, {"grown", grown}, {"apart", apart}, {"resumed", resumed}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;

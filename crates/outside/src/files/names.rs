@@ -1,7 +1,7 @@
 //! Calls that make, move or remove a name. Whether one was made shows in which file each name stands for.
 
 use super::change::{Intent, at};
-use super::claims::{Action, Claim, Key, Rival, Tick, key};
+use super::claims::{Action, Claim, Rival, Tick, key};
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::read::Asked;
@@ -56,12 +56,14 @@ impl Name {
         join(&self.directory.path, &self.last)
     }
 
-    fn key(&self) -> Key {
-        key(&(self.directory.id, &self.last))
-    }
-
+    /// The range stands for the directory. If there was none, one may appear before the call is made, so the name is
+    /// claimed in all. That proves nothing of what became of it in any one.
     pub fn claim(&self, action: Action) -> Claim {
-        Claim::whole(self.key(), action)
+        if self.directory.path.is_empty() {
+            return Claim::whole(key(&self.last), Action::Write);
+        }
+        let directory = key(&self.directory.id) / 2;
+        Claim { key: key(&self.last), range: directory..directory + 1, action }
     }
 
     fn id(&self) -> Option<FileId> {
@@ -254,6 +256,16 @@ mod tests {
 
     fn rival(action: Action, is_made: bool) -> [Rival; 1] {
         [Rival { rank: 0, claim: Claim::whole(1, action), is_made }]
+    }
+
+    #[test]
+    fn a_name_whose_directory_is_not_there_yet_is_claimed_in_every_directory() {
+        let claim = |path: &[u8]| Name::of(AT_FDCWD, path).unwrap().claim(Action::MakeName);
+        let (early, own) = (claim(b"absent/token"), claim(b"src/token"));
+        assert!(
+            early.overlaps(&own) && !claim(b"token").overlaps(&own) && !claim(b"absent/other").overlaps(&own)
+        );
+        assert_eq!(judge(Effect::Make, None, ONE, &rival(early.action, true)), None);
     }
 
     #[test]
