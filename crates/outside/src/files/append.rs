@@ -15,14 +15,11 @@ use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Result;
 use std::ops::Range;
 use std::os::fd::{OwnedFd, RawFd};
-use std::time::Duration;
 
 /// How much is searched at a time, beyond the length of what is looked for.
 const WINDOW: usize = 1 << 20;
 /// A longer append that another rank is in doubt of is taken to contain anything.
 const LONGEST_EXAMINED: u64 = 16 << 10;
-/// How long such a rank is given to find out which bytes are its own.
-const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
 
 /// Where some or all of the bytes were found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,24 +76,13 @@ impl Session<'_> {
     fn find_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, since: Tick) -> Copy {
         let file = &self.outside.files.table[fd];
         let (doing, is_shared) = (format!("appending to {}", file.name()), file.found.at.host.is_none());
-        let (reading, mut attempts) =
-            (format!("read {}, to see how far it had got in appending", file.name()), 0);
+        let reading = format!("read {}, to see how far it had got in appending", file.name());
         let file = self.persist(&reading, |_| reopen(fd, OFlags::RDONLY));
-        loop {
-            let size = self.persist(&reading, |_| refresh(&file));
-            let rivals = self.rivals(std::slice::from_ref(claim), since, is_shared, &doing);
-            let region = claim.range.start..size;
-            attempts += 1;
-            match (self.persist(&reading, |_| own_copy(&file, bytes, region.clone(), &rivals)), rivals.last())
-            {
-                (Some(copy), _) => return copy,
-                (None, _) if attempts < PATIENCE.0 => super::sleep(PATIENCE.1),
-                (None, Some(rival)) => self.halt_for_rival(&doing, rival.rank),
-                (None, None) => self.recorder.halt(format!(
-                    "it failed while {doing}, and a process that is no rank has changed that since"
-                )),
-            }
-        }
+        self.await_proof(&doing, |session| {
+            let region = claim.range.start..session.persist(&reading, |_| refresh(&file));
+            let rivals = session.rivals(std::slice::from_ref(claim), since, is_shared, &doing);
+            (session.persist(&reading, |_| own_copy(&file, bytes, region.clone(), &rivals)), rivals)
+        })
     }
 }
 

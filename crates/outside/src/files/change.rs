@@ -7,12 +7,12 @@
 //! A successor that has the first receipt and not the last looks in its predecessor's claims. Only a failure within
 //! the call leaves no result there. It then looks at the files, and at the claims of the other ranks.
 
-use super::claims::{Action, Claim, Stage, Tick, key};
+use super::claims::{Action, Claim, Rival, Stage, Tick, key};
 use super::location::{Location, proc_path, reopen};
 use super::paths::Place;
 use super::read::Asked;
-use super::show;
 use super::table::State;
+use super::{show, sleep};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow};
@@ -21,9 +21,12 @@ use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
 
 /// What claims call a file's times, among its attributes.
 pub const TIMES: &[u8] = b"times";
+/// How long a rival that failed too is given to find out what it had done.
+const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
 
 pub struct Intent<T> {
     /// How things stood when the change was announced.
@@ -155,6 +158,27 @@ impl Session<'_> {
             session.claim(Stage::Ended, changed, Some((session.outside.files.claims.change, outcome)));
             result
         })
+    }
+
+    /// What `judge` proves of a change in doubt, from the files and the rivals that it returns. Without proof, this halts.
+    pub(super) fn await_proof<T>(
+        &mut self,
+        doing: &str,
+        mut judge: impl FnMut(&mut Self) -> (Option<T>, Vec<Rival>),
+    ) -> T {
+        let mut rival = None;
+        for _ in 0..PATIENCE.0 {
+            match judge(self) {
+                (Some(proved), _) => return proved,
+                (None, rivals) => rival = rivals.first().map(|rival| rival.rank),
+            }
+            sleep(PATIENCE.1);
+        }
+        if let Some(rank) = rival {
+            self.halt_for_rival(doing, rank);
+        }
+        self.recorder
+            .halt(format!("it failed while {doing}, and a process that is no rank has changed that since"))
     }
 
     /// Live, within [`once`](Self::once).

@@ -6,7 +6,7 @@ use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::read::Asked;
 use super::table::{Inode, State, examine, inode_of};
-use super::{join, moved, show, sleep};
+use super::{join, moved, show};
 use crate::Session;
 use crate::syscall::{Returned, Syscall};
 use crate::undoing::is_outage;
@@ -16,10 +16,6 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Duration;
-
-/// How long a rank that failed in the same race is given to find out whether it won.
-const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Name {
@@ -204,27 +200,19 @@ impl Session<'_> {
             return false;
         }
         let verb = if effect == Effect::Make { "creating" } else { "removing or renaming" };
-        let (doing, mut attempts) = (format!("{verb} {}", show(&name.path())), 0);
+        let doing = format!("{verb} {}", show(&name.path()));
         let Some(directory) = name.directory.find(THOROUGH) else {
             self.recorder.halt(format!("it failed while {doing}, and that directory cannot be found again"))
         };
-        loop {
-            let now = self.persist(&format!("look up {}", show(&name.path())), |_| {
+        self.await_proof(&doing, |session| {
+            let now = session.persist(&format!("look up {}", show(&name.path())), |_| {
                 file_called(directory.as_fd(), &name.last)
             });
             let mut rivals =
-                self.rivals(&[name.claim(Action::Write)], since, name.directory.host.is_none(), &doing);
+                session.rivals(&[name.claim(Action::Write)], since, name.directory.host.is_none(), &doing);
             rivals.retain(|rival| is_race || rival.claim.action != Action::MakeName);
-            attempts += 1;
-            match (judge(effect, name.id(), now.map(|(id, _)| id), &rivals), rivals.first()) {
-                (Some(is_made), _) => return is_made,
-                (None, _) if attempts < PATIENCE.0 => sleep(PATIENCE.1),
-                (None, Some(rival)) => self.halt_for_rival(&doing, rival.rank),
-                (None, None) => self.recorder.halt(format!(
-                    "it failed while {doing}, and a process that is no rank has given that name to another file"
-                )),
-            }
-        }
+            (judge(effect, name.id(), now.map(|(id, _)| id), &rivals), rivals)
+        })
     }
 }
 
