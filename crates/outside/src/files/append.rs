@@ -13,6 +13,7 @@ use crate::session::Question;
 use crate::syscall::{Returned, borrow};
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Result;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{OwnedFd, RawFd};
 
@@ -35,8 +36,9 @@ impl Session<'_> {
             session.persist("find the end of a file", |_| regrow_undo::identity::true_size(borrow(fd)))
         });
         let found = &self.outside.files.table[fd].found;
-        let action = Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
-        let claim = Claim { key: found.at.key(), range: size..u64::MAX, action };
+        let action =
+            |bytes: &[u8]| Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
+        let claim = Claim { key: found.at.key(), range: size..u64::MAX, action: action(bytes) };
         let flag = (found.flags & libc::O_APPEND == 0).then_some(true);
         let (result, end) = self.once(asked, in_doubt, std::slice::from_ref(&claim), |session| {
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
@@ -61,7 +63,9 @@ impl Session<'_> {
                 Some(_) => end.saturating_sub(result.max(0) as u64)..end,
                 None => size..session.persist("find the end of a file", |_| regrow_undo::identity::true_size(borrow(fd))),
             };
-            ((result, end), Vec::from_iter((result > 0).then(|| Claim { range, ..claim.clone() })))
+            let landed = &bytes[..result.max(0) as usize];
+            let action = if landed.len() == bytes.len() { claim.action } else { action(landed) };
+            ((result, end), Vec::from_iter((result > 0).then_some(Claim { key: claim.key, range, action })))
         });
         self.put_off_sync(fd);
         let found = &mut self.outside.files.table[fd].found;
@@ -120,6 +124,17 @@ fn may_hide_a_part(file: &OwnedFd, mut gap: Range<u64>, doubted: &[(u64, u64, u3
     Ok(false)
 }
 
+/// Whether the appends that other ranks have certainly made within `region` leave no room there.
+fn is_filled_by(rivals: &[Rival], region: &Range<u64>) -> bool {
+    let within = rivals.iter().filter_map(|Rival { rank, claim: Claim { range, action, .. }, is_made }| {
+        let &Action::Append { len, .. } = action else { return None };
+        (*is_made && region.start <= range.start && range.end <= region.end)
+            .then_some(((rank, range.start), len))
+    });
+    // Two incarnations may have written down the same one. A rank's next has a greater lower bound.
+    BTreeMap::from_iter(within).values().sum::<u64>() == region.end - region.start
+}
+
 /// The copy in `region` that no other rank made, which is empty if there is none. `None` if that is not certain.
 fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) -> Result<Option<Copy>> {
     let (mut taken, mut doubted) = (Vec::new(), Vec::new());
@@ -134,6 +149,9 @@ fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) 
     }
     if region.end < region.start {
         return Ok(None);
+    }
+    if is_filled_by(rivals, &region) {
+        return Ok(Some(Copy::default()));
     }
     taken.sort_by_key(|range| range.start);
     let (mut copies, mut from) = (Vec::new(), region.start);
@@ -247,6 +265,20 @@ mod tests {
         others[0].claim.range = 0..10;
         assert_eq!(own(b"tock\ntick\n", b"tick\n", 0, &others), None);
         assert_eq!(own(b"tock\ntick\n", b"tock\n", 0, &others), Some((0, 5)));
+    }
+
+    /// The line of `rank`, of which only the bounds are known.
+    fn within(rank: u32, range: Range<u64>) -> Rival {
+        Rival { rank, claim: Claim { range, ..other(true, 0, b"tick\n").claim }, is_made: true }
+    }
+
+    #[test]
+    fn lines_whose_places_are_not_known_may_account_for_every_byte() {
+        assert_eq!(own(b"tick\ntick\n", b"tick\n", 0, &[within(0, 0..10), within(1, 0..10)]), Some((0, 0)));
+        // One of them may lie before the region, or after it, and one may have been written down twice.
+        assert_eq!(own(b"tick\ntick\ntick\n", b"tick\n", 5, &[within(0, 0..15), within(1, 5..15)]), None);
+        assert_eq!(own(b"tick\ntick\n", b"tick\n", 0, &[within(0, 0..15), within(1, 0..10)]), None);
+        assert_eq!(own(b"tick\ntick\n", b"tick\n", 0, &[within(0, 0..10), within(0, 0..10)]), None);
     }
 
     #[test]
