@@ -111,3 +111,22 @@ Wrong guesses:
 - That a call fails if its directory was missing a moment before. A rank that polled with `unlink` claimed a name in no directory, and then removed a file whose
   creator was in doubt and made it again. Such a call now claims the name in every directory. A test found this once it stopped the creator within its call.
 - That equal bytes prove a mapping unchanged, and that emptying an empty file is harmless.
+
+## On GlusterFS, with a client for each machine
+
+`tests/gluster --trials 3` ran four ranks on one overloaded computer, with GlusterFS 10.3 and its default caches. Each job lost eight ranks, or two
+machines, or crashed and was resumed. None of its 84 jobs under Regrow left a wrong file. Eight halted, all of them with a deleted file open.
+
+- **Under plain MPICH, appends that messages order land out of order** (5 runs of 5), since clients write behind. Regrow syncs each, and so keeps the order.
+- Claiming only an append's bounds is right. With the offset claimed again instead, 2 of 4 jobs that raced to append the same line left a wrong file.
+- But all 3 such jobs then halted, within 7 kills in all. A successor now adds up the appends whose bounds lie within the bytes that it examines. If they fill
+  those, its own was not made. Of 23 jobs 16 then outlasted their eight kills, and 7 halted. A halt remains when a rival's line may lie on either side of the rank's own announcement.
+- A rename that does nothing needs the file to have been read, or looked up twice, under its true name. With two clients and no Regrow that happened in 3 of 10 cases, and in none
+  of the same 10 after the lookups that [a resume makes](undoing-files.md#other-machines-caches). Whole jobs were right with those lookups, but also without them, so they do not prove that mend.
+
+The random programs, on one client, found two ways to fail with no fault at all. Both come from what GlusterFS refuses for an open file that has lost its name.
+
+- `fstatfs` says that it is stale. The first write to it after an archive took that for an outage, and waited. The top of the file system is now asked instead.
+- It cannot be opened again, so a checkpoint could not read a scratch file that was open only for writing, and halted. Such a file is now made anew when its name goes, as in replay.
+
+Only about 30 small random jobs have run there, and one took 7 minutes. With cached attributes, `fstat` gave other link counts than in the reference run, so that cache is off for them.

@@ -81,7 +81,7 @@ impl Batch {
         let events = schedule::draw(&mut rng, ranks, class);
         let mut turns = vec![BTreeMap::<_, Vec<_>>::new(); events.len()];
         for program in 0..programs {
-            for (index, call) in generator::draw(rng.u64(..), &events, class, &features) {
+            for (index, call) in generator::draw(rng.u64(..), &events, class, &features, &settings.without) {
                 turns[index].entry(program).or_default().push(call);
             }
         }

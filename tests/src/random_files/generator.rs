@@ -58,7 +58,13 @@ const PROPOSALS: [(usize, Option<Feature>, Proposal); 27] = [
 ];
 
 /// A program: its calls, each with the index of its turn in `events`.
-pub fn draw(seed: u64, events: &[Event], class: Class, features: &[Feature]) -> Vec<(usize, Call)> {
+pub fn draw(
+    seed: u64,
+    events: &[Event],
+    class: Class,
+    features: &[Feature],
+    without: &[Feature],
+) -> Vec<(usize, Call)> {
     let mut rng = Rng::with_seed(seed);
     // A program that dwells on a few kinds of call gets further with them than one that has a little of each.
     let features: Vec<_> = features.iter().copied().filter(|_| rng.usize(..4) > 0).collect();
@@ -95,6 +101,10 @@ pub fn draw(seed: u64, events: &[Event], class: Class, features: &[Feature]) -> 
                     names: &names,
                     vacated: &vacated,
                 })?;
+                // A file system that cannot exchange names takes no other flag either.
+                if without.contains(&Feature::Exchange) && call.text.starts_with("renameat2") {
+                    return None;
+                }
                 model.apply(turn, &call.effect, rng.usize(..10) == 0).map(|_| call)
             });
             let after = model.tree.paths();

@@ -172,15 +172,23 @@ impl Session<'_> {
     /// The file's name has gone. Unless it was `kept`, it will be lost if the rank fails.
     pub(super) fn become_scratch(&mut self, inode: Option<Inode>, kept: Option<Kept>) {
         let Some(kept) = kept else { return };
-        let mut anew = None;
-        for fd in self.open_as(inode) {
+        let (mut anew, descriptions) = (None, self.open_as(inode));
+        // A checkpoint must read it, and GlusterFS cannot open what has no name. So it is made anew, as in replay.
+        let is_unreadable = descriptions.iter().any(|&fd| {
+            let File { state, found, .. } = &self.outside.files.table[fd];
+            *state == State::Attached
+                && found.at.host.is_none()
+                && found.flags & O_ACCMODE == O_WRONLY
+                && reopen(fd, OFlags::RDONLY).is_err()
+        });
+        for fd in descriptions {
             let file = &mut self.outside.files.table[fd];
             if file.found.kind == Kind::Directory {
                 (file.found.kind, file.attributes) = (Kind::Removed, Some(kept.attributes.clone()));
                 self.outside.files.is_detached |= file.state == State::Detached;
                 continue;
             }
-            if self.outside.files.table[fd].state != State::Attached
+            if (is_unreadable || self.outside.files.table[fd].state != State::Attached)
                 && let Err(errno) = self.substitute(fd, &mut anew, &kept.contents)
             {
                 self.halt_for_scratch(fd, errno);

@@ -203,13 +203,16 @@ impl Keeper {
             return Ok(volume);
         }
         let is_on_device = |path: &[u8]| Ok(follow(path)?.is_some_and(|it| it.device == seen.device));
-        let (path, kind) = (seen.path(), crate::identity::system_of(seen.file.as_fd())?);
+        let path = seen.path();
         let mut top = None;
         for above in [&b"/"[..]].into_iter().chain(ancestors(&path)).chain([&path[..]]) {
             if top.is_none() && is_on_device(above)? {
                 top = Some(above);
             }
         }
+        // GlusterFS calls a file stale when it is asked this of one that is open and has lost its last name.
+        let kind = crate::identity::system_of(seen.file.as_fd())
+            .or_else(|errno| fs::statfs(top.ok_or(errno)?).map(|it| it.f_type))?;
         let is_with_job = is_on_device(self.shelf.path.as_os_str().as_bytes())?;
         let is_kernel =
             [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC].contains(&kind);
