@@ -8,6 +8,7 @@ mod children;
 mod clocks;
 mod coast;
 mod commands;
+mod confined;
 mod descriptors;
 mod doctor;
 mod drain;

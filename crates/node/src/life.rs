@@ -12,7 +12,7 @@ use crate::tenant::Tenant;
 use regrow_control::{Standing, What};
 use regrow_job::{Farewell, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -45,7 +45,7 @@ enum Parting {
 /// Runs this machine's daemon, and returns the code to exit with, or `None` if it is to start again as a spare.
 pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError> {
     let signal = Arc::new(AtomicUsize::new(0));
-    for number in [SIGINT, SIGTERM] {
+    for number in [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP)) {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
@@ -66,6 +66,8 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
         Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false, &signal)?),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => {
+            let name = signal_hook::low_level::signal_name(number).unwrap_or("a signal");
+            tracing::warn!("this daemon got {name}, and exits");
             tell_of_signal(&mut courier, number)?;
             Some(128 + number)
         }
@@ -92,6 +94,17 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     courier.site.vault.close();
     drop((courier, serving));
     Ok(code)
+}
+
+/// As SIGHUP is under `nohup`.
+#[expect(unsafe_code, reason = "there is no safe way to ask")]
+fn is_ignored(signal: i32) -> bool {
+    // SAFETY: zeroes are a valid action, and without a new one the call only fills it.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
 }
 
 fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {

@@ -154,6 +154,7 @@ fn execute(call: Syscall, path: &[u8], argument: usize, mut words: Vec<Vec<u8>>)
 }
 
 fn run_kept(call: Syscall) -> Option<Returned> {
+    let _lifted = crate::lift_limits();
     let runnable = unless_repeating(Client::inherited()?.run(call.path(0)))?;
     let launch = unless_repeating(runnable.prepare().map(Some).map_err(|errno| {
         format!("the kept copy of {} cannot be opened: {errno}", String::from_utf8_lossy(call.path(0)))

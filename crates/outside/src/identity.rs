@@ -23,7 +23,7 @@ impl Session<'_> {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn getpid() -> libc::pid_t {
+pub extern "C" fn getpid() -> libc::pid_t {
     if threads::is_rank() { PID.load(Relaxed) } else { real_pid() }
 }
 

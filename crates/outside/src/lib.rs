@@ -12,6 +12,7 @@
 //! | `time`, `identity`, `canary`, `random_device`, `files`, `children` | know what each call means |
 //! | `code` | makes the rank and its script run the kept copies of programs and libraries |
 //! | `script` | watches the processes around the rank, which replay runs again |
+//! | `limits`, `outage` | keep the program's limits, and a file server's errors, from stopping this work |
 //! | `undoing` | keeps what is needed to put files back as they were at an archive |
 //!
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
@@ -22,6 +23,8 @@ mod children;
 mod code;
 mod files;
 mod identity;
+mod limits;
+mod outage;
 mod patch;
 mod random_device;
 mod route;
@@ -35,11 +38,12 @@ mod undoing;
 pub use canary::main_stack;
 pub use children::is_starting_child;
 pub use code::become_kept_program;
+pub use limits::lift_limits;
+pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
 pub use time::{CLOCK_RESOLUTION, now_for_any_thread};
-pub use undoing::{LONGEST_OUTAGE, is_outage};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
@@ -141,6 +145,7 @@ impl Session<'_> {
                 "cannot have its files and clocks recorded, because {reason}. The job will halt if this rank fails"
             ));
         }
+        let _lifted = lift_limits();
         self.require_first_environment();
         self.join_leg();
         self.check_build();

@@ -139,6 +139,12 @@ pub fn route(call: Syscall) -> Routed {
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
     }
+    if call.number == SYS_prlimit64
+        && (threads::is_rank() || script::is_watched() || undoing::others::is_child())
+        && let Some(result) = crate::limits::answer(call)
+    {
+        return Routed::Answered(result);
+    }
     if matches!(kind, Kind::Memory) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0 {
         files::before_remapping(call);
     }

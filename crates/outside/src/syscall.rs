@@ -22,6 +22,11 @@ pub const fn failure(errno: i32) -> Returned {
 
 impl Syscall {
     pub fn execute(self) -> Returned {
+        crate::limits::imposed(self.number, || self.execute_for_regrow())
+    }
+
+    /// The same for a call that the program's limits must not stop.
+    pub fn execute_for_regrow(self) -> Returned {
         let result;
         let [a, b, c, d, e, f] = self.args;
         // SAFETY: this is the kernel's calling convention, and the program asked for this call.

@@ -83,6 +83,10 @@ pub fn forget_process() {
 /// `None` if the call has to go unrecorded.
 pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     let (mut action, mut result) = (Some(action), None);
-    ENTRANCE.get()?(patience, &mut |session| result = action.take().map(|action| action(session)));
+    ENTRANCE.get()?(patience, &mut |session| {
+        // Those that may wait are the ones that use files.
+        let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
+        result = action.take().map(|action| action(session));
+    });
     result
 }

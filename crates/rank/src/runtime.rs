@@ -301,6 +301,7 @@ impl Runtime {
         if regrow_outside::is_starting_child() {
             return;
         }
+        let _lifted = regrow_outside::lift_limits();
         self.session(|session| session.before_capture());
         let capture = self.engine.capture(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         let daemon = self.link.daemon().expect("a daemon asked for it");

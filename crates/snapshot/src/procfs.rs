@@ -110,6 +110,8 @@ pub struct Area<'t> {
     pub protection: u8,
     pub shared: bool,
     pub offset: u64,
+    /// The device and the inode number, as they are printed.
+    pub file: [&'t [u8]; 2],
     pub name: &'t [u8],
 }
 
@@ -117,7 +119,7 @@ impl<'t> Area<'t> {
     pub fn parse(line: &'t [u8]) -> Result<Self> {
         let mut fields = line.splitn(6, |&byte| byte == b' ');
         let mut next = || fields.next().unwrap_or_default();
-        let (range, access, offset, _device, _inode, name) = (next(), next(), next(), next(), next(), next());
+        let (range, access, offset, device, inode, name) = (next(), next(), next(), next(), next(), next());
         let dash = range.iter().position(|&byte| byte == b'-').ok_or(Errno::BADMSG)?;
         let bit = |letter, bit: i32| if access.contains(&letter) { bit as u8 } else { 0 };
         Ok(Self {
@@ -126,6 +128,7 @@ impl<'t> Area<'t> {
             protection: bit(b'r', libc::PROT_READ) | bit(b'w', libc::PROT_WRITE) | bit(b'x', libc::PROT_EXEC),
             shared: access.contains(&b's'),
             offset: hex(offset)?,
+            file: [device, inode],
             name: name.trim_ascii_start(),
         })
     }

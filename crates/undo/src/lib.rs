@@ -9,7 +9,8 @@
 //! |---|---|
 //! | `identity` | tells one file from another, on every machine |
 //! | `directory` | makes and syncs directories that machines share |
-//! | `outage` | tells the errors of a file server that may pass |
+//! | `outage` | tells the errors of a file server that may pass, and waits them out |
+//! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
@@ -24,6 +25,7 @@ mod keeping;
 pub mod outage;
 mod record;
 mod rolling;
+pub mod search;
 mod shelf;
 mod stale;
 #[cfg(test)]

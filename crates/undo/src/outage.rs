@@ -1,6 +1,7 @@
 //! Which errors of a file server may pass, and how long they are waited out.
 
 use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 
 /// How long a file server may be out of reach before the job halts. It is as long as lost machines are waited for.
@@ -13,4 +14,26 @@ pub fn is_outage(errno: Errno) -> bool {
     let connection = [ECONNABORTED, ECONNRESET, ECONNREFUSED, EPIPE, EINTR];
     let file = [EIO, EREMOTEIO, ESTALE, EBADFD];
     [&network[..], &connection, &file].concat().contains(&errno.raw_os_error())
+}
+
+/// Tries again for as long as the error `may_pass`, up to [`LONGEST_OUTAGE`]. `attempt` is told how long ago it first
+/// failed. This does not call the C library.
+pub fn wait_out<T, E>(
+    may_pass: impl Fn(&E) -> bool,
+    mut attempt: impl FnMut(Duration) -> Result<T, E>,
+) -> Result<T, E> {
+    let now = || Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    let (mut began, mut waited) = (None, Duration::ZERO);
+    loop {
+        let outcome = attempt(waited);
+        if !outcome.as_ref().is_err_and(&may_pass) {
+            return outcome;
+        }
+        waited = now().saturating_sub(*began.get_or_insert_with(now));
+        if waited > LONGEST_OUTAGE {
+            return outcome;
+        }
+        let pause = waited.clamp(Duration::from_millis(10), Duration::from_secs(1));
+        let _ = rustix::thread::nanosleep(&pause.try_into().expect("it is short"));
+    }
 }

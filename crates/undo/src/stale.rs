@@ -5,7 +5,7 @@
 
 use crate::identity::is_on_own_disk;
 use crate::keeping::{found, look, through};
-use crate::outage::{LONGEST_OUTAGE, is_outage};
+use crate::outage::{is_outage, wait_out};
 use crate::{Error, Undo, as_path, directory};
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
@@ -14,7 +14,7 @@ use std::io::ErrorKind;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const TOUCHED: &str = "touched";
 
@@ -44,18 +44,8 @@ impl Undo {
 
     /// Call on each machine of a resumed job, before a rank starts there. It changes no file, and may be repeated.
     pub fn drop_stale_caches(&self) -> Result<(), Error> {
-        let began = Instant::now();
-        loop {
-            match self.try_to_drop_caches() {
-                Err(Error::Io { cause, .. })
-                    if Errno::from_io_error(&cause).is_some_and(is_outage)
-                        && began.elapsed() < LONGEST_OUTAGE =>
-                {
-                    std::thread::sleep(Duration::from_secs(1));
-                }
-                outcome => return outcome,
-            }
-        }
+        let may_pass = |error: &Error| matches!(error, Error::Io { cause, .. } if Errno::from_io_error(cause).is_some_and(is_outage));
+        wait_out(may_pass, |_| self.try_to_drop_caches())
     }
 
     fn try_to_drop_caches(&self) -> Result<(), Error> {

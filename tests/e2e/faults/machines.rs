@@ -128,3 +128,14 @@ fn can_lose_allows_for_machines_that_the_job_does_not_suspect_yet() {
     cluster.resume("m3").resume("m4").wait_for_repair();
     cluster.end_orphans();
 }
+
+#[test]
+fn a_daemon_that_gets_sighup_says_so_and_its_ranks_go_on_elsewhere() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    let daemon = cluster.status().machine("m1").unwrap().pid.unwrap();
+    cluster.expect_to_lose(&["m1"]).shell(&format!("kill -HUP {daemon}"));
+    assert_eq!(cluster.wait_for_exit("m1"), Some(129));
+    assert!(cluster.log_of("m1").contains("got SIGHUP"));
+    cluster.wait_for_recovery();
+    cluster.end_orphans();
+}

@@ -9,6 +9,7 @@ mod hangs;
 mod machines;
 mod moments;
 mod network;
+mod outages;
 mod random;
 mod ranks;
 mod returning;

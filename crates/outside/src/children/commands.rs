@@ -50,7 +50,7 @@ impl Session<'_> {
             session.require_inherited_files();
             let diverted = printing::divert();
             let loan = session.await_lease_for_child();
-            let status = run();
+            let status = crate::limits::imposed(libc::SYS_clone, run);
             drop(loan);
             printed = Some(diverted.end());
             status

@@ -96,7 +96,7 @@ impl Drop for Relay {
 }
 
 fn raw(number: i64, [a, b, c, d]: [usize; 4]) -> i64 {
-    Syscall { number, args: [a, b, c, d, 0, 0] }.execute()
+    Syscall { number, args: [a, b, c, d, 0, 0] }.execute_for_regrow()
 }
 
 /// These processes send no signal when they end, which also hides them from the program's own calls to `wait`.

@@ -5,7 +5,7 @@
 
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
-use super::location::{refresh, reopen};
+use super::location::refresh;
 use super::read::Asked;
 use super::write::write_with;
 use crate::Session;
@@ -81,7 +81,8 @@ impl Session<'_> {
         let file = &self.outside.files.table[fd];
         let (doing, is_shared) = (format!("appending to {}", file.name()), file.found.at.host.is_none());
         let reading = format!("read {}, to see how far it had got in appending", file.name());
-        let file = self.persist(&reading, |_| reopen(fd, OFlags::RDONLY));
+        let file = self
+            .wait_out(&reading, |session| session.open_despite_mode(borrow(fd), claim.key, OFlags::RDONLY));
         self.await_proof(&doing, |session| {
             let region = claim.range.start..session.persist(&reading, |_| refresh(&file));
             let rivals = session.rivals(std::slice::from_ref(claim), since, is_shared, &doing);

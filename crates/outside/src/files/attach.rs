@@ -13,7 +13,7 @@ use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags, RawDir, SeekFrom};
 use rustix::io::Errno;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// How long to search for all the files that have moved, before it is known whether the program will use them again.
@@ -35,7 +35,11 @@ impl Session<'_> {
             let file = &mut self.outside.files.table[fd];
             if file.found.kind != Kind::Generated {
                 let at = &mut file.found.at;
-                at.path = path_of(fd);
+                let has_moved = std::mem::replace(&mut at.path, path_of(fd)) != at.path;
+                // Every rank has a working directory, and one that uses no files must not wait for its server.
+                if fd == AT_FDCWD && !has_moved && file.captured_size.is_some() {
+                    continue;
+                }
                 let status = at.find(Duration::ZERO).and_then(|found| examine(found.as_fd(), b"").ok());
                 file.captured_size = status.map(|status| status.stx_size);
             }
@@ -73,6 +77,7 @@ impl Session<'_> {
 
     #[cold]
     fn attach_all(&mut self) {
+        let _lifted = crate::lift_limits();
         self.require_children();
         self.require_unchanged_system();
         self.report_left_behind();
@@ -156,7 +161,7 @@ impl Session<'_> {
             return Ok(file);
         }
         let opened =
-            self.open_despite_mode(&file, found.at.key(), flags).map_err(|errno| errno.to_string())?;
+            self.open_despite_mode(file.as_fd(), found.at.key(), flags).map_err(|errno| errno.to_string())?;
         let digest = |own_disk: &mut own_disk::OwnDisk| {
             own_disk.digest(FileId::of(file.as_fd()).ok()?, opened.as_fd())
         };
@@ -173,9 +178,9 @@ impl Session<'_> {
 
     /// A program may create a file that nobody may write, and go on writing it. Its owner can lift that for a moment.
     /// The true mode is written down first, in case this incarnation fails too.
-    fn open_despite_mode(
+    pub(super) fn open_despite_mode(
         &mut self,
-        file: &OwnedFd,
+        file: BorrowedFd,
         key: claims::Key,
         flags: OFlags,
     ) -> rustix::io::Result<OwnedFd> {

@@ -199,7 +199,7 @@ impl Session<'_> {
             let is_made =
                 in_doubt && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
             let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
-            resized.into_iter().for_each(|fd| session.sync(fd));
+            resized.into_iter().for_each(|fd| session.sync_run(fd));
             // Even one that fails may have changed the file's times, unless it had no right to.
             let is_barred = resized.is_some_and(|fd| !session.outside.files.table[fd].is_writable());
             (result, if is_barred { Vec::new() } else { claims.clone() })

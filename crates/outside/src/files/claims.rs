@@ -13,7 +13,6 @@
 
 use super::{join, sleep};
 use crate::Session;
-use crate::undoing::{LONGEST_OUTAGE, is_outage};
 use regrow_shm::clock;
 use regrow_undo::identity::true_size;
 use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
@@ -147,21 +146,33 @@ impl Log {
 
     /// Opens a file of the directory for writing, and makes whatever is missing.
     pub fn open(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
-        let (path, flags) = (self.path(name), flags | OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
-        let open = || rustix::fs::open(&path[..], flags, Mode::RUSR | Mode::WUSR);
-        // The program's umask must not shut Regrow out.
-        let file = open().or_else(|_| {
-            for directory in [&self.directory[..], super::parent(&path)] {
-                let _ = rustix::fs::mkdir(directory, Mode::RWXU);
-                let _ = rustix::fs::chmod(directory, Mode::RWXU);
-            }
-            let _ = rustix::fs::chmod(&path[..], Mode::RUSR | Mode::WUSR);
-            open()
-        })?;
+        let file = self.open_despite_umask(name, flags | OFlags::WRONLY | OFlags::CREATE)?;
         if rustix::fs::fstat(&file)?.st_mode & 0o600 != 0o600 {
             rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
         }
         Ok(file)
+    }
+
+    /// What any rank has just made here has the mode that its program's umask left, until somebody mends that.
+    fn open_despite_umask(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+        let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
+        let open = || rustix::fs::open(&path[..], flags | OFlags::CLOEXEC, mode);
+        // Each of the two directories and the file may appear just after it was looked for.
+        (0..3).fold(open(), |opened, _| {
+            let creates = flags.contains(OFlags::CREATE);
+            if !matches!((&opened, creates), (Err(Errno::ACCESS), _) | (Err(Errno::NOENT), true)) {
+                return opened;
+            }
+            for directory in [&self.directory[..], super::parent(&path)] {
+                let _ = creates.then(|| rustix::fs::mkdir(directory, Mode::RWXU));
+                let _ = rustix::fs::chmod(directory, Mode::RWXU);
+            }
+            let _ = rustix::fs::chmod(
+                &path[..],
+                if flags.contains(OFlags::DIRECTORY) { Mode::RWXU } else { mode },
+            );
+            open()
+        })
     }
 
     pub fn write(&self, file: &OwnedFd, bytes: &[u8]) -> Result<()> {
@@ -173,7 +184,7 @@ impl Log {
 
     /// The names in a directory below this one, or in this one.
     pub fn list(&self, name: &[u8]) -> Result<Vec<String>> {
-        match rustix::fs::open(self.path(name), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+        match self.open_despite_umask(name, OFlags::DIRECTORY) {
             Err(Errno::NOENT) => Ok(Vec::new()),
             directory => {
                 Dir::new(directory?)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
@@ -183,7 +194,7 @@ impl Log {
 
     /// The last `most` bytes of a file of the directory, and whether that is all of it. `None` if it is not there.
     pub fn read(&self, name: &[u8], most: u64) -> Result<Option<(Vec<u8>, bool)>> {
-        let file = match rustix::fs::open(self.path(name), OFlags::CLOEXEC, Mode::empty()) {
+        let file = match self.open_despite_umask(name, OFlags::RDONLY) {
             Err(Errno::NOENT) => return Ok(None),
             file => file?,
         };
@@ -323,29 +334,9 @@ impl Entry {
 }
 
 impl Session<'_> {
-    /// Does `action` until it succeeds, if its error is one that a file server gives while it is out of reach.
+    /// [`Session::wait_out`] for an action on the logs, or on nothing of the rank's.
     pub(super) fn persist<T>(&mut self, doing: &str, mut action: impl FnMut(&mut Log) -> Result<T>) -> T {
-        let mut began = None;
-        loop {
-            let errno = match action(&mut self.outside.files.claims) {
-                Ok(result) => return result,
-                Err(errno) => errno,
-            };
-            let waited = clock().saturating_sub(*began.get_or_insert_with(clock));
-            if !is_outage(errno) {
-                self.recorder.halt(format!("it cannot {doing}: {errno}. Mend that, and resume"));
-            } else if waited > LONGEST_OUTAGE {
-                self.recorder.halt(format!(
-                    "it could not {doing} for {} s: {errno}. See to the file server, and resume",
-                    LONGEST_OUTAGE.as_secs()
-                ));
-            } else if waited > Duration::from_secs(5) {
-                self.warn_once("outage", || {
-                    format!("cannot {doing}, and will try for up to five minutes: {errno}")
-                });
-            }
-            sleep(Duration::from_millis(200));
-        }
+        self.wait_out(doing, |session| action(&mut session.outside.files.claims))
     }
 
     pub(super) fn in_job_directory<T>(&mut self, action: impl FnMut(&mut Log) -> Result<T>) -> T {

@@ -167,7 +167,7 @@ pub fn close_range_but(call: Syscall, spared: RangeInclusive<RawFd>) -> Returned
 pub fn replace_descriptor(with: RawFd, fd: RawFd) {
     let closes = rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC));
     let flags = if closes { O_CLOEXEC as usize } else { 0 };
-    Syscall { number: SYS_dup3, args: [with as usize, fd as usize, flags, 0, 0, 0] }.execute();
+    Syscall { number: SYS_dup3, args: [with as usize, fd as usize, flags, 0, 0, 0] }.execute_for_regrow();
 }
 
 impl Session<'_> {
@@ -197,7 +197,11 @@ impl Session<'_> {
             (SYS_lseek, _) if self.is_scratch(Some(fd)) && !self.is_private_scratch(fd) => {
                 self.ask(call, asked, Filled::Whole(0, 0))
             }
-            _ if self.outside.files.table[fd].state == State::Scratch => call.execute(),
+            _ if self.outside.files.table[fd].state == State::Scratch => {
+                let result = call.execute();
+                self.halt_if_outage(fd, result);
+                result
+            }
             (SYS_ioctl, _) => self.ask(call, asked, Filled::Whole(2, size_of::<c_int>())),
             (SYS_fstatfs, _) => self.ask(call, asked, Filled::Whole(1, size_of::<statfs>())),
             (SYS_flistxattr, _) => self.ask(call, asked, Filled::Counted(1)),

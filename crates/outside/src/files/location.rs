@@ -3,15 +3,16 @@
 
 use super::claims::{Key, key};
 use super::own_disk::this_host;
-use super::table::{examine, inode_of};
-use super::{join, parent};
 use regrow_shm::{Board, clock};
 use regrow_undo::identity::{FileId, is_own_disk, system_of, true_size};
-use rustix::fs::{CWD, Dir, FileType, Mode, OFlags};
+use regrow_undo::search::outwards;
+use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::time::Duration;
 
 /// How long to search for a file without which the job would halt.
@@ -73,39 +74,13 @@ impl Location {
         (id == self.id || Board::inherited().is_some_and(is_remade)).then_some(file)
     }
 
-    /// Looks through everything below its last directory, then below that one's parent, and so on up its file system.
     fn search(&self, deadline: Duration) -> Option<OwnedFd> {
-        let (mut top, mut searched, mut device) = (&self.path[..], &b""[..], None);
-        let last = self.path.rsplit(|&byte| byte == b'/').next()?;
-        while top.len() > 1 {
-            top = parent(top);
-            let mut queue = VecDeque::from([top.to_vec()]);
-            while let Some(path) = queue.pop_front().filter(|_| clock() < deadline) {
-                let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                let Ok(status) = examine(CWD, &path) else { continue };
-                if *device.get_or_insert(inode_of(&status).0) != inode_of(&status).0 {
-                    continue;
-                }
-                let open = |flags| rustix::fs::open(&path[..], flags, Mode::empty());
-                let entries = open(flags | OFlags::NOATIME).or_else(|_| open(flags)).and_then(Dir::new);
-                for entry in entries.into_iter().flatten().map_while(Result::ok) {
-                    let name = entry.file_name().to_bytes();
-                    let is_directory = matches!(entry.file_type(), FileType::Directory | FileType::Unknown);
-                    let is_likely = entry.ino() == self.id.inode || name == last;
-                    if matches!(name, b"." | b"..") || !is_likely && !is_directory {
-                        continue;
-                    }
-                    let path = join(&path, name);
-                    if is_likely && let found @ Some(_) = self.at(&path) {
-                        return found;
-                    } else if is_directory && path != searched {
-                        queue.push_back(path);
-                    }
-                }
-            }
-            searched = top;
-        }
-        None
+        let last = Path::new(OsStr::from_bytes(&self.path));
+        outwards(last.parent().map(Into::into), [])
+            .take_while(|_| clock() < deadline)
+            .flatten()
+            .filter(|entry| entry.inode == self.id.inode || entry.path.file_name() == last.file_name())
+            .find_map(|entry| self.at(entry.path.as_os_str().as_bytes()))
     }
 }
 

@@ -143,14 +143,8 @@ impl Session<'_> {
         if at.is_none() {
             self.follow_offset(fd);
         }
-        let read = |buffer: &mut [u8]| {
-            returned(match at {
-                Some(at) => rustix::io::pread(borrow(fd), buffer, at),
-                None => rustix::io::read(borrow(fd), buffer),
-            })
-        };
         if self.is_private_scratch(fd) {
-            return read(buffer);
+            return self.read_despite_outage(fd, buffer, at);
         }
         let file = &self.outside.files.table[fd];
         let (is_input, start) = (file.found.kind == Kind::Input, at.unwrap_or(file.found.offset));
@@ -165,7 +159,7 @@ impl Session<'_> {
                 // The kernel is not given that flag, by which the program may mean to see other machines' writes.
                 let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
             }
-            let result = read(buffer);
+            let result = session.read_despite_outage(fd, buffer, at);
             let len = result.max(0) as usize;
             if is_input { ((result, crc32fast::hash(&buffer[..len])), 0) } else { ((result, 0), len) }
         });
@@ -177,6 +171,33 @@ impl Session<'_> {
             self.outside.files.table[fd].found.offset += len as u64;
         }
         result
+    }
+
+    /// The program would take a file server's error for an answer, and a scratch file's would not come again in replay.
+    fn read_despite_outage(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
+        let mut read = || {
+            returned(match at {
+                Some(at) => rustix::io::pread(borrow(fd), &mut *buffer, at),
+                None => rustix::io::read(borrow(fd), &mut *buffer),
+            })
+        };
+        let result = read();
+        if self.outage_in(fd, result).is_none() {
+            return result;
+        }
+        let file = &self.outside.files.table[fd];
+        let (doing, is_scratch, is_written) =
+            (format!("read {}", file.name()), file.state == State::Scratch, file.written.is_some());
+        self.wait_out(&doing, |session| {
+            // Only a sync tells whether the rank's own writes have outlasted the outage.
+            if is_scratch || is_written {
+                let result = returned(rustix::io::pread(borrow(fd), &mut [0][..], 0));
+                session.outage_in(fd, result).map_or(Ok(()), Err)?;
+                if is_scratch { session.sync(fd) } else { session.sync_run(fd) }
+            }
+            let result = read();
+            session.outage_in(fd, result).map_or(Ok(result), Err)
+        })
     }
 
     fn read_again(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, digest: u32) {

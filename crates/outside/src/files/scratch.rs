@@ -253,7 +253,8 @@ impl Session<'_> {
         let _ = remove();
         match &attributes.target {
             Some(target) => rustix::fs::symlink(&target[..], &path[..])?,
-            None => rustix::fs::mkdir(&path[..], Mode::RWXU)?,
+            None => rustix::fs::mkdir(&path[..], Mode::RWXU)
+                .and_then(|()| rustix::fs::chmod(&path[..], Mode::RWXU))?,
         }
         let opened = rustix::fs::open(&path[..], flags, Mode::empty())?;
         attributes.apply(opened.as_raw_fd());
@@ -371,6 +372,8 @@ fn create(path: &[u8], mut contents: &[u8]) -> rustix::io::Result<OwnedFd> {
     let file = (directories.find_map(|it| create_in(it).ok()))
         .map_or_else(|| create_in(b"/var/tmp"), Ok)
         .or_else(|_| rustix::fs::memfd_create("scratch", MemfdFlags::CLOEXEC))?;
+    // The program's umask must not keep it from being opened again.
+    rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
     while !contents.is_empty() {
         contents = &contents[rustix::io::write(&file, contents)?..];
     }

@@ -4,14 +4,15 @@
 //! machine's own disk has nothing to gain from that: its cache survives a crashed rank, and its files
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
-use super::table::State;
+use super::table::{Kind, State};
 use super::{moved, parent, show};
 use crate::Session;
-use crate::syscall::borrow;
+use crate::outage::is_outage;
+use crate::syscall::{Returned, borrow};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 
 /// Bounds the memory of a program that makes files faster than checkpoints are taken.
 const MOST_PUT_OFF: usize = 4096;
@@ -37,8 +38,19 @@ impl PutOff {
 }
 
 impl Session<'_> {
-    /// Live: makes sure that what was written to `fd` is there for the rank's successor.
+    /// Live: makes sure that what was written to `fd` is there for the rank's successor. A failed sync may have dropped
+    /// it, so that halts the job.
     pub(super) fn sync(&mut self, fd: RawFd) {
+        self.require(fd);
+        if self.outside.files.table[fd].found.at.host.is_none()
+            && let Err(errno) = sync(borrow(fd))
+        {
+            self.halt_unstored(fd, errno);
+        }
+    }
+
+    /// The same where nothing is unsynced but the current run of writes, so that an outage can be waited out.
+    pub(super) fn sync_run(&mut self, fd: RawFd) {
         self.require(fd);
         if self.outside.files.table[fd].found.at.host.is_none() {
             self.sync_now(fd);
@@ -89,7 +101,16 @@ impl Session<'_> {
         }
         for path in paths {
             match rustix::fs::open(&path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
-                Ok(file) => self.check_synced(rustix::fs::fsync(file), &path),
+                Ok(file) => {
+                    // These are directories and files that others wrote, so no write of this rank's can have been dropped.
+                    let synced =
+                        sync(file.as_fd()).or_else(|errno| match regrow_undo::is_on_own_disk(file.as_fd()) {
+                            true => Err(errno),
+                            false if !is_outage(errno) => Err(errno),
+                            false => self.patiently(&format!("sync {}", show(&path)), |_| sync(file.as_fd())),
+                        });
+                    synced.unwrap_or_else(|errno| self.halt_unstored_at(&path, errno));
+                }
                 // Another rank may have renamed it. Then only a sync of the whole disk finds it for an archive.
                 Err(_) => self.outside.has_had_helpers = true,
             }
@@ -97,16 +118,42 @@ impl Session<'_> {
     }
 
     fn sync_now(&mut self, fd: RawFd) {
-        let path = self.outside.files.table[fd].found.at.path.clone();
-        self.check_synced(rustix::fs::fsync(borrow(fd)), &path);
+        if let Err(errno) = sync(borrow(fd)) {
+            self.store_again(fd, errno);
+        }
+        self.note_stored(fd);
     }
 
-    fn check_synced(&mut self, result: rustix::io::Result<()>, path: &[u8]) {
-        // These say that there is nothing to sync.
-        if let Err(errno) = result
-            && !matches!(errno, Errno::INVAL | Errno::BADF)
-        {
-            self.recorder.halt(format!("what it wrote to {} could not be stored: {errno}", show(path)));
+    /// Whether `fd` is on a file server, and this is what those say in an outage.
+    pub(super) fn is_outage_of(&self, fd: RawFd, errno: Errno) -> bool {
+        let found = &self.outside.files.table[fd].found;
+        is_outage(errno) && found.at.host.is_none() && found.kind != Kind::Generated
+    }
+
+    pub(super) fn outage_in(&self, fd: RawFd, result: Returned) -> Option<Errno> {
+        (result < 0).then(|| Errno::from_raw_os_error(-result as i32)).filter(|&it| self.is_outage_of(fd, it))
+    }
+
+    /// For a change to a scratch file, of which there is no other copy to store again.
+    pub(super) fn halt_if_outage(&mut self, fd: RawFd, result: Returned) {
+        if let Some(errno) = self.outage_in(fd, result) {
+            self.halt_unstored(fd, errno);
         }
+    }
+
+    pub(super) fn halt_unstored(&mut self, fd: RawFd, errno: Errno) -> ! {
+        self.halt_unstored_at(&self.outside.files.table[fd].found.at.path.clone(), errno)
+    }
+
+    fn halt_unstored_at(&mut self, path: &[u8], errno: Errno) -> ! {
+        self.recorder.halt(format!("what it wrote to {} could not be stored: {errno}", show(path)))
+    }
+}
+
+fn sync(file: BorrowedFd) -> rustix::io::Result<()> {
+    match rustix::fs::fsync(file) {
+        // These say that there is nothing to sync.
+        Err(Errno::INVAL | Errno::BADF) => Ok(()),
+        synced => synced,
     }
 }

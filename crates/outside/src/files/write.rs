@@ -7,6 +7,8 @@
 //! A write that succeeds has no receipt of its own, so a successor does not know how far the last run got. It holds
 //! back that run's writes until it needs a new receipt, since its predecessor cannot have got beyond that. Then it
 //! makes those that are not in the files, unless another rank has written there since the run began.
+//!
+//! A file server's client may drop writes in an outage. So a live rank holds those too, until they are synced.
 
 use super::claims::{Action, Claim, Stage, Tick};
 use super::location::{refresh, reopen};
@@ -17,6 +19,7 @@ use crate::syscall::{Returned, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock, fd};
 use rustix::fs::{Advice, OFlags};
+use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -61,8 +64,11 @@ pub struct Written {
     /// Contains all of `unpublished`.
     claimed: Range<u64>,
     unpublished: Vec<Range<u64>>,
-    /// By their offsets, each with its position in the run. They do not overlap.
+    /// By their offsets, each with its position in the run. They do not overlap. Live, they are the writes to a file
+    /// server that have not been synced.
     held_back: BTreeMap<u64, (u64, Vec<u8>)>,
+    /// It has been written in this run, and those writes are no longer held.
+    has_forgotten: bool,
 }
 
 impl Written {
@@ -117,7 +123,9 @@ impl Session<'_> {
         let write = || write_with(fd, bytes, at, appends.filter(|&appends| appends != has_flag));
         let question = Question::about(libc::SYS_write, fd as usize);
         if file.state == State::Scratch {
-            return write();
+            let result = write();
+            self.halt_if_outage(fd, result);
+            return result;
         } else if !file.is_writable() {
             return failure(libc::EBADF);
         } else if bytes.is_empty() {
@@ -143,11 +151,19 @@ impl Session<'_> {
             files.is_detached |= intent.in_doubt;
         }
         self.outside.files.table[fd].written.get_or_insert_default();
-        let result = match self.recorder.recall() {
+        let recalled = self.recorder.recall();
+        // Such a write has a receipt, so a predecessor cannot have got beyond it.
+        if self.outside.files.run.is_in_doubt
+            && matches!(recalled, Recalled::Live)
+            && crate::limits::is_too_long(start + bytes.len() as u64)
+        {
+            self.attach();
+        }
+        let result = match recalled {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
                 self.await_lease_to_write(fd, start..start + bytes.len() as u64);
-                let result = write();
+                let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
                 if result == bytes.len() as i64 {
                     self.recorder.pass();
                 } else {
@@ -170,7 +186,9 @@ impl Session<'_> {
         written.note(start..end);
         let ranges = written.unpublished.len();
         run.position += 1;
-        if run.is_in_doubt && run.position > run.made_here[0] {
+        let may_be_lost =
+            if run.is_in_doubt { run.position > run.made_here[0] } else { file.found.at.host.is_none() };
+        if may_be_lost {
             written.hold_back(run.position, start, &bytes[..len]);
         }
         if at.is_none() {
@@ -315,6 +333,7 @@ impl Session<'_> {
     /// Of the writes that were held back, the parts that the file does not have, each with its position and offset.
     fn missing_writes(&mut self, fd: RawFd) -> Vec<(u64, u64, Vec<u8>)> {
         let written = self.outside.files.table[fd].written.get_or_insert_default();
+        written.has_forgotten = true;
         let file = reopen(fd, OFlags::RDONLY).and_then(|file| refresh(&file).map(|_| file));
         let missing =
             std::mem::take(&mut written.held_back).into_iter().filter_map(|(start, (position, bytes))| {
@@ -346,13 +365,89 @@ impl Session<'_> {
         }
     }
 
+    /// Live: a failed sync may have dropped any write since the last one that succeeded, and a second would not say so.
+    /// Nor would reading, which a cache may answer. So they are all made again, by the rule for a successor's.
+    pub(super) fn store_again(&mut self, fd: RawFd, errno: Errno) {
+        let (files, may_change_unasked) = (&self.outside.files, self.outside.may_change_unasked());
+        let file = &files.table[fd];
+        let is_held = !may_change_unasked && !file.written.as_ref().is_some_and(|it| it.has_forgotten);
+        if !self.is_outage_of(fd, errno) || !is_held {
+            self.halt_unstored(fd, errno);
+        }
+        let mut writes = Vec::from_iter(
+            file.written
+                .iter()
+                .flat_map(|it| &it.held_back)
+                .map(|(&start, (position, bytes))| (*position, start..start + bytes.len() as u64)),
+        );
+        writes.sort_by_key(|&(position, _)| position);
+        let (key, name, since) = (file.found.at.key(), file.name(), files.run.since.unwrap_or(0));
+        let appends = (file.found.flags & libc::O_APPEND != 0).then_some(false);
+        let claims = Vec::from_iter(writes.iter().map(|(_, range)| Claim {
+            key,
+            range: range.clone(),
+            action: Action::Write,
+        }));
+        // Others that met the same outage must not wait for this rank, as it will for them.
+        if self.outside.files.run.claimed.is_some() {
+            self.claim(Stage::Doubted, self.unpublished_claims(), None);
+        }
+        self.wait_out(&format!("store what it wrote to {name}"), |session| {
+            rustix::fs::fsync(borrow(fd))?;
+            let doing = format!("writing {name}");
+            if !claims.is_empty()
+                && let [rival, ..] = &session.rivals(&claims, since, true, &doing)[..]
+            {
+                session.halt_for_rival(&doing, rival.rank);
+            }
+            for (_, range) in &writes {
+                session.await_lease_to_write(fd, range.clone());
+                let held = &session.outside.files.table[fd].written.get_or_insert_default().held_back;
+                match write_with(fd, &held[&range.start].1, Some(range.start), appends) {
+                    error @ ..0 => return Err(Errno::from_raw_os_error(-error as i32)),
+                    len if len as u64 != range.end - range.start => return Err(Errno::IO),
+                    _ => {}
+                }
+            }
+            rustix::fs::fsync(borrow(fd))
+        });
+        self.publish_writes();
+    }
+
+    /// Live: a sync of `fd` has succeeded.
+    pub(super) fn note_stored(&mut self, fd: RawFd) {
+        let files = &mut self.outside.files;
+        if let Some(written) = files.table[fd].written.as_mut().filter(|_| !files.run.is_in_doubt) {
+            (written.held_back, written.has_forgotten) = Default::default();
+        }
+    }
+
+    /// Live. The error of a write may be that of an earlier one, which no sync would then report.
+    fn write_despite_outage(
+        &mut self,
+        fd: RawFd,
+        range: Range<u64>,
+        write: impl Fn() -> Returned,
+    ) -> Returned {
+        let result = write();
+        let Some(errno) = self.outage_in(fd, result) else { return result };
+        let mut failed = errno;
+        self.wait_out(&format!("write {}", self.outside.files.table[fd].name()), |session| {
+            session.store_again(fd, failed);
+            session.claim_for_writing(fd, range.clone());
+            session.await_lease_to_write(fd, range.clone());
+            let result = write();
+            session.outage_in(fd, result).inspect(|&errno| failed = errno).map_or(Ok(result), Err)
+        })
+    }
+
     pub(crate) fn settle(&mut self) {
         if self.outside.files.run.since.is_none() {
             return;
         }
         let (digest, written) = (self.outside.files.run.digest.clone().finalize(), self.written_files());
         let recorded = self.remember(Question::about(libc::SYS_sync, 0), |session| {
-            written.iter().for_each(|&fd| session.sync(fd));
+            written.iter().for_each(|&fd| session.sync_run(fd));
             session.publish_writes();
             digest
         });
@@ -381,11 +476,11 @@ impl Session<'_> {
 pub fn write_with(fd: RawFd, bytes: &[u8], at: Option<u64>, appends: Option<bool>) -> Returned {
     let flag = appends.map_or(0, |appends| if appends { libc::RWF_APPEND } else { libc::RWF_NOAPPEND });
     let flags = rustix::io::ReadWriteFlags::from_bits_retain(flag as u32);
-    returned(match (at, appends) {
+    returned(crate::limits::imposed(libc::SYS_write, || match (at, appends) {
         (Some(at), None) => rustix::io::pwrite(borrow(fd), bytes, at),
         (None, None) => rustix::io::write(borrow(fd), bytes),
         _ => rustix::io::pwritev2(borrow(fd), &[std::io::IoSlice::new(bytes)], at.unwrap_or(u64::MAX), flags),
-    })
+    }))
 }
 
 #[cfg(test)]

@@ -100,6 +100,7 @@ impl Session<'_> {
 }
 
 fn finish(images: &[Vec<u8>]) -> rustix::io::Result<std::convert::Infallible> {
+    let _lifted = crate::lift_limits();
     let mut words = vec![board().regrow(), b"__finish".to_vec()];
     for image in images {
         let (file, mut rest) = (rustix::fs::memfd_create("script", MemfdFlags::empty())?, &image[..]);
@@ -114,6 +115,7 @@ fn finish(images: &[Vec<u8>]) -> rustix::io::Result<std::convert::Infallible> {
     words.iter_mut().for_each(|word| word.push(0));
     let arguments: Vec<usize> = words.iter().map(|word| word.as_ptr() as usize).chain([0]).collect();
     let (list, empty) = (arguments.as_ptr() as usize, &raw const arguments[words.len()] as usize);
-    let failed = Syscall { number: libc::SYS_execve, args: [arguments[0], list, empty, 0, 0, 0] }.execute();
+    let failed =
+        Syscall { number: libc::SYS_execve, args: [arguments[0], list, empty, 0, 0, 0] }.execute_for_regrow();
     Err(rustix::io::Errno::from_raw_os_error(-failed as i32))
 }

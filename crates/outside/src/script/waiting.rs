@@ -78,6 +78,7 @@ fn leave_image() -> bool {
     }
     // This may be a Python that was the rank until its child took over.
     crate::threads::close();
+    let _lifted = crate::lift_limits();
     let published = match family::children(own)[..] {
         [child] => capture(child as i32),
         _ => refusal("it runs other programs beside the rank"),
@@ -87,7 +88,7 @@ fn leave_image() -> bool {
             number: SYS_dup3,
             args: [file.as_raw_fd() as usize, fd::IMAGE as usize, O_CLOEXEC as usize, 0, 0, 0],
         }
-        .execute();
+        .execute_for_regrow();
     }
     true
 }

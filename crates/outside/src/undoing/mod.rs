@@ -8,15 +8,13 @@ pub mod calls;
 pub mod others;
 
 use crate::Session;
+use crate::outage::is_outage;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
 use regrow_undo::Keeper;
-pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
-use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
-use std::time::Duration;
 
 /// Runs `keep` with the keeper of `cut`. One that has failed is not used again.
 fn with_keeper(
@@ -35,22 +33,6 @@ fn with_keeper(
             Err(Errno::NOTCONN)
         }
         kept => kept.map(|()| *slot = Some(keeper)),
-    }
-}
-
-/// Tries again for as long as the error may pass by itself. The error is a reason to halt, for the user.
-fn patiently(mut attempt: impl FnMut(Duration) -> Result<()>) -> std::result::Result<(), String> {
-    let now = || Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-    let (mut began, mut waited) = (None, Duration::ZERO);
-    loop {
-        let Err(errno) = attempt(waited) else { return Ok(()) };
-        waited = now().saturating_sub(*began.get_or_insert_with(now));
-        // The keeper's thread cannot start while the user is at the limit on processes.
-        if waited > LONGEST_OUTAGE || !is_outage(errno) && errno != Errno::AGAIN {
-            return Err(complaint(errno));
-        }
-        let pause = waited.clamp(Duration::from_millis(10), Duration::from_secs(1));
-        let _ = rustix::thread::nanosleep(&pause.try_into().expect("it is short"));
     }
 }
 
@@ -85,19 +67,14 @@ impl Session<'_> {
     fn await_lease_keeping(&mut self, keep: impl Fn(&mut Keeper) -> Result<()>) {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
-        let kept = patiently(|waited| {
-            if waited > Duration::from_secs(5) {
-                self.warn_once("outage", || {
-                    "cannot reach the file server, and will wait for it for up to five minutes".into()
-                });
-            }
-            let kept = with_keeper(&mut self.outside.keeper, &Board(borrow(fd::BOARD)), cut, &keep);
+        let kept = self.patiently("keep what a file held at the latest archive", |session| {
+            let kept = with_keeper(&mut session.outside.keeper, &Board(borrow(fd::BOARD)), cut, &keep);
             // Copying a large file, or waiting for the server, may have used the lease up.
-            self.recorder.await_lease();
+            session.recorder.await_lease();
             kept
         });
-        if let Err(complaint) = kept {
-            self.recorder.halt(complaint);
+        if let Err(errno) = kept {
+            self.recorder.halt(complaint(errno));
         }
     }
 

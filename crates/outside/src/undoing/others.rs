@@ -1,8 +1,9 @@
 //! Children and scripts keep their own records, as a rank does. They read the cut from the board.
 //! No cut passes while a rank waits for one of them, since an archive could not bring it back.
 
-use super::{calls, patiently, with_keeper};
+use super::{calls, complaint, with_keeper};
 use crate::files::writing_through;
+use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, fd};
@@ -26,6 +27,7 @@ pub struct Loan(());
 
 impl Loan {
     pub(super) fn begin() -> Loan {
+        let _lifted = crate::lift_limits();
         // A description of its own, whose locks last for as long as any descendant has it. Its offset tells them their family.
         let own = rustix::fs::open(c"/proc/self/fd/1004", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
         let lent = own.as_ref().map_or(fd::BOARD, |own| {
@@ -34,7 +36,8 @@ impl Loan {
             lock_for_family(own.as_raw_fd(), F_OFD_SETLK, F_RDLCK, FAMILY.load(Relaxed));
             own.as_raw_fd()
         });
-        Syscall { number: SYS_dup2, args: [lent as usize, fd::LENT_BOARD as usize, 0, 0, 0, 0] }.execute();
+        Syscall { number: SYS_dup2, args: [lent as usize, fd::LENT_BOARD as usize, 0, 0, 0, 0] }
+            .execute_for_regrow();
         note_loan();
         Loan(())
     }
@@ -50,7 +53,7 @@ impl Drop for Loan {
 /// A loan replaces whatever has its number, so that must never be a descriptor of the program's.
 pub fn reserve_number() {
     let args = [fd::BOARD as usize, fd::LENT_BOARD as usize, O_CLOEXEC as usize, 0, 0, 0];
-    Syscall { number: SYS_dup3, args }.execute();
+    Syscall { number: SYS_dup3, args }.execute_for_regrow();
 }
 
 /// Call before each loan to a child.
@@ -77,8 +80,8 @@ pub fn is_alive(family: u64) -> bool {
 
 /// Halts the job unless `claim` succeeds. The board must have been lent.
 pub fn insist_on(claim: impl Fn() -> rustix::io::Result<()>) {
-    if let Err(complaint) = patiently(|_| claim()) {
-        crate::script::halt_by(&Board(borrow(fd::LENT_BOARD)), &complaint);
+    if let Err(errno) = patiently(|_| claim()) {
+        crate::script::halt_by(&Board(borrow(fd::LENT_BOARD)), &complaint(errno));
     }
 }
 
@@ -170,7 +173,7 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
         Ok(mut slot) => with_keeper(&mut slot, board, cut, &keep),
         Err(_) => with_keeper(&mut None, board, cut, &keep),
     });
-    kept.err().map(|complaint| crate::script::halt_by(board, &complaint))
+    kept.err().map(|errno| crate::script::halt_by(board, &complaint(errno)))
 }
 
 /// Whether this is one of the usual ways to run a command on another computer. A shell tries paths that do not exist.

@@ -1,9 +1,9 @@
 //! Saves the table of descriptors: for each, where to get it again, or why that is impossible.
 
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{self, CWD, FileType, OFlags, SeekFrom, Stat};
+use rustix::fs::{self, CWD, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::{self, Errno, FdFlags, Result};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
@@ -203,7 +203,7 @@ fn save_pipe_contents(writer: &mut Writer, end: &OpenFile, files: &[OpenFile], c
 
 fn save_unlinked_contents(writer: &mut Writer, file: &OpenFile, files: &[OpenFile]) -> Result<()> {
     // Our own description can read even if the program's cannot, and has its own offset to look for holes with.
-    let Ok(own) = procfs::open(ProcPath::of_fd(file.fd).as_c_str()) else {
+    let Ok(own) = open_despite_mode(file) else {
         // GlusterFS, for one, cannot open what has no name. The program's own descriptors are then the only way in.
         let reader = file.reader_among(files).ok_or(Errno::BADF)?;
         return save_contents(writer, file.fd, 0, |chunk, at| io::pread(reader.borrow(), chunk, at));
@@ -219,6 +219,20 @@ fn save_unlinked_contents(writer: &mut Writer, file: &OpenFile, files: &[OpenFil
             let len = chunk.len().min((end - at) as usize);
             io::pread(&own, &mut chunk[..len], at)
         })?;
+    }
+}
+
+/// The file has no name and every thread is parked, so nothing sees its mode change for a moment.
+fn open_despite_mode(file: &OpenFile) -> Result<OwnedFd> {
+    let (open, mode) =
+        (|| procfs::open(ProcPath::of_fd(file.fd).as_c_str()), Mode::from_raw_mode(file.status.st_mode));
+    match open() {
+        Err(Errno::ACCESS) if !mode.contains(Mode::RUSR) => {
+            fs::fchmod(file.borrow(), mode | Mode::RUSR)?;
+            let opened = open();
+            fs::fchmod(file.borrow(), mode).and(opened)
+        }
+        opened => opened,
     }
 }
 

@@ -1,41 +1,68 @@
 //! Hashes each mapped file once, so that later captures only `stat` it.
+//!
+//! One that nobody may write, such as a kept copy of the job's code, is not even looked up again, since its server may
+//! hang. Should it change all the same, a restore finds that it differs, and refuses.
 
 use std::ffi::CStr;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use rustix::fs::Stat;
 use rustix::io::Result;
 
 use super::descriptors::OpenFile;
 use crate::image::FileIdentity;
+use crate::procfs::Area;
 use crate::scratch::Table;
 use crate::{procfs, sys};
 
 /// Device, inode, size and time of change: on one machine, these pin down a file's contents.
 type Version = (u64, u64, i64, i64, u64);
 
-pub struct Identities(Table<(Version, FileIdentity)>);
+pub struct Identities {
+    by_version: Table<(Version, FileIdentity)>,
+    /// Of the files that nobody may write, by [`mapped_as`].
+    fixed: Table<(u64, FileIdentity)>,
+}
+
+/// A digest of what the kernel says of a mapping's file without asking its server.
+fn mapped_as(area: &Area) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((area.file, area.name))
+}
 
 impl Identities {
     /// Bounds the search, for a program that keeps mapping new files.
     const MOST: usize = 4096;
 
     pub fn new() -> Result<Self> {
-        Table::new().map(Self)
+        Ok(Self { by_version: Table::new()?, fixed: Table::new()? })
     }
 
-    pub fn of(&mut self, path: &CStr, status: &Stat, open: &[OpenFile]) -> Result<FileIdentity> {
+    pub fn of_fixed(&self, area: &Area) -> Option<FileIdentity> {
+        let wanted = mapped_as(area);
+        self.fixed.iter().find(|(known, _)| *known == wanted).map(|&(_, identity)| identity)
+    }
+
+    pub fn of(&mut self, area: &Area, path: &CStr, status: &Stat, open: &[OpenFile]) -> Result<FileIdentity> {
+        let identity = self.of_version(path, status, open)?;
+        if status.st_mode & 0o222 == 0 && self.fixed.len() < Self::MOST {
+            self.fixed.push((mapped_as(area), identity))?;
+        }
+        Ok(identity)
+    }
+
+    fn of_version(&mut self, path: &CStr, status: &Stat, open: &[OpenFile]) -> Result<FileIdentity> {
         let version = (status.st_dev, status.st_ino, status.st_size, status.st_ctime, status.st_ctime_nsec);
-        if let Some((_, identity)) = self.0.iter().find(|(known, _)| *known == version) {
+        if let Some((_, identity)) = self.by_version.iter().find(|(known, _)| *known == version) {
             return Ok(*identity);
         }
         // Closing a descriptor of our own would drop the program's POSIX locks on the file.
         let borrowed = (open.iter().filter(|file| file.is(status)))
             .find_map(|file| FileIdentity::of(sys::borrow(file.fd)).ok());
         let identity = borrowed.map_or_else(|| FileIdentity::of(procfs::open(path)?), Ok)?;
-        if self.0.len() == Self::MOST {
-            self.0.clear();
+        if self.by_version.len() == Self::MOST {
+            self.by_version.clear();
         }
-        self.0.push((version, identity))?;
+        self.by_version.push((version, identity))?;
         Ok(identity)
     }
 }

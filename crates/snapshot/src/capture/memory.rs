@@ -82,6 +82,10 @@ fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities
         _ if shared && path.starts_with(b"/dev/shm/") => return Treatment::Refuse("shared memory"),
         _ => {}
     }
+    let writes_file = shared && i32::from(area.protection) & libc::PROT_WRITE != 0;
+    if !writes_file && let Some(identity) = identities.of_fixed(area) {
+        return Treatment::Remap(Backing::File { path, offset, shared, identity });
+    }
     let mut buffer = ArrayVec::new();
     let Some((c_path, status)) = look_up(path, &mut buffer) else {
         return if shared { Treatment::Refuse("shared memory") } else { Treatment::CopyWhole };
@@ -89,10 +93,10 @@ fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities
     if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
         return Treatment::Refuse("the memory of a device or GPU");
     }
-    if shared && i32::from(area.protection) & libc::PROT_WRITE != 0 {
+    if writes_file {
         return Treatment::Refuse("a shared, writable mapping of a file");
     }
-    match identities.of(c_path, &status, open) {
+    match identities.of(area, c_path, &status, open) {
         Ok(identity) => Treatment::Remap(Backing::File { path, offset, shared, identity }),
         Err(_) if shared => Treatment::Refuse("a shared mapping of a file that cannot be read"),
         Err(_) => Treatment::CopyWhole,
@@ -130,4 +134,30 @@ fn while_readable<T>(area: &Area, copy: impl FnOnce() -> Result<T>) -> Result<T>
     let copied = copy();
     protect(protection)?;
     copied
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn a_file_that_nobody_may_write_is_looked_up_once_and_any_other_every_time() {
+        let (home, mut identities) = (tempfile::tempdir().unwrap(), Identities::new().unwrap());
+        for (mode, is_remembered) in [(0o555, true), (0o755, false)] {
+            let path = home.path().join(format!("{mode:o}"));
+            fs::write(&path, "code").unwrap();
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            let line = format!("1000-2000 r-xp 00000000 00:2a {mode}   {}", path.display());
+            let mut is_remapped = |line: &str| {
+                let area = Area::parse(line.as_bytes()).unwrap();
+                matches!(treatment(&area, &[], &mut identities), Treatment::Remap(Backing::File { .. }))
+            };
+            assert!(is_remapped(&line));
+            fs::remove_file(&path).unwrap();
+            assert_eq!(is_remapped(&line), is_remembered);
+            assert!(!is_remapped(&format!("{line} (deleted)")));
+        }
+    }
 }

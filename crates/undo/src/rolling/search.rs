@@ -4,12 +4,10 @@
 use super::past::{File, Past};
 use crate::identity::Generation;
 use crate::record::Id;
+use crate::search::{Entry, outwards};
 use crate::{Error, Undo, as_path};
-use rustix::fs::{Dir, FileType};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 
 /// After so many entries it begins no further directory. What it has not found by then is refused.
 const MOST_ENTRIES: usize = 200_000;
@@ -28,41 +26,23 @@ impl Past {
             |file: &File| file.original.id.file.generation != Generation::Unknown || !file.places.is_empty();
         let wanted = files.values_mut().filter(|file| is_wanted(file) && can_be_known(file));
         let mut by_inode = BTreeMap::<u64, Vec<&mut File>>::new();
-        let (mut queue, mut devices) = (VecDeque::<PathBuf>::new(), BTreeSet::new());
+        let mut starts = Vec::new();
         for file in wanted {
             let start =
                 as_path(&file.original.path).ancestors().skip(1).find_map(|it| it.canonicalize().ok());
-            devices.extend(start.iter().filter_map(|it| Some(it.metadata().ok()?.dev())));
-            queue.extend(start);
+            starts.extend(start);
             by_inode.entry(file.original.id.file.inode).or_default().push(file);
         }
         // What Regrow itself has put away is no name of the program's.
         let own = [undo.directory.clone(), undo.job.join(super::aside::TOP)];
-        let (mut visited, mut entries) =
-            (BTreeSet::from_iter(own.iter().flat_map(|it| it.canonicalize())), 0);
-        while let Some(directory) =
-            queue.pop_front().filter(|_| entries < MOST_ENTRIES && !by_inode.is_empty())
+        let (mut directories, mut seen) = (outwards(starts, own.iter().flat_map(|it| it.canonicalize())), 0);
+        while seen < MOST_ENTRIES
+            && !by_inode.is_empty()
+            && let Some(entries) = directories.next()
         {
-            if !visited.insert(directory.clone())
-                || !directory.metadata().is_ok_and(|it| devices.contains(&it.dev()))
-            {
-                continue;
-            }
-            // These may be anybody's directories, so their times of access are left alone.
-            let listing = crate::directory::open_unnoticed(&directory).and_then(Dir::new);
-            for entry in listing.into_iter().flatten().map_while(Result::ok) {
-                let name = entry.file_name().to_bytes();
-                if matches!(name, b"." | b"..") {
-                    continue;
-                }
-                let path = directory.join(as_path(name));
-                entries += 1;
-                let is_directory = match entry.file_type() {
-                    FileType::Unknown => path.symlink_metadata().is_ok_and(|it| it.is_dir()),
-                    kind => kind == FileType::Directory,
-                };
-                queue.extend(is_directory.then(|| path.clone()));
-                for file in by_inode.get_mut(&entry.ino()).into_iter().flatten() {
+            seen += entries.len();
+            for Entry { path, inode } in entries {
+                for file in by_inode.get_mut(&inode).into_iter().flatten() {
                     let path = path.clone().into_os_string().into_vec();
                     // With no name to spare at the cut, an untouched one is where somebody else has put it.
                     let is_old_name = self.is_untouched(&path);
@@ -72,7 +52,6 @@ impl Past {
                     }
                 }
             }
-            queue.extend(directory.parent().map(Into::into));
             by_inode.retain(|_, files| files.iter().any(|file| is_wanted(file)));
         }
         Ok(())

@@ -1,0 +1,140 @@
+//! The program's limits on descriptors and on the size of files bind the program, and not Regrow inside it.
+//!
+//! The kernel has the program's soft limits, except while Regrow is at work. They are then *lifted* to the hard ones,
+//! and *imposed* again for each call that is made on the program's behalf. So that there is room for this, a hard limit
+//! that the program lowers is lowered only in what it is told, and in what it may set.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::syscall::{Returned, Syscall, failure};
+use crate::threads::{self, thread};
+use libc::*;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CapabilitySet, capabilities};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+struct Limit {
+    resource: Resource,
+    /// The program's soft limit while the kernel has a higher one, and otherwise infinity.
+    soft: AtomicU64,
+    /// The hard limit that the program has set.
+    hard: AtomicU64,
+}
+
+static DESCRIPTORS: Limit = Limit::new(Resource::Nofile);
+static FILE_SIZE: Limit = Limit::new(Resource::Fsize);
+static BOTH: [&Limit; 2] = [&DESCRIPTORS, &FILE_SIZE];
+/// The thread that has lifted them, or zero.
+static LIFTER: AtomicUsize = AtomicUsize::new(0);
+
+impl Limit {
+    const fn new(resource: Resource) -> Limit {
+        Limit { resource, soft: AtomicU64::new(RLIM_INFINITY), hard: AtomicU64::new(RLIM_INFINITY) }
+    }
+
+    fn in_kernel(&self) -> [u64; 2] {
+        let Rlimit { current, maximum } = getrlimit(self.resource);
+        [current, maximum].map(|limit| limit.unwrap_or(RLIM_INFINITY))
+    }
+
+    fn set_in_kernel(&self, soft: u64, hard: u64) -> rustix::io::Result<()> {
+        setrlimit(self.resource, Rlimit { current: Some(soft), maximum: Some(hard) })
+    }
+
+    fn lift(&self) {
+        let [soft, hard] = self.in_kernel();
+        if soft < hard {
+            self.soft.store(soft, SeqCst);
+            let _ = self.set_in_kernel(hard, hard);
+        }
+    }
+
+    /// Says whether it had been lifted.
+    fn impose(&self) -> bool {
+        let soft = self.soft.load(SeqCst);
+        if soft != RLIM_INFINITY {
+            // The rank may have been restored meanwhile, on a machine with another hard limit.
+            let [_, hard] = self.in_kernel();
+            let _ = self.set_in_kernel(soft.min(hard), hard);
+            self.soft.store(RLIM_INFINITY, SeqCst);
+        }
+        soft != RLIM_INFINITY
+    }
+}
+
+/// The limits are lifted until the outermost of these is dropped.
+#[must_use]
+pub struct Lifted {
+    is_outermost: bool,
+}
+
+pub fn lift_limits() -> Lifted {
+    let is_outermost = LIFTER.compare_exchange(0, thread(), SeqCst, SeqCst).is_ok();
+    if is_outermost {
+        BOTH.iter().for_each(|limit| limit.lift());
+    }
+    Lifted { is_outermost }
+}
+
+impl Drop for Lifted {
+    fn drop(&mut self) {
+        if self.is_outermost {
+            BOTH.iter().for_each(|limit| _ = limit.impose());
+            LIFTER.store(0, SeqCst);
+        }
+    }
+}
+
+/// Makes the system call `number` under those of the program's limits that could make it fail.
+pub fn imposed<T>(number: i64, make: impl FnOnce() -> T) -> T {
+    let limits = match number {
+        _ if LIFTER.load(SeqCst) != thread() => return make(),
+        SYS_open | SYS_openat | SYS_creat | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl => &BOTH[..1],
+        SYS_pipe | SYS_pipe2 | SYS_socketpair => &BOTH[..1],
+        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_splice => &BOTH[1..],
+        SYS_truncate | SYS_ftruncate | SYS_fallocate | SYS_sendfile | SYS_copy_file_range => &BOTH[1..],
+        SYS_execve | SYS_execveat | SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => &BOTH[..],
+        _ => return make(),
+    };
+    let were_lifted = [0, 1].map(|index| limits.get(index).filter(|limit| limit.impose()));
+    // A child of `vfork` shares this memory, and may not come back from the call.
+    LIFTER.store(0, SeqCst);
+    let result = make();
+    LIFTER.store(thread(), SeqCst);
+    were_lifted.into_iter().flatten().for_each(|limit| limit.lift());
+    result
+}
+
+/// Whether the kernel would refuse the program a file this long.
+pub fn is_too_long(len: u64) -> bool {
+    len > FILE_SIZE.in_kernel()[0].min(FILE_SIZE.soft.load(SeqCst))
+}
+
+/// `prlimit64`, if it concerns one of these limits of the caller's.
+pub fn answer(call: Syscall) -> Option<Returned> {
+    let limit = BOTH.iter().find(|limit| limit.resource as i32 == call.int(1))?;
+    let shares_memory = threads::is_open() && !threads::is_rank();
+    if shares_memory || ![0, crate::identity::getpid()].contains(&call.int(0)) {
+        return None;
+    }
+    let ([soft, hard], lifted_from) = (limit.in_kernel(), limit.soft.load(SeqCst));
+    let old = [soft.min(lifted_from), hard.min(limit.hard.load(SeqCst))];
+    if let Some([new_soft, new_hard]) = call.input::<[u64; 2]>(2) {
+        let may_raise =
+            || capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_RESOURCE));
+        if new_soft > new_hard {
+            return Some(failure(EINVAL));
+        } else if new_hard > old[1] && !may_raise() {
+            return Some(failure(EPERM));
+        }
+        let (hard, is_lifted) = (hard.max(new_hard), lifted_from != RLIM_INFINITY);
+        if let Err(errno) = limit.set_in_kernel(if is_lifted { hard } else { new_soft }, hard) {
+            return Some(failure(errno.raw_os_error()));
+        } else if is_lifted {
+            limit.soft.store(new_soft, SeqCst);
+        }
+        limit.hard.store(new_hard, SeqCst);
+    }
+    call.output(3, old);
+    Some(0)
+}

@@ -1,0 +1,47 @@
+//! What a rank, or a process around it, does while a file server is out of reach.
+
+use crate::{Session, lift_limits};
+pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
+use rustix::io::{Errno, Result};
+use std::time::Duration;
+
+/// How long a rank waits before it says so.
+const QUIET: Duration = Duration::from_secs(5);
+
+/// Does work of Regrow's own until it succeeds, for as long as its error may pass by itself.
+pub fn patiently<T>(attempt: impl FnMut(Duration) -> Result<T>) -> Result<T> {
+    let _lifted = lift_limits();
+    // No thread can start while the user is at the limit on processes.
+    regrow_undo::outage::wait_out(|&errno| is_outage(errno) || errno == Errno::AGAIN, attempt)
+}
+
+impl Session<'_> {
+    /// The same, with a warning if it takes long. `doing` follows "cannot".
+    pub(crate) fn patiently<T>(
+        &mut self,
+        doing: &str,
+        mut action: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        patiently(|waited| {
+            action(self).inspect_err(|errno| {
+                if waited > QUIET {
+                    self.warn_once("outage", || {
+                        format!("cannot {doing}, and will try for up to five minutes: {errno}")
+                    });
+                }
+            })
+        })
+    }
+
+    /// The same for what the rank cannot go on without.
+    pub(crate) fn wait_out<T>(&mut self, doing: &str, action: impl FnMut(&mut Self) -> Result<T>) -> T {
+        match self.patiently(doing, action) {
+            Ok(result) => result,
+            Err(errno) if is_outage(errno) => self.recorder.halt(format!(
+                "it could not {doing} for {} s: {errno}. See to the file server, and resume",
+                LONGEST_OUTAGE.as_secs()
+            )),
+            Err(errno) => self.recorder.halt(format!("it cannot {doing}: {errno}. Mend that, and resume")),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+# A file server's outage, and a program's own limits
+
+## A sync that fails
+
+A sync that failed in an outage halted the job at once, though Regrow's other calls waited for five minutes. A failed sync may have dropped the
+writes that it could not store, and the next then succeeds. These options were weighed by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Sync again | says nothing of what was dropped |
+| Keep digests, and read the bytes back | a cache may answer, a later write spoils an earlier digest, and it can only halt if bytes are missing |
+| **Hold the unsynced writes, and make them all again** | chosen. It needs no read, and the rule is a successor's: the job halts if another rank has written there since the run began |
+
+It costs one copy of each write to a shared file system, held until the rank settles, which is after 64 MiB at most. A failed write is treated
+likewise, since its error may be that of an earlier one. A directory has no unwritten pages, so its sync is simply repeated, and so is a read.
+
+Where Regrow does not have the bytes it still halts: for an append, a scratch file, a writable mapping, or while a child may be running.
+
+## Limits on descriptors and on the size of files
+
+Regrow works inside the rank's process, so the program's limits stopped its claims and its captures too.
+
+| Option | Verdict |
+|---|---|
+| A thread with descriptors of its own, as the keeper of archives has | the limit on size is the whole process's |
+| Raise a limit when a call fails | many callers take a failure for an answer, and the first sign of too long a file is a signal |
+| Keep the limits high, and enforce them in Regrow | `socket` and writes to the system's files do not pass through it |
+| **Lift the soft limits while Regrow works, and impose them for the program's own calls** | chosen. It costs five system calls in each use of a file |
+
+A hard limit cannot be raised again, so one that the program lowers is only shown as lowered.
+
+A wrong guess: that a successor may take every write of the run in doubt to have succeeded. One that passes the limit does not, and a
+test that kills such a rank showed it.
+
+## Looking up mapped files
+
+Each capture asked the file server about every mapped file and the working directory. Ranks that used no files stood still for 32 s of a 40 s
+pause of the server. A file that nobody may write, as all kept code is, and the working directory are now looked up at a process's first capture alone.

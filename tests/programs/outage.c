@@ -1,0 +1,69 @@
+/* Uses a file in the directory `server`, which has an outage. A second thread plays the kernel for that descriptor: it
+ * fails the next few calls of one kind, and drops what has been written, as a file server's client may. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <stddef.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#define DO(call) REQUIRE((call) >= 0, "%s: %s", #call, strerror(errno))
+
+enum { FILE_NUMBER = 77 };
+static _Atomic int listener = -1, failing_call, failures, drops;
+
+static void *play_kernel(void *unused) {
+    while (listener < 0) usleep(1000);
+    for (int has_written = 0;;) {
+        struct seccomp_notif call = {0};
+        if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) < 0) continue;
+        struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+        /* The outage begins with a write, so that there is something unsynced to drop. */
+        has_written |= call.data.nr == SYS_write;
+        if (has_written && call.data.nr == failing_call && failures > 0) {
+            failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
+            /* Not through the C library, where Regrow would see it. */
+            long number = SYS_ftruncate;
+            if (drops) __asm__ volatile("syscall" : "+a"(number) : "D"(FILE_NUMBER), "S"(0) : "rcx", "r11", "memory");
+        }
+        ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
+    }
+    return unused;
+}
+
+static void begin_outage(int call, int drops_writes) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[0])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FILE_NUMBER, 1, 0),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+    };
+    pthread_t thread;
+    failing_call = call, failures = 3, drops = drops_writes;
+    pthread_create(&thread, NULL, play_kernel, NULL);
+    DO(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    DO(listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &(struct sock_fprog){4, rules}));
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch");
+    const char *what = argv[1];
+    char seen[16] = "";
+    int file = open("server/file", O_RDWR | O_CREAT | (strcmp(what, "append") ? 0 : O_APPEND), 0666);
+    DO(dup2(file, FILE_NUMBER) | close(file));
+    if (strstr(what, "scratch")) DO(unlink("server/file"));
+    DO(write(FILE_NUMBER, "one two", 7));
+    if (!strcmp(what, "read-scratch")) begin_outage(SYS_pread64, 0);
+    else begin_outage(strstr(what, "write") ? SYS_write : SYS_fsync, 1);
+    DO(lseek(FILE_NUMBER, 4, SEEK_SET));
+    DO(write(FILE_NUMBER, "three", 5));
+    DO(fsync(FILE_NUMBER));
+    DO(pread(FILE_NUMBER, seen, sizeof seen - 1, 0));
+    REQUIRE(failures == 0 && !strcmp(seen, "one three"), "the file has `%s`, with %d failures to come", seen, failures);
+    return pass("outage");
+}
