@@ -122,7 +122,8 @@ machines, or crashed and was resumed. None of its 84 jobs under Regrow left a wr
 - But all 3 such jobs then halted, within 7 kills in all. A successor now adds up the appends whose bounds lie within the bytes that it examines. If they fill
   those, its own was not made. Of 23 jobs 16 then outlasted their eight kills, and 7 halted. A halt remains when a rival's line may lie on either side of the rank's own announcement.
 - A rename that does nothing needs the file to have been read, or looked up twice, under its true name. With two clients and no Regrow that happened in 3 of 10 cases, and in none
-  of the same 10 after the lookups that [a resume makes](undoing-files.md#other-machines-caches). Whole jobs were right with those lookups, but also without them, so they do not prove that mend.
+  of the same 10 after the lookups that [a resume makes](undoing-files.md#other-machines-caches).
+  Without those lookups 3 of 10 resumed jobs of the program `own` failed, all in one run, so timing matters. With them all 13 were right.
 
 The random programs, on one client, found two ways to fail with no fault at all. Both come from what GlusterFS refuses for an open file that has lost its name.
 
