@@ -29,6 +29,23 @@ replaced by a real pipe. A process that shares the rank's memory empties it, sin
 
 A failure during a child's life halts the job even if the child is harmless, since nothing watches it.
 
+### Pipes
+
+At first a pipe stayed a child's for ever, and only `read`, `write` and `poll` were recorded. An independent review showed that
+`select` and `epoll` then swapped a child's stdout and stderr, and that a pipe which outlived its child halted the job.
+
+| Option | Why not |
+|---|---|
+| Record every call on the pipe until it is closed | when replay ends the real pipe is empty, and the rank must halt |
+| Record only what it holds when the child ends | the rank reads it before then, in pieces that timing decides |
+| **Both: record the calls while a child lives, and the contents when the last has ended** | chosen: replay refills the real pipe, which is then the rank's own |
+
+So a pipe that the rank has used by itself needs no rule of its own. A call that cannot be recorded is noted in the receipt for
+the child's end, and replay halts there.
+
+`posix_spawn` reports a failed `exec` through the caller's stack. Wrapping it would miss `popen` and `vfork`, so the bytes that changed
+there are recorded instead. That is done only if the child exits before `exec`, since other threads may write to the same frames.
+
 ## Scripts
 
 A shell cannot be replayed in that way: one of its children is the rank, nobody knows beforehand which, and it reaps them in a

@@ -87,8 +87,8 @@ fn an_eventfd_that_a_child_had_halts_a_replay() {
 }
 
 #[test]
-fn a_pipe_that_the_rank_had_read_before_a_child_had_it_halts_a_replay() {
-    assert_not_replayed("reused", "with a child process");
+fn a_pipe_that_the_rank_had_read_before_a_child_had_it_is_replayed() {
+    assert_replayed("reused");
 }
 
 #[test]

@@ -93,6 +93,8 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
         SYS_wait4 | SYS_waitid | SYS_rt_sigsuspend => Kind::Wait,
         SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 | SYS_poll | SYS_ppoll => Kind::Pipe,
+        SYS_select | SYS_pselect6 | SYS_tee | SYS_vmsplice => Kind::Pipe,
+        SYS_epoll_ctl | SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => Kind::Pipe,
         SYS_memfd_create => Kind::MemoryFile,
         SYS_shmat => Kind::Ipc("System V shared memory"),
         SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
@@ -134,7 +136,8 @@ const fn kind(number: i64) -> Option<Kind> {
     })
 }
 
-pub fn route(call: Syscall) -> Routed {
+/// `stack` is the program's stack pointer, which only a call that starts a child needs.
+pub fn route(call: Syscall, stack: usize) -> Routed {
     let Some(kind) = kind(call.number) else { return Routed::Unwatched };
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
@@ -148,6 +151,9 @@ pub fn route(call: Syscall) -> Routed {
     if matches!(kind, Kind::Memory) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0 {
         files::before_remapping(call);
     }
+    if call.number == SYS_exit_group {
+        children::note_exit();
+    }
     let result = match kind {
         Kind::Memory => None,
         Kind::Deadline => time::wait(call),
@@ -155,7 +161,7 @@ pub fn route(call: Syscall) -> Routed {
         Kind::Wait if script::is_watched() => script::route(call, None),
         _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
         _ if undoing::others::is_child() => undoing::others::route(call),
-        Kind::Start if threads::is_rank() => match children::start(call) {
+        Kind::Start if threads::is_rank() => match children::start(call, stack) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),
             Start::Live => return Routed::StartsChild,

@@ -1,6 +1,7 @@
 //! A command that is run by `system`, as Fortran's `execute_command_line` does, is one change to the
 //! world with one result. If it is in doubt, the user can be told which command it was.
 
+use super::inherited::Offsets;
 use super::pipes::{self, Given};
 use super::printing;
 use crate::Session;
@@ -40,6 +41,7 @@ impl Session<'_> {
             self.halt_for_child();
         }
         let (lent, mut printed) = (self.lend_files(), None);
+        let offsets = (!in_doubt).then(Offsets::now);
         let status = self.remember(question, |session| {
             if in_doubt {
                 session.recorder.halt(format!(
@@ -56,6 +58,7 @@ impl Session<'_> {
             status
         });
         self.take_back_files(question, (!in_doubt).then_some(&lent));
+        self.take_back_descriptors(question, offsets.as_ref());
         self.print_for_child(question, printed);
         status
     }

@@ -1,6 +1,6 @@
 //! Other programs that a rank starts after `MPI_Init`. They belong to the world outside, so replay does not
 //! run them. It is given what the rank learnt from them: the process id, what came through a pipe (`pipes`),
-//! how the child ended (`waiting`), and what it printed (`printing`).
+//! what it left in the rank's descriptors (`inherited`), how it ended (`waiting`), and what it printed (`printing`).
 //!
 //! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job,
 //! and so does a process that a child has left in the background, until the rank has seen that it has ended.
@@ -8,6 +8,8 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 mod commands;
+mod exchange;
+mod inherited;
 pub mod pipes;
 mod printing;
 mod relay;
@@ -21,6 +23,7 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::undoing::others::{Loan, has_descendants, insist_on, is_alive};
+use inherited::{Frames, Offsets};
 use libc::*;
 use pipes::Given;
 use printing::Diverted;
@@ -32,6 +35,8 @@ const START: i64 = SYS_clone;
 
 /// Held from the decision to start a child until its id is known.
 static IS_STARTING: AtomicBool = AtomicBool::new(false);
+/// Whether the child that is being started has exited while it still shared the rank's memory.
+static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 /// How many children have not been waited for. Any thread may ask, without a lock.
 static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 
@@ -39,6 +44,7 @@ static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 pub struct Children {
     unreaped: BTreeMap<i32, Child>,
     starting: (Diverted, Lent),
+    before_start: (Offsets, Frames),
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -50,6 +56,7 @@ struct Child {
     /// `None` if an earlier incarnation started it.
     printed: Option<printing::Printed>,
     lent: Lent,
+    offsets: Option<Offsets>,
 }
 
 impl Children {
@@ -84,7 +91,8 @@ pub enum Start {
     Live,
 }
 
-pub fn start(call: Syscall) -> Start {
+/// `stack` is the program's stack pointer.
+pub fn start(call: Syscall, stack: usize) -> Start {
     let flags = match call.number {
         SYS_clone => call.args[0] as i32,
         SYS_clone3 => call.input::<u64>(0).unwrap_or(0) as i32,
@@ -96,7 +104,7 @@ pub fn start(call: Syscall) -> Start {
     }
     loop {
         let start = |session: &mut Session| {
-            (!IS_STARTING.load(Acquire)).then(|| session.start_child(flags & CLONE_VFORK == 0))
+            (!IS_STARTING.load(Acquire)).then(|| session.start_child(flags & CLONE_VFORK == 0, stack))
         };
         match threads::enter(Patience::Endless, start) {
             None => return Start::Unrecorded,
@@ -111,13 +119,22 @@ pub fn is_starting_child() -> bool {
     IS_STARTING.load(Relaxed)
 }
 
+/// Some process is about to exit, which may be a child of `vfork`.
+pub fn note_exit() {
+    if is_starting_child() && !threads::is_rank() {
+        HAS_GIVEN_UP.store(true, Release);
+    }
+}
+
 pub fn started(result: Returned) {
     threads::enter(Patience::Endless, |session| {
         let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
         session.outside.children.loan = None;
         let printed = diverted.end();
-        session.remember(Question::about(START, 1), |_| result);
-        session.adopt_child(result, Child { printed: Some(printed), lent });
+        let (offsets, frames) = std::mem::take(&mut session.outside.children.before_start);
+        let changes = if HAS_GIVEN_UP.swap(false, Acquire) { frames.changes() } else { Vec::new() };
+        session.remember(Question::about(START, 1), |_| (result, changes));
+        session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets) });
     });
     IS_STARTING.store(false, Release);
 }
@@ -174,11 +191,12 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 }
 
 impl Session<'_> {
-    fn start_child(&mut self, is_a_copy: bool) -> Start {
+    fn start_child(&mut self, is_a_copy: bool, stack: usize) -> Start {
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
             self.settle();
             self.recorder.bequeath(false);
+            pipes::hand_to_script();
             return Start::Unrecorded;
         }
         let unseen = self.intend(Question::about(START, 0), |session| {
@@ -192,15 +210,19 @@ impl Session<'_> {
             if is_a_copy {
                 insist_on(crate::files::claim_for_program);
             }
+            let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
+            self.outside.children.before_start = (Offsets::now(), frames);
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }
         if unseen.before {
             self.halt_for_unseen_exchange();
         }
-        let result = self.remember(Question::about(START, 1), |session| session.halt_for_child());
+        let (result, changes): (Returned, Vec<_>) =
+            self.remember(Question::about(START, 1), |session| session.halt_for_child());
+        Frames::change(stack, &changes);
         pipes::hand_over(true, Given::Any);
-        self.adopt_child(result, Child { printed: None, lent: Lent::default() });
+        self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None });
         self.outside.files.expect_attaching();
         Start::Replayed(result)
     }
@@ -232,6 +254,7 @@ impl Session<'_> {
         UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         let question = Question::about(SYS_wait4, pid as usize);
         self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
+        self.take_back_descriptors(question, child.offsets.as_ref());
         self.print_for_child(question, child.printed);
     }
 
@@ -264,8 +287,8 @@ impl Session<'_> {
 
     pub(crate) fn halt_for_unseen_exchange(&mut self) -> ! {
         self.recorder.halt(
-            "it shared memory, a socket, an eventfd or a used pipe with a child process, and what passed through \
-             that was not recorded. Use new pipes or files instead"
+            "it shared memory, a socket or an eventfd with a child process, or used a pipe to one from a second thread \
+             or with `splice` or `EPOLLONESHOT`. That was not recorded. Read and write pipes on the main thread, or use files"
                 .into(),
         )
     }

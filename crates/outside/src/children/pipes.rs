@@ -1,31 +1,43 @@
-//! Pipes between a rank and its children. What is read from one is a receipt, and replay writes nothing.
+//! Pipes between a rank and its children. Replay makes real pipes too, so their numbers agree.
 //!
-//! A pipe counts as a child's if the rank made it, and had not read from it when it next started a child.
-//! The others are how its threads wake each other, and replay halts at a child that may have had one. Replay makes
-//! real pipes too, so their numbers agree.
+//! Every pipe that the rank has made is lent from the start of a child until the last child has ended. Meanwhile each
+//! call on it is a receipt (`exchange`), and so at the end is what it holds (`inherited`). Then it is the rank's own
+//! again. Where a call cannot be recorded, as when a second thread makes it, replay halts at that child.
 
-use crate::files::{self, MOST_RECORDED};
-use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
+use super::exchange::{self, Kind, exchange};
+use crate::files;
+use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use libc::*;
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 const UNLISTED: u8 = 0;
-const UNUSED: u8 = 1;
+/// No child has it.
+const OWN: u8 = 1;
+/// It is lent to a child of this incarnation.
 const LIVE: u8 = 2;
 /// Its child was an earlier incarnation's.
 const REPLAYED: u8 = 3;
-/// One of a pair of sockets, an `eventfd`, or a pipe that the rank has read by itself. Its calls are not recorded.
+/// One of a pair of sockets, an `eventfd`, or a pipe that a second thread or the script has used. Its calls are not recorded.
 const UNRECORDED: u8 = 4;
 /// It was a pipe to `tee`, whose work the rank has taken over.
 const COPIED: u8 = 5;
+/// An epoll that watches a pipe.
+const EPOLL: u8 = 6;
+/// The same, once a child has been started. Its events are recorded for as long as it is open.
+const RECORDED_EPOLL: u8 = 7;
 
 /// What each descriptor is. Any thread may look, without a lock.
 static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(UNLISTED) }; 1 << 16];
 /// Greater than every descriptor that has been listed.
 static END: AtomicUsize = AtomicUsize::new(0);
+/// Whether a call on a lent pipe has gone unrecorded.
+static HAS_MISSED: AtomicBool = AtomicBool::new(false);
+
+pub fn end() -> usize {
+    END.load(Relaxed)
+}
 
 fn state(fd: RawFd) -> u8 {
     STATES.get(fd as usize).map_or(UNLISTED, |state| state.load(Relaxed))
@@ -75,30 +87,57 @@ pub fn has_unrecorded(given: Given) -> bool {
     is_given(UNRECORDED, given)
 }
 
+fn change_all(from: u8, to: u8) {
+    all(from).for_each(|fd| set(fd, to));
+}
+
 /// A child is about to start. `None` if it might be given a pipe whose contents have been lost.
 pub fn hand_over(is_replayed: bool, given: Given) -> Option<()> {
-    if is_given(UNUSED, given) {
-        all(UNUSED).for_each(|fd| set(fd, if is_replayed { REPLAYED } else { LIVE }));
+    if is_given(OWN, given) || is_given(LIVE, given) {
+        [OWN, LIVE].into_iter().for_each(|from| change_all(from, if is_replayed { REPLAYED } else { LIVE }));
+        change_all(EPOLL, RECORDED_EPOLL);
     }
     (!is_given(REPLAYED, given)).then_some(())
+}
+
+/// A child that replay will run again is about to start.
+pub fn hand_to_script() {
+    change_all(OWN, UNRECORDED);
+}
+
+pub fn lent() -> impl Iterator<Item = RawFd> {
+    all(LIVE).chain(all(REPLAYED))
+}
+
+/// No child is left, and the real pipes hold what they should.
+pub fn take_back() {
+    [LIVE, REPLAYED].into_iter().for_each(|from| change_all(from, OWN));
+}
+
+/// The answer is forgotten with the last child.
+pub fn has_missed_a_call(is_last: bool) -> bool {
+    HAS_MISSED.fetch_and(!is_last, Relaxed)
+}
+
+fn is_recorded(fd: RawFd) -> bool {
+    matches!(state(fd), LIVE | REPLAYED | RECORDED_EPOLL)
 }
 
 pub fn concerns_us(call: Syscall) -> bool {
     match call.number {
         SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 => true,
         _ if END.load(Relaxed) == 0 => false,
-        SYS_poll | SYS_ppoll => polled(call).any(|fd| matches!(state(fd), LIVE | REPLAYED)),
         SYS_dup2 | SYS_dup3 => is_listed(call.int(0)) || is_listed(call.int(1)),
         SYS_close_range => true,
         SYS_fcntl => is_listed(call.int(0)) && matches!(call.int(1), F_DUPFD | F_DUPFD_CLOEXEC),
-        SYS_read | SYS_readv | SYS_write | SYS_writev | SYS_close | SYS_dup => is_listed(call.int(0)),
-        _ => false,
+        SYS_close | SYS_dup => is_listed(call.int(0)),
+        SYS_epoll_ctl => is_listed(call.int(2)),
+        _ => match exchange::kind(call) {
+            Some(Kind::Read | Kind::Write) => is_listed(call.int(0)),
+            Some(kind) => exchange::descriptors(call, kind).into_iter().any(is_recorded),
+            None => false,
+        },
     }
-}
-
-fn polled(call: Syscall) -> impl Iterator<Item = RawFd> {
-    (0..call.args[1])
-        .filter_map(move |index| call.with(0, call.args[0] + index * size_of::<pollfd>()).input(0))
 }
 
 pub fn route(call: Syscall) -> Option<Returned> {
@@ -112,7 +151,12 @@ pub fn route(call: Syscall) -> Option<Returned> {
     };
     match call.number {
         SYS_pipe | SYS_pipe2 | SYS_socketpair => {
-            let (ends, state) = if call.number == SYS_socketpair { (3, UNRECORDED) } else { (0, UNUSED) };
+            let (ends, state) = match call.number {
+                SYS_socketpair => (3, UNRECORDED),
+                // Where one packet ends and the next starts could not be put back.
+                SYS_pipe2 if call.int(1) & O_DIRECT != 0 => (0, UNRECORDED),
+                _ => (0, OWN),
+            };
             let result = call.execute();
             if result == 0 {
                 call.input::<[RawFd; 2]>(ends).into_iter().flatten().for_each(|fd| set(fd, state));
@@ -140,85 +184,50 @@ pub fn route(call: Syscall) -> Option<Returned> {
             set(copy as RawFd, state(fd));
             Some(copy)
         }
-        SYS_poll | SYS_ppoll => exchange(call, polled(call).any(|fd| state(fd) == REPLAYED)),
-        _ => match state(fd) {
-            UNUSED if matches!(call.number, SYS_read | SYS_readv) => {
-                let inode = |fd| rustix::fs::fstat(borrow(fd)).map(|status| status.st_ino);
-                let own = inode(fd);
-                all(UNUSED).filter(|&end| inode(end) == own).for_each(|end| set(end, UNRECORDED));
-                None
+        SYS_epoll_ctl => {
+            let watched = call.int(2);
+            let result = call.execute();
+            if result == 0 && call.int(1) != EPOLL_CTL_DEL && !matches!(state(watched), UNRECORDED | COPIED) {
+                set(fd, if is_recorded(fd) || is_recorded(watched) { RECORDED_EPOLL } else { EPOLL });
+                // Replay could not tell whether such a watch has been used up.
+                if call.input::<i32>(3).is_some_and(|events| events & EPOLLONESHOT != 0) {
+                    HAS_MISSED.store(true, Relaxed);
+                }
             }
-            COPIED if matches!(call.number, SYS_write | SYS_writev) => {
-                let bytes = files::bytes_written_by(call);
-                threads::enter(Patience::Endless, |session| session.write_for_program(fd, &bytes))?;
-                Some(bytes.len() as i64)
-            }
-            state @ (LIVE | REPLAYED) => exchange(call, state == REPLAYED),
-            _ => None,
-        },
+            Some(result)
+        }
+        _ => use_ends(call, exchange::kind(call)?),
     }
 }
 
-/// A read, a write or a poll.
-fn exchange(call: Syscall, is_replayed: bool) -> Option<Returned> {
-    if !threads::is_recorded_thread() {
-        // It may wait for long, and its place among the receipts would be a matter of timing.
-        let halt = |session: &mut crate::Session| {
-            session.recorder.halt(
-                "it used a pipe to a child process from a second thread, which cannot be replayed".into(),
-            )
-        };
-        return is_replayed.then(|| threads::enter(Patience::Endless, halt)).flatten();
-    }
-    let mut parts: Vec<&mut [u8]> = match call.number {
-        // SAFETY: the kernel would use this buffer.
-        SYS_poll | SYS_ppoll => vec![unsafe { buffer(call.args[0], call.args[1] * size_of::<pollfd>()) }],
-        // SAFETY: as above.
-        SYS_read | SYS_write => vec![unsafe { buffer(call.args[1], call.args[2]) }],
-        _ => files::parts(call).collect(),
-    };
-    let is_write = matches!(call.number, SYS_write | SYS_writev);
-    let is_poll = matches!(call.number, SYS_poll | SYS_ppoll);
-    let room = parts.iter().map(|part| part.len()).sum::<usize>().min(MOST_RECORDED);
-    let mut bytes = if is_write || is_poll { parts.concat() } else { vec![0; room] };
-    let question = if is_write { Question::new(SYS_write, &bytes) } else { Question::about(call.number, 0) };
-    if is_write {
-        // The child may act on what it is told.
-        threads::enter(Patience::Endless, |session| {
-            session.settle();
-            if !is_replayed {
-                session.recorder.await_lease();
-            }
-        })?;
-    }
-    // This may wait for long, and another thread may need a session before the child can go on.
-    let made = (!is_replayed).then(|| {
-        let (start, len) = (bytes.as_mut_ptr() as usize, bytes.len());
-        let number = if is_write { SYS_write } else { SYS_read };
-        if is_poll { call.with(0, start) } else { Syscall { number, ..call.with(1, start).with(2, len) } }
-            .execute()
-    });
-    let filled = |result: Returned, room| {
-        if is_poll {
-            room
-        } else if is_write {
-            0
-        } else {
-            result.max(0) as usize
+fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
+    let fds = exchange::descriptors(call, kind);
+    let is_replayed = fds.iter().any(|&fd| state(fd) == REPLAYED)
+        || fds.iter().any(|&fd| state(fd) == RECORDED_EPOLL) && all(REPLAYED).next().is_some();
+    // A second thread may wait for long, and its place among the receipts would be a matter of timing.
+    let can_record = threads::is_recorded_thread() && kind != Kind::Transfer;
+    if fds.iter().copied().any(is_recorded) {
+        if can_record {
+            return exchange(call, kind, &fds, is_replayed);
+        } else if is_replayed {
+            threads::enter(Patience::Endless, |session| session.halt_for_unseen_exchange());
         }
-    };
-    let recorded = threads::enter(Patience::Endless, |session| {
-        session.remember_filling(question, &mut bytes, |session, bytes| {
-            let result = made.unwrap_or_else(|| session.halt_for_child());
-            (result, filled(result, bytes.len()))
-        })
-    });
-    let result = recorded.or(made)?;
-    let mut rest = &bytes[..filled(result, bytes.len())];
-    for part in &mut parts {
-        let (now, later) = rest.split_at(part.len().min(rest.len()));
-        part[..now.len()].copy_from_slice(now);
-        rest = later;
+        HAS_MISSED.store(true, Relaxed);
+        return None;
     }
-    Some(result)
+    let fd = *fds.first()?;
+    match state(fd) {
+        OWN if !can_record => {
+            let inode = |fd| rustix::fs::fstat(borrow(fd)).map(|status| status.st_ino);
+            let own = inode(fd);
+            all(OWN).filter(|&end| inode(end) == own).for_each(|end| set(end, UNRECORDED));
+            None
+        }
+        COPIED if kind == Kind::Write => {
+            let bytes = files::bytes_written_by(call);
+            threads::enter(Patience::Endless, |session| session.write_for_program(fd, &bytes))?;
+            Some(bytes.len() as i64)
+        }
+        _ => None,
+    }
 }

@@ -27,6 +27,11 @@ pub(super) fn is_reserved(fd: RawFd) -> bool {
         || matches!(fd, fd::CHECKPOINT | fd::IMAGE | fd::LENT_BOARD | fd::LOADER | fd::PROGRAM_DIRECTORY)
 }
 
+/// Whether this descriptor is the program's, and calls on it go straight to the kernel.
+pub fn is_unrecorded(fd: RawFd) -> bool {
+    !is_listed(fd) && !is_reserved(fd)
+}
+
 pub fn concerns_us(call: Syscall) -> bool {
     let listed = |index| is_listed(call.int(index));
     match call.number {

@@ -44,10 +44,10 @@ pub use child_claims::{
     claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread, open_for_program,
 };
 pub use descriptors::{
-    bytes_written_by, close_range_but, concerns_us, on_descriptor, parts, replace_descriptor,
+    bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
 };
 pub use lending::{Lent, sync_working_directory};
-pub use location::path_of;
+pub use location::{path_of, reopen};
 pub use locks::lock_for_child;
 pub use mapping::before_remapping;
 pub use open::{flags_of, without_openat2};

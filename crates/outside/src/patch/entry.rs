@@ -12,6 +12,9 @@ const VECTOR_ROOM: usize = 3072;
 /// What `divert` uses of the program's stack, before it moves to the library's own.
 const FRAME_ROOM: usize = 1536;
 
+/// From the `Syscall` up to the program's stack pointer: itself, rbp, the return address and the red zone.
+const ABOVE_CALL: usize = size_of::<Syscall>() + 8 + 8 + 128;
+
 /// What `divert` returns, besides zero for a call that is not ours.
 const ANSWERED: u8 = 1;
 const STARTS_CHILD: u8 = 2;
@@ -107,7 +110,7 @@ extern "C" fn divert(call: &mut Syscall) -> u8 {
         crate::children::started(call.number);
         return ANSWERED;
     }
-    match route::route(*call) {
+    match route::route(*call, &raw const *call as usize + ABOVE_CALL) {
         Routed::Unwatched => 0,
         Routed::Answered(result) => {
             call.number = result;

@@ -1,0 +1,157 @@
+//! What a child leaves behind in things that replay really has: the bytes in a pipe, the offset of a file of the operating
+//! system's, and the rank's stack. Each is a receipt, and replay puts it back.
+
+use super::pipes;
+use crate::Session;
+use crate::files::{self, MOST_RECORDED};
+use crate::session::Question;
+use crate::syscall::{borrow, buffer};
+use crate::threads;
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
+use rustix::io::{Errno, Result};
+use rustix::pipe::{self, PipeFlags, SpliceFlags};
+use std::os::fd::RawFd;
+
+/// The open files whose reads are not recorded, each with its inode and its offset.
+#[derive(Default)]
+pub struct Offsets(Vec<(RawFd, u64, u64)>);
+
+impl Offsets {
+    pub fn now() -> Offsets {
+        // The C library's way to list a directory would use the program's heap, which `fork` has locked.
+        let directory =
+            rustix::fs::open(c"/proc/thread-self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+        let names = directory.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();
+        let open: Vec<RawFd> =
+            names.filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok()).collect();
+        Offsets(open.into_iter().filter(|&fd| files::is_unrecorded(fd)).filter_map(Offsets::of).collect())
+    }
+
+    fn of(fd: RawFd) -> Option<(RawFd, u64, u64)> {
+        let status = rustix::fs::fstat(borrow(fd)).ok()?;
+        let is_file =
+            matches!(FileType::from_raw_mode(status.st_mode), FileType::RegularFile | FileType::Directory);
+        let is_read = rustix::fs::fcntl_getfl(borrow(fd)).ok()? & OFlags::ACCMODE == OFlags::RDONLY;
+        (is_file && is_read).then_some((fd, status.st_ino, rustix::fs::tell(borrow(fd)).ok()?))
+    }
+
+    fn moved(&self) -> Vec<(RawFd, u64)> {
+        let moved = |&(fd, inode, offset): &(RawFd, u64, u64)| {
+            Offsets::of(fd).filter(|now| now.1 == inode && now.2 != offset).map(|now| (fd, now.2))
+        };
+        self.0.iter().filter_map(moved).collect()
+    }
+}
+
+/// The innermost frames of a thread that calls `vfork` or `posix_spawn`. A child that fails to `exec` says why in them.
+#[derive(Default)]
+pub struct Frames {
+    start: usize,
+    bytes: Vec<u8>,
+}
+
+impl Frames {
+    pub fn above(start: usize) -> Frames {
+        // A second thread's variables lie above its stack, so there only the C library's frames are taken.
+        let mut bytes = vec![0; if threads::thread() < start { 16 << 10 } else { 1 << 10 }];
+        // This read stops where the stack does.
+        let memory =
+            rustix::fs::open(c"/proc/thread-self/mem", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+        let len = memory.and_then(|memory| rustix::io::pread(memory, &mut bytes, start as u64));
+        bytes.truncate(len.unwrap_or(0));
+        Frames { start, bytes }
+    }
+
+    pub fn changes(&self) -> Vec<(usize, u8)> {
+        // SAFETY: these bytes could be read a moment ago, and their thread has been waiting since.
+        let now = unsafe { buffer(self.start, self.bytes.len()) };
+        now.iter().copied().enumerate().filter(|&(at, byte)| byte != self.bytes[at]).collect()
+    }
+
+    pub fn change(start: usize, changes: &[(usize, u8)]) {
+        for &(at, byte) in changes {
+            // SAFETY: the child stored this in the same frames, at the same point in the program.
+            unsafe { buffer(start + at, 1)[0] = byte };
+        }
+    }
+}
+
+/// A pipe's capacity and its contents, which stay in it.
+fn look_into(fd: RawFd) -> Result<(usize, Vec<u8>)> {
+    let capacity = pipe::fcntl_getpipe_size(borrow(fd))?;
+    let mut bytes = vec![0; rustix::io::ioctl_fionread(borrow(fd))? as usize];
+    if !bytes.is_empty() {
+        let (copy, into_copy) = pipe::pipe_with(PipeFlags::CLOEXEC)?;
+        pipe::fcntl_setpipe_size(&into_copy, capacity)?;
+        let reader = files::reopen(fd, OFlags::RDONLY | OFlags::NONBLOCK)?;
+        pipe::tee(reader, into_copy, bytes.len(), SpliceFlags::NONBLOCK)?;
+        if rustix::io::read(copy, &mut bytes)? != bytes.len() {
+            return Err(Errno::IO);
+        }
+    }
+    Ok((capacity, bytes))
+}
+
+fn refill(fd: RawFd, capacity: usize, bytes: &[u8]) -> Result<()> {
+    let mut own = vec![0; rustix::io::ioctl_fionread(borrow(fd))? as usize];
+    if own.is_empty() && bytes.is_empty() && pipe::fcntl_getpipe_size(borrow(fd))? == capacity {
+        return Ok(());
+    }
+    // The program may have closed either end.
+    let both = files::reopen(fd, OFlags::RDWR | OFlags::NONBLOCK)?;
+    let is_emptied = rustix::io::read(&both, &mut own)? == own.len();
+    pipe::fcntl_setpipe_size(&both, capacity)?;
+    if is_emptied && rustix::io::write(&both, bytes)? == bytes.len() { Ok(()) } else { Err(Errno::IO) }
+}
+
+impl Session<'_> {
+    /// A child has ended. `offsets` is `None` if an earlier incarnation ran it.
+    pub(super) fn take_back_descriptors(&mut self, question: Question, offsets: Option<&Offsets>) {
+        let children = &self.outside.children;
+        let is_last = !children.has_unreaped() && !children.has_descendants;
+        let mut contents = Vec::new();
+        let (moved, ends, is_whole) = self.remember(question, |session| {
+            let offsets = offsets.unwrap_or_else(|| session.halt_for_child());
+            let mut end = |fd| {
+                let (flags, (capacity, bytes)) = (rustix::fs::fcntl_getfl(borrow(fd))?, look_into(fd)?);
+                contents.extend_from_slice(&bytes);
+                Ok((fd, flags.bits(), capacity, bytes.len()))
+            };
+            let ends: Result<Vec<_>> = pipes::lent().filter(|_| is_last).map(&mut end).collect();
+            let is_whole = !pipes::has_missed_a_call(is_last) && ends.is_ok();
+            (offsets.moved(), ends.unwrap_or_default(), is_whole)
+        });
+        let is_replayed = offsets.is_none();
+        if is_replayed && !is_whole {
+            self.halt_for_unseen_exchange();
+        }
+        contents.resize(ends.iter().map(|end| end.3).sum(), 0);
+        for piece in contents.chunks_mut(MOST_RECORDED) {
+            self.remember_filling(question, piece, |session, piece| {
+                if is_replayed {
+                    session.halt_for_child();
+                }
+                ((), piece.len())
+            });
+        }
+        if is_replayed {
+            let mut rest = &contents[..];
+            let refilled = ends.into_iter().try_for_each(|(fd, flags, capacity, len)| {
+                let bytes = rest.split_off(..len).expect("it has them all");
+                // Another thread may have closed it sooner than the first time.
+                if !pipes::lent().any(|lent| lent == fd) {
+                    return Ok(());
+                }
+                refill(fd, capacity, bytes)?;
+                rustix::fs::fcntl_setfl(borrow(fd), OFlags::from_bits_retain(flags))
+            });
+            let seek = |(fd, offset)| rustix::fs::seek(borrow(fd), SeekFrom::Start(offset)).map(drop);
+            if refilled.and_then(|()| moved.into_iter().try_for_each(seek)).is_err() {
+                self.halt_for_unseen_exchange();
+            }
+        }
+        if is_last {
+            pipes::take_back();
+        }
+    }
+}

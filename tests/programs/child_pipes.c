@@ -1,0 +1,129 @@
+/* Rank 1 learns something from a child in the way that is named. Once there is a file called `stop` it checks what it
+ * learnt and what is left in its descriptors, and starts another child. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <spawn.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/select.h>
+#include <sys/wait.h>
+
+extern char **environ;
+static const char *way;
+static int ends[2], left = -1, is_right;
+static char text[2][64];
+
+static int is(const char *name) { return !strcmp(way, name); }
+
+static int ready(int *fds, int epoll) {
+    if (is("select")) {
+        fd_set set;
+        FD_ZERO(&set);
+        for (int i = 0; i < 2; i++)
+            if (fds[i] >= 0) FD_SET(fds[i], &set);
+        select(FD_SETSIZE, &set, NULL, NULL, NULL);
+        return !(fds[0] >= 0 && FD_ISSET(fds[0], &set));
+    }
+    if (is("poll")) {
+        struct pollfd polled[] = {{fds[0], POLLIN, 0}, {fds[1], POLLIN, 0}};
+        poll(polled, 2, -1);
+        return !polled[0].revents;
+    }
+    struct epoll_event event;
+    REQUIRE(epoll_wait(epoll, &event, 1, -1) == 1, "epoll_wait failed");
+    return event.data.u32;
+}
+
+/* The child writes to its stdout only once its stderr has been read. */
+static void read_two_streams(void) {
+    int out[2], err[2], epoll = epoll_create1(0);
+    REQUIRE(!pipe(out) && !pipe(err), "no pipes");
+    if (!fork()) {
+        int unread = write(err[1], "warning", 7);
+        while (unread) ioctl(err[1], FIONREAD, &unread);
+        _exit(write(out[1], "42", 2) != 2);
+    }
+    close(out[1]), close(err[1]);
+    int fds[] = {out[0], err[0]};
+    for (int i = 0; i < 2; i++) epoll_ctl(epoll, EPOLL_CTL_ADD, fds[i], &(struct epoll_event){EPOLLIN, {.u32 = i}});
+    while (fds[0] >= 0 || fds[1] >= 0) {
+        int i = ready(fds, epoll);
+        if (read(fds[i], text[i] + strlen(text[i]), 32) > 0) continue;
+        epoll_ctl(epoll, EPOLL_CTL_DEL, fds[i], NULL), close(fds[i]), fds[i] = -1;
+    }
+    close(epoll), wait(NULL);
+    is_right = !strcmp(text[0], "42") && !strcmp(text[1], "warning");
+}
+
+static void *read_a_byte(void *unused) {
+    is_right = read(ends[0], text[0], 1) == 1;
+    return unused;
+}
+
+/* Each way leaves "rest" in the pipe. */
+static void read_a_part(void) {
+    REQUIRE(!pipe(ends), "no pipe");
+    left = ends[0];
+    if (is("drained")) {
+        REQUIRE(write(ends[1], "-rest", 5) == 5, "the pipe is full");
+        close(ends[1]);
+        sprintf(text[0], "head -c 1 <&%d >/dev/null", dup2(left, 9));
+        is_right = system(text[0]) == 0;
+        return;
+    }
+    if (!fork()) _exit(write(ends[1], "-rest", 5) != 5);
+    close(ends[1]);
+    int count = 0, other[2];
+    pthread_t thread;
+    if (is("counted")) {
+        while (count != 5) ioctl(left, FIONREAD, &count);
+    }
+    if (is("spliced")) is_right = !pipe(other) && splice(left, NULL, other[1], NULL, 1, 0) == 1;
+    else if (is("thread")) pthread_create(&thread, NULL, read_a_byte, NULL), pthread_join(thread, NULL);
+    else read_a_byte(NULL);
+    wait(NULL);
+}
+
+static void fail_to_start(void) {
+    char *arguments[] = {"no-such-program", NULL};
+    volatile int error = 0;
+    pid_t child;
+    if (is("spawn")) {
+        error = posix_spawnp(&child, arguments[0], NULL, NULL, arguments, environ);
+    } else if (!vfork()) {
+        execv(arguments[0], arguments);
+        error = errno;
+        _exit(127);
+    }
+    wait(NULL);
+    is_right = error == ENOENT;
+}
+
+static void share_a_file_of_the_system(void) {
+    int file = dup2(open("/bin/sh", O_RDONLY), 9);
+    is_right = system("head -c 100 <&9 >/dev/null") == 0 && lseek(file, 0, SEEK_CUR) == 100;
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "WAY");
+    way = argv[1];
+    if (rank != 1) is_right = 1;
+    else if (is("select") || is("poll") || is("epoll")) read_two_streams();
+    else if (is("spawn") || is("vfork")) fail_to_start();
+    else if (is("offset")) share_a_file_of_the_system();
+    else read_a_part();
+    Length length = length_of("20+", 1);
+    for (long round = 0; has_more(&length, round); round++) {
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 0) puts("round done"), fflush(stdout);
+        usleep(2000);
+    }
+    REQUIRE(is_right, "what the child said has changed");
+    REQUIRE(pclose(popen("true", "r")) == 0, "another child cannot be started");
+    if (left >= 0) REQUIRE(read(left, text[1], 64) == 4 && !strcmp(text[1], "rest"), "the pipe held `%s`", text[1]);
+    return pass(way);
+}
