@@ -20,6 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Acting on proof](acting-on-proof.md) | files are known by identity, every change is claimed under a clock that is a file's length, and locks outlive a rank |
 | [Outages and limits](outages-and-limits.md) | writes that a failed sync may have dropped are made again; a program's limits are lifted while Regrow works |
+| [Handlers, threads and unsynced writes](unrecorded-file-calls.md) | a handler leaves a mark first, a waiting thread lends the runtime, and a write either extends its file or has its digest saved |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |

@@ -34,4 +34,5 @@ mod shared_files;
 mod ssh;
 mod toolchains;
 mod undoing;
+mod unrecorded;
 mod watching;

@@ -38,6 +38,7 @@ mod undoing;
 pub use canary::main_stack;
 pub use children::is_starting_child;
 pub use code::become_kept_program;
+pub use files::handlers::has_news as has_handler_news;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use script::take_over_from_tee;
@@ -127,7 +128,7 @@ impl Outside {
             script::Script::Kept(Err(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
-            _ => code::flaw(),
+            _ => code::flaw().or_else(files::handlers::flaw),
         }
     }
 

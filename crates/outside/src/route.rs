@@ -70,6 +70,10 @@ pub fn place_of(call: Syscall) -> Option<Place> {
     kind(call.number)?.place(call)
 }
 
+pub fn takes_descriptor(call: Syscall) -> bool {
+    matches!(kind(call.number), Some(Kind::Descriptor))
+}
+
 pub enum Routed {
     /// The C library should go on and make the call.
     Unwatched,
@@ -145,6 +149,11 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if call.number == SYS_prlimit64
         && (threads::is_rank() || script::is_watched() || undoing::others::is_child())
         && let Some(result) = crate::limits::answer(call)
+    {
+        return Routed::Answered(result);
+    }
+    if threads::is_inside()
+        && let Some(result) = files::handlers::before_call(call)
     {
         return Routed::Answered(result);
     }

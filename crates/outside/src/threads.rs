@@ -13,9 +13,15 @@ pub enum Patience {
     Endless,
 }
 
-/// Runs the action in a session, perhaps after a checkpoint. It does not if patience runs out, or if
-/// this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
-pub type Entrance = fn(Patience, &mut dyn FnMut(&mut Session));
+type Action<'a> = &'a mut dyn FnMut(&mut Session);
+
+#[derive(Clone, Copy)]
+pub struct Entrance {
+    /// Runs the action in a session, perhaps after a checkpoint. It does not if patience runs out, or if `is_inside`.
+    pub enter: fn(Patience, Action),
+    /// Whether this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
+    pub is_inside: fn() -> bool,
+}
 
 static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
 static IS_OPEN: AtomicBool = AtomicBool::new(false);
@@ -80,10 +86,14 @@ pub fn forget_process() {
     PROCESS.store(0, Relaxed);
 }
 
+pub fn is_inside() -> bool {
+    ENTRANCE.get().is_some_and(|entrance| (entrance.is_inside)())
+}
+
 /// `None` if the call has to go unrecorded.
 pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     let (mut action, mut result) = (Some(action), None);
-    ENTRANCE.get()?(patience, &mut |session| {
+    (ENTRANCE.get()?.enter)(patience, &mut |session| {
         // Those that may wait are the ones that use files.
         let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
         result = action.take().map(|action| action(session));

@@ -81,15 +81,16 @@ impl Heap {
     }
 }
 
-fn is_large(layout: Layout) -> bool {
-    layout.size() >= LARGE && layout.align() <= PAGE
+/// A signal handler that has interrupted the allocator gets no session, so it frees just what it has allocated.
+fn is_mapped_apart(layout: Layout) -> bool {
+    (layout.size() >= LARGE || is_entered()) && layout.align() <= PAGE
 }
 
-// SAFETY: each block comes from dlmalloc or is a fresh mapping, and its layout says which.
+// SAFETY: each block comes from dlmalloc or is a fresh mapping, and `is_mapped_apart` says which.
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         static MAPPED: AtomicUsize = AtomicUsize::new(0);
-        if is_large(layout) {
+        if is_mapped_apart(layout) {
             let len = layout.size().next_multiple_of(PAGE);
             return map(LARGE_FROM + MAPPED.fetch_add(len, Relaxed) % LARGE_SPAN, len);
         }
@@ -100,7 +101,7 @@ unsafe impl GlobalAlloc for Heap {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: `alloc` made this block for the same layout.
         unsafe {
-            if is_large(layout) {
+            if is_mapped_apart(layout) {
                 let _ = munmap(block.cast(), layout.size());
             } else {
                 self.with_small(|small| small.free(block, layout.size(), layout.align()));

@@ -7,6 +7,7 @@
 
 mod checkpoint;
 mod foreign_launcher;
+mod guest;
 mod heap;
 mod link;
 mod recorder;

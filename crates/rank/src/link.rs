@@ -35,10 +35,10 @@ impl Link {
         }
     }
 
-    /// Waits for something that could let a pending call go on, or for a capture from `capture_from` on.
-    pub fn wait(&mut self, capture_from: Duration) {
+    /// Waits for something that could let a pending call go on, for a capture from `capture_from` on, or for `is_wanted`.
+    pub fn wait(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
         match self {
-            Link::Daemon(daemon) => daemon.wait(capture_from),
+            Link::Daemon(daemon) => daemon.wait_unless(capture_from, is_wanted),
             Link::Alone { .. } => die("the only rank is waiting for a message that nobody can send"),
         }
     }

@@ -23,7 +23,7 @@ impl Recorder<'_> {
             match self.engine.poll_recall(self.link) {
                 Ok(recalled) => return recalled,
                 Err(Stall::Diverged(how)) => self.link.halt(diverged(how)),
-                Err(Stall::Pending) => self.link.wait(Duration::MAX),
+                Err(Stall::Pending) => self.link.wait(Duration::MAX, || false),
             }
         }
     }

@@ -1,10 +1,11 @@
 //! Drives the protocol's engine inside a real process: waits when it is pending, and checkpoints when asked.
 
 use crate::checkpoint::{Checkpointer, Returned};
+use crate::guest;
 use crate::link::Link;
 use crate::recorder::Recorder;
 use crate::turn::{Taken, Turn};
-use regrow_outside::{Outside, Patience, Session};
+use regrow_outside::{Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::{Record, fd};
@@ -83,32 +84,47 @@ pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
 #[inline]
 fn in_turn<T>(_turn: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
     // SAFETY: this thread has the turn, which it cannot take twice.
-    let runtime = unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start);
-    let result = crate::stack::apart(|| action(runtime));
+    run(unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start), action)
+}
+
+#[inline]
+fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
+    let result = crate::stack::apart(|| {
+        let result = action(runtime);
+        runtime.report_handlers();
+        result
+    });
     if let Some(daemon) = runtime.link.daemon() {
         daemon.wake_daemon();
     }
     result
 }
 
+fn is_inside() -> bool {
+    TURN.is_mine() || guest::is_me() || crate::heap::is_entered()
+}
+
 /// Like `with`, for a caller that may have interrupted Regrow itself.
-fn try_with(patience: Patience, action: impl FnOnce(&mut Runtime)) {
-    if TURN.is_mine() || crate::heap::is_entered() {
+fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
+    if is_inside() {
         return;
     }
-    let patience = if patience == Patience::Brief { BRIEF } else { Duration::MAX };
-    if let Some(turn) = TURN.try_take().or_else(|| TURN.take_within(patience)) {
+    let turn = TURN.try_take().or_else(|| match patience {
+        Patience::Brief => TURN.take_within(BRIEF),
+        Patience::Endless => guest::visit(&TURN, &mut |runtime| run(runtime, &mut action)),
+    });
+    if let Some(turn) = turn {
         in_turn(turn, action);
     }
 }
 
 /// The way in for the program's diverted calls.
-fn entrance(patience: Patience, action: &mut dyn FnMut(&mut Session)) {
+fn enter(patience: Patience, action: &mut dyn FnMut(&mut Session)) {
     try_with(patience, |runtime| {
         if runtime.has_joined || runtime.link.daemon().is_some_and(|it| it.is_vacant_or_held_by(runtime.pid))
         {
             // A call that might have gone unrecorded reads no file.
-            runtime.look_outside(patience == Patience::Endless, action);
+            runtime.look_outside(patience == Patience::Endless, &mut *action);
         } else {
             runtime.session(|session| session.stop_intercepting());
         }
@@ -135,7 +151,7 @@ impl Runtime {
         };
         runtime.begin_incarnation();
         if setup.is_some_and(|setup| setup.protected) {
-            runtime.session(|session| session.intercept(entrance));
+            runtime.session(|session| session.intercept(Entrance { enter, is_inside }));
         }
         runtime
     }
@@ -284,9 +300,29 @@ impl Runtime {
             match poll(&mut self.engine, &mut self.link) {
                 Ok(result) => return result,
                 Err(Stall::Diverged(how)) => self.diverge(how),
-                Err(Stall::Pending) => self.link.wait(self.checkpointer.not_before),
+                Err(Stall::Pending) if guest::is_waiting() => self.host_guest(),
+                Err(Stall::Pending) => {
+                    let is_wanted = || guest::is_waiting() || regrow_outside::has_handler_news();
+                    self.link.wait(self.checkpointer.not_before, is_wanted);
+                    self.report_handlers();
+                }
             }
         }
+    }
+
+    #[inline]
+    fn report_handlers(&mut self) {
+        if regrow_outside::has_handler_news() {
+            self.session(|session| session.report_handlers());
+        }
+    }
+
+    /// The guest's calls take numbers, so the pending call then begins anew, like any that follows a use of files.
+    #[cold]
+    fn host_guest(&mut self) {
+        guest::lend(self);
+        self.attend_to_files();
+        self.engine.begin();
     }
 
     #[inline]
@@ -326,6 +362,7 @@ impl Runtime {
         self.pid = own_pid();
         let Some(daemon) = self.link.daemon() else { return };
         daemon.note_progress(self.progress);
+        guest::note_bell(daemon.bell());
         let legacy = daemon.hold(self.pid);
         if let Some(legacy) = legacy {
             self.engine.skip_to(legacy.call);

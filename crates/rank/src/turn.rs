@@ -10,6 +10,10 @@ unsafe extern "C" {
     static __libc_single_threaded: u8;
 }
 
+/// A thread that waits for another offers its core this many times, and then naps between tries.
+pub const EAGER_TRIES: u64 = 1000;
+pub const NAP: Duration = Duration::from_micros(50);
+
 pub struct Turn(AtomicUsize);
 
 pub struct Taken<'a>(&'a Turn);
@@ -17,6 +21,10 @@ pub struct Taken<'a>(&'a Turn);
 impl Turn {
     pub const fn new() -> Turn {
         Turn(AtomicUsize::new(0))
+    }
+
+    pub fn is_taken(&self) -> bool {
+        self.0.load(Relaxed) != 0
     }
 
     pub fn is_mine(&self) -> bool {
@@ -41,8 +49,6 @@ impl Turn {
 
     #[cold]
     pub fn take_within(&self, patience: Duration) -> Option<Taken<'_>> {
-        const EAGER_TRIES: usize = 1000;
-        const NAP: Duration = Duration::from_micros(50);
         for _ in 0..EAGER_TRIES {
             if let Some(taken) = self.try_take() {
                 return Some(taken);

@@ -148,11 +148,22 @@ impl RankEnd {
     /// Waits for something that could let a pending call go on, or for a capture to be wanted and
     /// the [`clock`](crate::clock) to have reached `capture_from`.
     pub fn wait(&mut self, capture_from: Duration) {
+        self.wait_unless(capture_from, || false);
+    }
+
+    /// The same, or until `is_wanted`. The thread that makes that true must keep waking the [`bell`](Self::bell).
+    pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
         self.wait_until(if self.needs_page { Awaited::Page } else { Awaited::Message }, |end| {
             end.inbox.refresh()
                 || end.needs_page && end.empty_pages.refresh()
                 || end.is_capture_wanted() && crate::clock() >= capture_from
+                || is_wanted()
         });
+    }
+
+    /// The futex on which the rank sleeps.
+    pub fn bell(&self) -> &sync::AtomicU32 {
+        &self.header().rank_bell.0
     }
 
     /// Waits for the inbox to have something, and says whether it has by `deadline`.

@@ -33,6 +33,7 @@ mod tests;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
+pub use keeping::apart::is_keepers_thread;
 pub use keeping::{At, Keeper, Move};
 pub use rolling::{OnDoubt, Report};
 

@@ -91,14 +91,23 @@ pub enum Start {
     Live,
 }
 
-/// `stack` is the program's stack pointer.
-pub fn start(call: Syscall, stack: usize) -> Start {
-    let flags = match call.number {
+fn flags_of(call: Syscall) -> i32 {
+    match call.number {
         SYS_clone => call.args[0] as i32,
         SYS_clone3 => call.input::<u64>(0).unwrap_or(0) as i32,
         SYS_vfork => CLONE_VFORK,
         _ => 0,
-    };
+    }
+}
+
+/// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
+pub fn is_unannounced(call: Syscall) -> bool {
+    flags_of(call) & CLONE_THREAD == 0 && !crate::undoing::others::is_lending()
+}
+
+/// `stack` is the program's stack pointer.
+pub fn start(call: Syscall, stack: usize) -> Start {
+    let flags = flags_of(call);
     if flags & CLONE_THREAD != 0 {
         return Start::Unrecorded;
     }

@@ -25,6 +25,7 @@ impl Session<'_> {
         self.publish_writes();
         if !self.outside.files.is_detached {
             self.look_for_descendants();
+            self.begin_epoch();
         }
         self.sync_for_checkpoint();
         self.renew_run();
@@ -92,6 +93,7 @@ impl Session<'_> {
         self.finish_writes();
         // Closing any descriptor of a file drops its locks, so these come after all the opening.
         self.retake_locks();
+        self.require_no_handler_news();
     }
 
     pub(super) fn require_all(&mut self, asked: Asked) {

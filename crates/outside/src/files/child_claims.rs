@@ -127,6 +127,18 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
     Ok(claims.into_iter().flatten().collect())
 }
 
+/// All that one call may change, for a caller that keeps no account of its claims.
+pub(super) fn claims_of_call(call: Syscall) -> Result<Vec<Claim>> {
+    if let Some(place) = crate::route::place_of(call) {
+        return claims_by_path(call, place);
+    }
+    let changed = changed_through_descriptor(call).filter(|&(fd, _)| shareable(fd).is_some());
+    changed
+        .into_iter()
+        .map(|(fd, _)| Ok(Claim::whole(Location::of(borrow(fd))?.key(), Action::Write)))
+        .collect()
+}
+
 /// `None` unless it is a regular file that another rank could have open.
 fn shareable(fd: RawFd) -> Option<Inode> {
     let status = (fd >= 0).then(|| rustix::fs::fstat(borrow(fd)).ok())??;

@@ -362,6 +362,19 @@ impl Session<'_> {
         (change == self.outside.files.claims.change).then_some(outcome)
     }
 
+    /// Whether an earlier incarnation of this rank may have changed `what` at `since` or later. One that was in doubt
+    /// itself has not said how far its predecessor's claims went.
+    pub(super) fn may_have_changed(&mut self, what: &Claim, since: Tick) -> bool {
+        let own = self.in_job_directory(|log| {
+            log.parts()?.get(&log.rank).map_or(Ok(None), |parts| log.entries(log.rank, parts, since))
+        });
+        let touches = |entry: &Entry| {
+            entry.stage == Stage::Doubted
+                || entry.overlapping(std::slice::from_ref(what), since).next().is_some()
+        };
+        own.is_none_or(|entries| entries.is_empty() || entries.iter().any(touches))
+    }
+
     /// Whether any rank, this one included, has claimed any of `what` at `since` or later.
     pub(super) fn is_claimed(&mut self, what: &[Claim], since: Tick) -> bool {
         self.in_job_directory(|log| {

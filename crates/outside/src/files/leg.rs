@@ -38,6 +38,9 @@ impl Session<'_> {
         self.outside.files.run.made_here = board.writes_made();
         // A rank that changes no file can do without the directory.
         let _ = self.outside.files.claims.begin(board.incarnation());
+        if board.incarnation() > 0 {
+            self.require_no_mark();
+        }
     }
 
     fn enter_leg(&mut self, board: &Board<impl AsFd>, is_resumed: bool) {

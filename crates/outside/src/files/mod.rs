@@ -23,6 +23,7 @@ mod child_claims;
 mod claims;
 mod copy;
 mod descriptors;
+pub mod handlers;
 mod leg;
 mod lending;
 mod location;

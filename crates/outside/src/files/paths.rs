@@ -128,11 +128,10 @@ fn is_through_process(path: &[u8]) -> bool {
     matches!(parts[..], [b"", b"proc", [b'0'..=b'9', ..], b"fd" | b"cwd" | b"root", [_, ..]])
 }
 
-pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
-    let path = call.path(place.argument);
+/// Where the answer goes, if the call only asks about a file.
+fn filled_by(call: Syscall, place: Place) -> Option<Filled> {
     let next = place.argument + 1;
-    let flags = open::flags_of(call, place);
-    let filled = match call.number {
+    match call.number {
         SYS_stat | SYS_lstat | SYS_newfstatat => Some(Filled::Whole(next, size_of::<stat>())),
         SYS_statx => Some(Filled::Whole(4, size_of::<statx>())),
         SYS_statfs => Some(Filled::Whole(next, size_of::<statfs>())),
@@ -140,11 +139,23 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         SYS_readlink | SYS_readlinkat | SYS_listxattr | SYS_llistxattr => Some(Filled::Counted(next)),
         SYS_getxattr | SYS_lgetxattr => Some(Filled::Counted(2)),
         _ => None,
-    };
-    let is_change = flags.map_or(filled.is_none(), open::is_change);
+    }
+}
+
+fn is_change(call: Syscall, place: Place) -> bool {
+    open::flags_of(call, place).map_or(filled_by(call, place).is_none(), open::is_change)
+}
+
+pub(super) fn is_recorded_change(call: Syscall, place: Place) -> bool {
+    is_change(call, place) && is_recorded(call, place, true)
+}
+
+pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
+    let (path, flags, filled) =
+        (call.path(place.argument), open::flags_of(call, place), filled_by(call, place));
     if filled.is_none() && is_through_process(path) {
         return refuse("opening a file through another process in /proc", rustix::io::Errno::ACCESS);
-    } else if !is_recorded(call, place, is_change) {
+    } else if !is_recorded(call, place, is_change(call, place)) {
         if flags.is_some() && ACCELERATORS.iter().any(|prefix| path.starts_with(prefix)) {
             warn_of_device(path);
         }

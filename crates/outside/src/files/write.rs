@@ -4,9 +4,12 @@
 //! or changes anything else, it *settles* the run: it syncs what it has written, and makes a receipt of that. Replay
 //! drops the writes that were settled.
 //!
-//! A write that succeeds has no receipt of its own, so a successor does not know how far the last run got. It holds
+//! A write that succeeds has no receipt of its result, so a successor does not know how far the last run got. It holds
 //! back that run's writes until it needs a new receipt, since its predecessor cannot have got beyond that. Then it
 //! makes those that are not in the files, unless another rank has written there since the run began.
+//!
+//! The successor must also prove that its predecessor wrote nothing else. A write that continues at the end of a file
+//! is its own evidence: before it there was nothing. Any other is preceded by a receipt that holds its digest.
 //!
 //! A file server's client may drop writes in an outage. So a live rank holds those too, until they are synced.
 
@@ -18,6 +21,7 @@ use crate::session::Question;
 use crate::syscall::{Returned, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock, fd};
+use regrow_undo::identity::true_size;
 use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -64,6 +68,8 @@ pub struct Written {
     /// Contains all of `unpublished`.
     claimed: Range<u64>,
     unpublished: Vec<Range<u64>>,
+    /// What has been written without a digest in a receipt. It starts where the file ended at the latest such receipt.
+    extension: Option<Range<u64>>,
     /// By their offsets, each with its position in the run. They do not overlap. Live, they are the writes to a file
     /// server that have not been synced.
     held_back: BTreeMap<u64, (u64, Vec<u8>)>,
@@ -150,7 +156,7 @@ impl Session<'_> {
             files.run.position = (intent.before + 1) * 2 * MOST_UNSETTLED;
             files.is_detached |= intent.in_doubt;
         }
-        self.outside.files.table[fd].written.get_or_insert_default();
+        self.vouch_for_write(fd, start, bytes);
         let recalled = self.recorder.recall();
         // Such a write has a receipt, so a predecessor cannot have got beyond it.
         if self.outside.files.run.is_in_doubt
@@ -184,6 +190,9 @@ impl Session<'_> {
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
+        if let Some(extension) = written.extension.as_mut().filter(|extension| extension.end == start) {
+            extension.end = end;
+        }
         let ranges = written.unpublished.len();
         run.position += 1;
         let may_be_lost =
@@ -200,8 +209,7 @@ impl Session<'_> {
         if !run.is_in_doubt && len == bytes.len() {
             Board(borrow(fd::BOARD)).set_writes_made(run.progress());
         } else if run.is_in_doubt && run.position == run.made_here[0] && run.progress() != run.made_here {
-            let name = file.name();
-            self.diverge(&format!("what it wrote to {name} differs from the first time"));
+            self.halt_for_other_bytes(fd);
         }
         // The program may read this through a mapping, so it must not be held back.
         if run.len >= MOST_UNSETTLED || files.mappings.values().any(|mapping| mapping.is_of(inode)) {
@@ -210,6 +218,47 @@ impl Session<'_> {
             self.publish_writes();
         }
         result
+    }
+
+    /// Makes or checks the receipt that precedes a write, unless that only extends the file.
+    fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
+        let extension = self.outside.files.table[fd].written.get_or_insert_default().extension.clone();
+        let extends = extension.as_ref().is_some_and(|extension| extension.end == start);
+        let (question, mut digest) =
+            (Question::about(libc::SYS_pwrite64, fd as usize), self.outside.files.run.digest.clone());
+        let recalled = self.recorder.recall();
+        match recalled {
+            Recalled::Live if extends => return self.recorder.pass(),
+            Recalled::Missed if extends => return,
+            _ => {}
+        }
+        digest.update(&start.to_le_bytes());
+        digest.update(bytes);
+        let (digest, end) = (digest.finalize(), start + bytes.len() as u64);
+        let size = match recalled {
+            Recalled::Live => {
+                self.attach();
+                self.require(fd);
+                // A size that is too small can only make a successor halt, so the file server is asked once in a run.
+                let size =
+                    extension.map_or_else(|| true_size(borrow(fd)).unwrap_or(0), |extension| extension.end);
+                self.recorder.note(Some(question.encode(&(digest, size), &[])));
+                size
+            }
+            Recalled::Found(outcome) => match question.decode::<(u32, u64)>(&outcome, &mut []) {
+                Some((recorded, size)) if recorded == digest => size,
+                Some(_) => self.halt_for_other_bytes(fd),
+                None => self.stray(),
+            },
+            Recalled::Missed => self.halt_for_other_bytes(fd),
+        };
+        self.outside.files.table[fd].written.get_or_insert_default().extension =
+            Some(size.max(end)..size.max(end));
+    }
+
+    fn halt_for_other_bytes(&mut self, fd: RawFd) -> ! {
+        let name = self.outside.files.table[fd].name();
+        self.diverge(&format!("what it wrote to {name} differs from the first time"))
     }
 
     /// Writes all of `bytes` as if the program had, be `fd` a file or not.
@@ -287,6 +336,8 @@ impl Session<'_> {
     pub(super) fn renew_run(&mut self) {
         if self.outside.files.run.since.is_some() && !self.outside.files.run.is_in_doubt {
             self.outside.files.run.since = Some(self.read_tick());
+            let written = self.outside.files.table.files().flat_map(|file| &mut file.written);
+            written.for_each(|written| written.extension = None);
         }
     }
 
@@ -301,10 +352,20 @@ impl Session<'_> {
     pub(super) fn finish_writes(&mut self) {
         let run = &mut self.outside.files.run;
         let Some(since) = run.since.filter(|_| std::mem::take(&mut run.is_in_doubt)) else { return };
+        let is_short = (run.position + 1..run.position + MOST_UNSETTLED).contains(&run.made_here[0]);
         let written = self.written_files();
+        if let (true, [fd, ..]) = (is_short, &written[..]) {
+            self.halt_for_other_bytes(*fd);
+        }
         written.iter().for_each(|&fd| self.require(fd));
         // Until then, an earlier incarnation may still be writing.
         self.recorder.await_lease();
+        let surplus = written.iter().filter_map(|&fd| {
+            let (key, range) = (self.outside.files.table[fd].found.at.key(), self.surplus(fd)?);
+            let claim = Claim { key, range, action: Action::Write };
+            self.may_have_changed(&claim, since).then_some((fd, claim))
+        });
+        let surplus: Vec<_> = surplus.collect();
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
         let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
@@ -320,6 +381,13 @@ impl Session<'_> {
                 self.halt_for_rival(&doing, rival.rank);
             }
         }
+        for (fd, claim) in surplus {
+            let file = &self.outside.files.table[fd];
+            let (is_shared, doing) = (file.found.at.host.is_none(), format!("writing {}", file.name()));
+            if self.rivals(&[claim], since, is_shared, &doing).is_empty() {
+                self.halt_for_other_bytes(fd);
+            }
+        }
         // Another rank may be waiting for the last of them as a sign that the others are there.
         let mut writes =
             Vec::from_iter(missing.iter().flat_map(|(fd, missing)| missing.iter().map(move |it| (*fd, it))));
@@ -328,6 +396,29 @@ impl Session<'_> {
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
         Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.progress());
+    }
+
+    /// The first place where the file has more than it had at the latest digest, and than replay has written since. If
+    /// no other rank has been there, an earlier incarnation wrote that. What is lost with a machine reads as zeroes.
+    fn surplus(&mut self, fd: RawFd) -> Option<Range<u64>> {
+        const PIECE: u64 = 1 << 20;
+        let written = self.outside.files.table[fd].written.as_ref()?;
+        let extension = written.extension.clone()?;
+        let file = reopen(fd, OFlags::RDONLY).ok();
+        let size = file.as_ref().map_or_else(|| true_size(borrow(fd)), refresh).unwrap_or(u64::MAX - 1);
+        let first_other = |start: u64, own: &[u8]| {
+            let mut held = vec![0; own.len()];
+            let len = rustix::io::pread(file.as_ref()?, &mut held[..], start).ok()?;
+            let index = held[..len].iter().zip(own).position(|(&held, &own)| held != 0 && held != own)?;
+            Some(start + index as u64..start + index as u64 + 1)
+        };
+        let zeroes = vec![0; PIECE as usize];
+        // Anything further on that has only zeroes before it shows in the file's length.
+        let mut beyond = (extension.end..size.min(extension.end + MOST_UNSETTLED)).step_by(PIECE as usize);
+        (written.held_back.range(extension.start..).find_map(|(&start, (_, own))| first_other(start, own)))
+            .or_else(|| beyond.find_map(|start| first_other(start, &zeroes)))
+            // A change of length claims what follows the new end.
+            .or_else(|| (size > extension.end).then(|| size - 1..size + 1))
     }
 
     /// Of the writes that were held back, the parts that the file does not have, each with its position and offset.

@@ -36,7 +36,7 @@ fn with_keeper(
     }
 }
 
-fn complaint(errno: Errno) -> String {
+pub fn complaint(errno: Errno) -> String {
     let advice = match errno {
         Errno::NOSPC | Errno::DQUOT => "Make room there",
         Errno::ACCESS | Errno::PERM | Errno::ROFS => "Make it writable",

@@ -107,6 +107,11 @@ fn note_loan() {
     }
 }
 
+/// Whether the rank is starting a child, or running a command.
+pub fn is_lending() -> bool {
+    HAS_LOAN.load(Relaxed)
+}
+
 /// Whether this process descends from a rank.
 pub fn is_child() -> bool {
     HAS_LOAN.load(Relaxed) && !crate::threads::is_rank()

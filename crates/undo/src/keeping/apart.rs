@@ -7,6 +7,15 @@ use crate::system_call;
 use rustix::fs::Mode;
 use rustix::io::{Errno, Result};
 use std::arch::asm;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+/// The thread that was started last.
+static LATEST: AtomicI32 = AtomicI32::new(0);
+
+/// Whether this is such a thread, in which a descriptor's number does not mean what it does to the program.
+pub fn is_keepers_thread() -> bool {
+    LATEST.load(Relaxed) == rustix::thread::gettid().as_raw_pid()
+}
 
 /// In `work` the program's descriptors are reached through `/proc/self/fd`, and its own through `/proc/thread-self/fd`.
 pub fn run(work: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -48,7 +57,9 @@ pub fn run(work: impl FnOnce() -> Result<()>) -> Result<()> {
 }
 
 extern "C" fn enter(errand: &mut &mut dyn FnMut()) {
+    LATEST.store(rustix::thread::gettid().as_raw_pid(), Relaxed);
     errand();
+    LATEST.store(0, Relaxed);
 }
 
 /// Begins an empty table. Before Linux 5.9 it begins as a copy.

@@ -55,6 +55,8 @@ pub struct Engine<B> {
     sends: Tally,
     /// Whether a send has begun since the last receipt.
     has_sent: bool,
+    /// Whether a send is waiting for room. Nothing else may be appended in the middle of it.
+    is_sending: bool,
     /// Acknowledgements that have their receipt, and go into the log before anything else.
     acknowledgements: VecDeque<Sending>,
     throttled: BTreeSet<Rank>,
@@ -81,6 +83,7 @@ impl<B: Buffer> Engine<B> {
             probed: None,
             sends: Tally::default(),
             has_sent: false,
+            is_sending: false,
             acknowledgements: VecDeque::new(),
             throttled: BTreeSet::new(),
             unmatched_limit,
@@ -120,7 +123,7 @@ impl<B: Buffer> Engine<B> {
         Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
     }
 
-    /// Appends the message. No other call may be made until this one has finished.
+    /// Appends the message. No call but `poll_recall` may be made until this one has finished.
     pub fn poll_send(
         &mut self,
         port: &mut impl Port,
@@ -132,7 +135,8 @@ impl<B: Buffer> Engine<B> {
         }
         self.record_misses(port);
         self.report_reliance(port);
-        if sending.append(port, payload) { self.replay(port).map(drop) } else { self.await_room(port) }
+        self.is_sending = !sending.append(port, payload);
+        if self.is_sending { self.await_room(port) } else { self.replay(port).map(drop) }
     }
 
     pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {
@@ -179,6 +183,9 @@ impl<B: Buffer> Engine<B> {
     /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
     fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
         let missing = self.replay(port)?;
+        if self.is_sending {
+            return Ok(missing);
+        }
         let is_due = self.retracing.is_none() && !is_glance(self.call);
         if is_due {
             self.match_deferred(port);

@@ -1,0 +1,162 @@
+//! File calls by a signal handler that has interrupted Regrow. The receipts are in use then, so these go unrecorded.
+//!
+//! Such a call is made all the same, but first the rank leaves a *mark* in the job directory. The mark is the number of
+//! its *epoch*, which each capture advances. A successor halts unless its checkpoint is from a later epoch than the mark.
+
+use super::child_claims::claims_of_call;
+use super::claims::Log;
+use super::table::is_listed;
+use super::{concerns_us, flags_of, paths, sync_working_directory};
+use crate::outage::patiently;
+use crate::syscall::{Returned, Syscall, borrow};
+use crate::undoing::{complaint, others};
+use crate::{Session, children, route};
+use libc::*;
+use regrow_shm::{Board, fd};
+use rustix::fs::OFlags;
+use std::os::fd::RawFd;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+static EPOCH: AtomicU64 = AtomicU64::new(1);
+/// The latest epoch that this process has marked.
+static MARKED: AtomicU64 = AtomicU64::new(0);
+/// Whether a handler has made a call that no session has heard of yet.
+static HAS_NEWS: AtomicBool = AtomicBool::new(false);
+/// How often a session has heard of such calls, and ended their claims.
+static REPORTS: AtomicU64 = AtomicU64::new(0);
+/// One bit for each descriptor that a handler has opened for writing. What passes through those is never recorded.
+static OPENED: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+/// Whether a handler has changed what the table of files should follow, such as a lock or a descriptor's meaning.
+static IS_TABLE_STALE: AtomicBool = AtomicBool::new(false);
+
+const DEED: &str = "used a file or started a process in a signal handler that interrupted Regrow";
+
+fn mark_name(rank: u32) -> Vec<u8> {
+    format!("unrecorded-{rank}").into()
+}
+
+fn holder(rank: u32, reports: u64) -> String {
+    format!("{rank}.handler-{reports}")
+}
+
+fn mark(log: &Log) -> rustix::io::Result<()> {
+    let epoch = EPOCH.load(SeqCst);
+    if MARKED.load(SeqCst) < epoch {
+        let file = log.open(&mark_name(log.rank), OFlags::APPEND | OFlags::SYNC)?;
+        log.write(&file, &epoch.to_le_bytes())?;
+        MARKED.store(epoch, SeqCst);
+    }
+    Ok(())
+}
+
+/// Whether a capture makes up for the lack of a record of this call. `None` if none is needed.
+fn is_transient(call: Syscall) -> Option<bool> {
+    match (call.number, route::place_of(call)) {
+        (_, Some(place)) => paths::is_recorded_change(call, place).then_some(call.number != SYS_chdir),
+        (SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork, _) => children::is_unannounced(call).then_some(false),
+        (SYS_write | SYS_writev, _) if children::pipes::is_copied_to_logs(call.int(0)) => Some(false),
+        _ if !route::takes_descriptor(call) || !concerns_us(call) => None,
+        (SYS_getcwd | SYS_fstat | SYS_fstatfs | SYS_ioctl | SYS_pread64 | SYS_preadv, _) => None,
+        (SYS_fsync | SYS_fdatasync, _) => None,
+        (SYS_fcntl, _) if matches!(call.int(1), F_GETFD | F_SETFD | F_GETFL) => None,
+        (SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate, _) => Some(true),
+        (SYS_read | SYS_readv | SYS_lseek, _) => Some(true),
+        _ => Some(false),
+    }
+}
+
+/// Comes before each call that is made from inside Regrow. The result is the call's, if that has been dealt with.
+pub fn before_call(call: Syscall) -> Option<Returned> {
+    let is_transient =
+        is_transient(call).filter(|_| crate::threads::is_rank() && !regrow_undo::is_keepers_thread())?;
+    let board = Board(borrow(fd::BOARD));
+    let mut log = Log::new((board.rank(), 0));
+    log.directory = board.claims();
+    let announce = |_| {
+        mark(&log)?;
+        log.open_claims(&holder(log.rank, REPORTS.load(SeqCst)), &claims_of_call(call)?)
+    };
+    if let Err(errno) = patiently(announce) {
+        crate::script::halt_by(&board, &complaint(errno));
+    }
+    HAS_NEWS.store(true, SeqCst);
+    IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
+    others::keep_for(&board, call).or_else(|| {
+        flags_of(call, route::place_of(call)?)?;
+        let opened = call.execute();
+        match usize::try_from(opened).map(|fd| OPENED.get(fd / 64)) {
+            Ok(Some(word)) => drop(word.fetch_or(1 << (opened % 64), SeqCst)),
+            Ok(None) => IS_TABLE_STALE.store(true, SeqCst),
+            Err(_) => {}
+        }
+        Some(opened)
+    })
+}
+
+#[inline]
+pub fn has_news() -> bool {
+    HAS_NEWS.load(Relaxed)
+}
+
+/// What handlers have left that no capture makes up for. It continues a sentence that starts with the rank's name.
+pub fn flaw() -> Option<String> {
+    let is_open = |fd: RawFd| !is_listed(fd) && rustix::io::fcntl_getfd(borrow(fd)).is_ok();
+    let has_opened = |&fd: &usize| OPENED[fd / 64].load(SeqCst) >> (fd % 64) & 1 == 1;
+    (IS_TABLE_STALE.load(SeqCst) || (0..64 * OPENED.len()).filter(has_opened).any(|fd| is_open(fd as RawFd)))
+        .then(|| format!("has {DEED}, with effects that no checkpoint holds"))
+}
+
+impl Session<'_> {
+    /// Tells the user of what handlers have done. In replay their calls may have gone to placeholders.
+    #[cold]
+    pub fn report_handlers(&mut self) {
+        if self.outside.files.is_detached {
+            self.require_no_handler_news();
+        }
+        HAS_NEWS.store(false, SeqCst);
+        let (own, reports) = (&self.outside.files.claims, REPORTS.fetch_add(1, SeqCst));
+        // If this fails they stay open, which is safe.
+        let _ = Log::of_children(own.directory.clone()).end_claims(&holder(own.rank, reports));
+        self.outside.has_had_helpers = true;
+        self.warn_once("handler", || {
+            format!("has {DEED}, which cannot be recorded. The job will halt if this rank fails before its next checkpoint")
+        });
+        if let Some(flaw) = flaw() {
+            self.warn_once("handler's effects", || format!("{flaw}. The job will halt if this rank fails"));
+        }
+    }
+
+    pub(super) fn require_no_handler_news(&mut self) {
+        if has_news() {
+            self.halt_for_handler();
+        }
+    }
+
+    /// Call as a later incarnation begins.
+    pub(super) fn require_no_mark(&mut self) {
+        MARKED.store(0, SeqCst);
+        let mark = self.in_job_directory(|log| log.read(&mark_name(log.rank), 8));
+        let epoch = |bytes: Vec<u8>| bytes.try_into().map_or(u64::MAX, u64::from_le_bytes);
+        if mark.is_some_and(|(bytes, _)| epoch(bytes) >= EPOCH.load(SeqCst)) {
+            self.halt_for_handler();
+        }
+    }
+
+    /// Live, before a capture. The epoch advances first, so that a handler which interrupts this marks the new one.
+    pub(super) fn begin_epoch(&mut self) {
+        if EPOCH.fetch_add(1, SeqCst) <= MARKED.load(SeqCst) {
+            self.outside.has_had_helpers = true;
+            sync_working_directory();
+            if flaw().is_some() {
+                self.in_job_directory(|log| mark(log));
+            }
+        }
+    }
+
+    fn halt_for_handler(&mut self) -> ! {
+        self.recorder.halt(format!(
+            "it {DEED}, which cannot be replayed. Have the handler set a flag, and the program act on that"
+        ))
+    }
+}

@@ -1,0 +1,96 @@
+//! What no receipt holds must not give a wrong file: signal handlers, threads that race, and writes of other bytes.
+
+use regrow_tests::{Job, Program};
+use std::fs;
+
+const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
+const CHECKPOINTED: &str = "-n 5 --machines 5 --checkpoint-every 1s";
+const WHOLE: &str = "hXadbodymoretail";
+
+fn intruded(options: &str, what: &str) -> Job {
+    Job::run(options, &Program::new("intruders.c", what))
+}
+
+#[test]
+fn a_handlers_write_inside_mpi_is_made_and_reported() {
+    let mut job = intruded(FIVE, "write");
+    job.wait_for_line("handled").wait_for_warning("signal handler");
+    assert_eq!(job.stop().read("log"), "signal\n");
+}
+
+#[test]
+fn a_handlers_write_inside_mpi_halts_a_replay() {
+    let mut job = intruded(FIVE, "write");
+    job.wait_for_line("handled").kill_machines(&["m1"]).tell("stop");
+    job.assert_halts(&["signal handler"]);
+}
+
+#[test]
+fn a_checkpoint_makes_up_for_a_handlers_write() {
+    let mut job = intruded(CHECKPOINTED, "write");
+    job.wait_for_line("handled").wait_for_checkpoints(2).kill_rank(1).wait_for_recovery();
+    assert_eq!(job.stop().read("log"), "signal\n");
+}
+
+#[test]
+fn no_checkpoint_makes_up_for_a_file_that_a_handler_left_open() {
+    let mut job = intruded(CHECKPOINTED, "open");
+    job.wait_for_line("handled").wait_for_checkpoints(2).kill_rank(1).tell("stop");
+    job.assert_halts(&["signal handler"]);
+}
+
+#[test]
+fn a_handler_may_print_and_exit_inside_mpi() {
+    let outcome = intruded(FIVE, "print").finish_with(10);
+    assert!(
+        outcome.stderr.contains("last words") && !outcome.stderr.contains("handler"),
+        "{}",
+        outcome.stderr
+    );
+}
+
+#[test]
+fn a_thread_may_write_the_file_that_a_receive_is_waiting_for() {
+    assert_eq!(intruded(FIVE, "flag").finish().read("flag"), "raised");
+}
+
+#[test]
+fn a_thread_may_write_the_file_that_a_send_is_waiting_for() {
+    assert_eq!(
+        intruded(&format!("{FIVE} --log-memory 4MiB --log-spill 4MiB"), "send").finish().read("flag"),
+        "raised"
+    );
+}
+
+/// Rank 1 fails with all of its writes made, and none of them synced.
+fn failed_unsettled(what: &str, loses_machine: bool) -> Job {
+    let mut job = Job::run(FIVE, &Program::new("unsettled.c", what));
+    job.wait("the writes", |job| (fs::read(job.path("data")).ok()? == WHOLE.as_bytes()).then_some(()));
+    job.tell("again");
+    if loses_machine { job.kill_machines(&["m1"]) } else { job.kill_rank(1) }.tell("stop");
+    job
+}
+
+#[test]
+fn unsynced_writes_that_replay_repeats_survive_their_machine() {
+    assert_eq!(failed_unsettled("same", true).finish().read("data"), WHOLE);
+}
+
+#[test]
+fn other_bytes_in_a_run_of_writes_halt_a_rank_that_was_killed_alone() {
+    failed_unsettled("later", false).assert_halts(&["/data differs"]);
+}
+
+#[test]
+fn other_bytes_in_an_unsynced_write_halt_a_rank_that_lost_its_machine() {
+    for what in ["first", "later", "over"] {
+        failed_unsettled(what, true).assert_halts(&["/data differs"]);
+    }
+}
+
+#[test]
+fn fewer_or_shorter_unsynced_writes_halt_a_rank_that_lost_its_machine() {
+    for what in ["shorter", "fewer", "unmade"] {
+        failed_unsettled(what, true).assert_halts(&["diverged"]);
+    }
+}
