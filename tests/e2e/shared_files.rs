@@ -115,7 +115,37 @@ fn writes_that_were_held_back_are_made_in_the_programs_order() {
 #[test]
 fn a_mapped_file_that_was_changed_and_changed_back_is_not_taken_for_unchanged() {
     let mut job = sharing("undone", "1h");
+    job.wait_for_line("waiting").kill_rank(1).tell("go").wait_for_recovery();
+    job.stop().assert_passed();
+
+    let mut job = sharing("undone_writable", "1h");
     job.wait_for_line("waiting").kill_rank(1).tell("go");
+    job.assert_halts(&["/data has changed"]);
+}
+
+#[test]
+fn changes_to_a_mapped_file_that_are_ordered_by_messages_are_replayed() {
+    assert_survives(sharing("followed", "1h"));
+}
+
+#[test]
+fn so_are_those_to_a_private_mapping_after_a_checkpoint() {
+    let mut job = sharing("private", "1s");
+    job.wait_for_checkpoints(2);
+    assert_survives(job);
+}
+
+#[test]
+fn a_successor_does_not_see_in_a_mapping_the_answer_to_a_message_that_it_has_yet_to_send() {
+    let mut job = sharing("late", "1h");
+    job.wait_for_line("waiting").tell("again").kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn the_job_halts_if_it_may_have_seen_that_in_a_mapping_that_is_not_followed() {
+    let mut job = sharing("late_writable", "1h");
+    job.wait_for_line("waiting").tell("again").kill_rank(1).tell("stop");
     job.assert_halts(&["/data has changed"]);
 }
 

@@ -246,13 +246,54 @@ static void header(void) {
     require_size("data", 4096 + sizeof data);
 }
 
+/* Rank 0 changes and lengthens a file that rank 1 keeps mapped, and has a lock on. */
+static void follow(int kind) {
+    enum { WORDS = 40 * 512 };
+    static long words[WORDS];
+    static volatile long *data;
+    long len = round_number < 20 ? 1 + round_number * 1000 : round_number % 16 ? 1 : WORDS;
+    if (round_number == 0) input = open("data", O_RDWR | O_CREAT, 0666), data = mmap(NULL, sizeof words, PROT_READ, kind, input, 0);
+    if (round_number == 0 && rank == 1) DO(lockf(input, F_LOCK, 1));
+    struct flock lock = {.l_type = F_WRLCK};
+    if (rank == 1 && has_been_told("stop")) unseen(SYS_fcntl, input, F_OFD_GETLK, (long)&lock);
+    REQUIRE(lock.l_type == F_WRLCK, "the lock has been lost");
+    for (long index = 0; index < len; index++) words[index] = round_number + index;
+    if (rank == 0) DO(pwrite(input, words, len * sizeof *words, 0));
+    barrier();
+    for (long index = 0; index < len; index++) REQUIRE(data[index] == words[index], "round %ld read %ld", round_number, data[index]);
+}
+
+static void followed(void) { follow(MAP_SHARED); }
+static void private(void) { follow(MAP_PRIVATE); }
+
+/* Rank 0 answers rank 1's last message with a change, when rank 1's successor has yet to read what led to that message. */
+static void answer_late(int protection) {
+    static volatile char *data;
+    if (round_number == 0) {
+        if (rank == 0) make("data", "0");
+        barrier();
+        data = mmap(NULL, 1, protection, MAP_PRIVATE, open("data", O_RDONLY), 0);
+    }
+    if (round_number != 15) return;
+    char seen = '0';
+    if (rank == 1 && has_been_told("again")) unseen(SYS_mkdir, (long)"replayed", 0777, 0), await("changed");
+    if (rank == 1) seen = *data;
+    barrier();
+    if (rank == 0) say("waiting"), await("replayed"), pwrite(open("data", O_WRONLY), "1", 1, 0), make("changed", "");
+    if (rank == 1) await("changed");
+    REQUIRE(seen == '0', "replay saw the future");
+}
+
+static void late(void) { answer_late(PROT_READ); }
+static void late_writable(void) { answer_late(PROT_READ | PROT_WRITE); }
+
 /* Rank 1 sees a change in its mapping, which rank 0 then takes back. */
-static void undone(void) {
+static void undo(int protection, int kind) {
     if (round_number > 0) return;
     if (rank == 0) make("data", "0");
     barrier();
     input = open("data", O_RDWR);
-    volatile char *data = mmap(NULL, 1, PROT_READ, MAP_SHARED, input, 0);
+    volatile char *data = mmap(NULL, 1, protection, kind, input, 0);
     barrier();
     if (rank == 0) pwrite(input, "1", 1, 0);
     barrier();
@@ -264,13 +305,16 @@ static void undone(void) {
     REQUIRE(seen == '1', "replay saw another byte");
 }
 
-/* Rank 1 sees its mapping grow, and rank 0 then deletes the file, so that only the claims tell. */
+static void undone(void) { undo(PROT_READ, MAP_SHARED); }
+static void undone_writable(void) { undo(PROT_READ | PROT_WRITE, MAP_PRIVATE); }
+
+/* Rank 1 sees its mapping grow, and rank 0 then deletes the file, so that only the claims tell of it. */
 static void grown(void) {
     if (round_number > 0) return;
     if (rank == 0) make("data", "0");
     barrier();
     input = open("data", O_RDWR);
-    volatile char *data = mmap(NULL, 2, PROT_READ, MAP_SHARED, input, 0);
+    volatile char *data = mmap(NULL, 2, PROT_READ | PROT_WRITE, MAP_PRIVATE, input, 0);
     barrier();
     if (rank == 0) pwrite(input, "1", 1, 1);
     barrier();
@@ -278,7 +322,7 @@ static void grown(void) {
     barrier();
     if (rank == 0) unlink("data");
     barrier();
-    if (rank == 1) access("data", F_OK), say("waiting"), await("go");
+    if (rank == 1) munmap((char *)data, 2), say("waiting"), await("go");
     REQUIRE(seen == '1', "replay saw another byte");
 }
 
@@ -313,7 +357,9 @@ int main(int argc, char **argv) {
                 {"awaited", awaited}, {"flag", flag}, {"child", child},
                 {"token", token}, {"creating", creating}, {"pointer", pointer},
                 {"nameless", nameless}, {"refused", refused},
-                {"header", header}, {"undone", undone}, {"grown", grown}, {"apart", apart}, {"resumed", resumed}};
+                {"header", header}, {"undone", undone}, {"grown", grown}, {"apart", apart}, {"resumed", resumed},
+                {"followed", followed}, {"private", private}, {"late", late}, {"late_writable", late_writable},
+                {"undone_writable", undone_writable}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;

@@ -100,6 +100,12 @@ impl Outside {
         self.files.needs_attention()
     }
 
+    /// Whether [`Session::check_mappings`] has anything to do.
+    #[inline]
+    pub fn has_mappings(&self) -> bool {
+        self.files.has_mappings()
+    }
+
     /// Whether a file may be changed for the rank between sessions, and so without a lease.
     #[inline]
     pub fn may_change_unasked(&self) -> bool {

@@ -22,6 +22,9 @@ pub trait Recorder {
 
     fn is_replaying(&self) -> bool;
 
+    /// Whether the rank has been restarted, and a predecessor may have got further than this, by its forecasts.
+    fn is_retracing(&self) -> bool;
+
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;
 
@@ -97,9 +100,11 @@ impl Session<'_> {
         buffer: &mut [u8],
         find: impl FnOnce(&mut Self, &mut [u8]) -> (T, usize),
     ) -> T {
+        self.outside.files.has_learnt = true;
         match self.recorder.recall() {
             Recalled::Live => {
                 self.attach();
+                self.check_retraced_mappings();
                 self.publish_old_writes();
                 let (answer, len) = find(self, buffer);
                 self.recorder.note(Some(question.encode(&answer, &buffer[..len])));

@@ -52,6 +52,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.is_replaying()
     }
 
+    fn is_retracing(&self) -> bool {
+        self.engine.is_retracing()
+    }
+
     fn has_joined(&self) -> bool {
         self.has_joined
     }

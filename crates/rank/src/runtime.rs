@@ -249,14 +249,14 @@ impl Runtime {
             self.note_outside_use(true);
         }
         let result = self.session(action);
-        self.check_mappings();
+        self.check_mappings(false);
         result
     }
 
     #[inline]
-    fn check_mappings(&mut self) {
-        if self.outside.needs_attention() {
-            self.session(|session| session.check_mappings_after_replay());
+    fn check_mappings(&mut self, may_have_received: bool) {
+        if self.outside.has_mappings() {
+            self.session(|session| session.check_mappings(may_have_received));
         }
     }
 
@@ -283,7 +283,7 @@ impl Runtime {
         self.attend_to_files();
         self.engine.begin();
         let result = self.drive(poll);
-        self.check_mappings();
+        self.check_mappings(true);
         result
     }
 

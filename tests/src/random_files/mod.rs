@@ -33,7 +33,7 @@ pub type Tally = BTreeMap<String, usize>;
 pub enum Class {
     /// Messages order all use of files, and none is lost under another rank. It must come out right
     Ordered,
-    /// Files are also deleted or replaced under other ranks, or changed after being mapped. It may halt
+    /// Files are also deleted or replaced under other ranks, or changed after being protected. It may halt
     Gone,
     /// Ranks also synchronise through locks, flags and appends. It may halt
     Racing,

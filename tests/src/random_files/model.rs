@@ -418,7 +418,7 @@ impl Step {
                 }
             }
             Use::Write(ref range) => {
-                bar_if(node.is_input && self.class != Class::Gone)?;
+                bar_if(node.is_fixed && self.class != Class::Gone)?;
                 self.touch(inode, Aspect::Bytes(range.clone()), Mode::Write);
                 self.touch(inode, Aspect::Metadata, Mode::Update);
             }
@@ -451,7 +451,9 @@ impl Step {
 
     fn take_as_input(&mut self, inode: Inode) -> Result<(), Stop> {
         self.touch(inode, Aspect::Bytes(WHOLE), Mode::Read);
-        self.tree.nodes[inode].is_input = true;
+        self.touch(inode, Aspect::Protection, Mode::Read);
+        let node = &mut self.tree.nodes[inode];
+        (node.is_input, node.is_fixed) = (true, node.is_fixed || node.is_write_protected);
         let is_buffered =
             self.tree.holders(inode).any(|(_, handle, open)| handle == Handle::Stream && open.writes);
         bar_if((is_buffered || self.tree.nodes[inode].links == 0) && self.class != Class::Gone)

@@ -28,8 +28,10 @@ pub struct Node {
     /// Made by `O_TMPFILE`, and yet to be given a name.
     pub awaits_name: bool,
     pub is_write_protected: bool,
-    /// It has been mapped, or read while protected. Regrow may then rely on finding it unchanged.
+    /// It has been mapped, or read while protected. Regrow may then rely on finding it again.
     pub is_input: bool,
+    /// It was protected at such a time, so Regrow may rely on finding it unchanged too.
+    pub is_fixed: bool,
 }
 
 impl Node {
@@ -165,6 +167,7 @@ impl Tree {
             awaits_name: false,
             is_write_protected: false,
             is_input: false,
+            is_fixed: false,
         });
         self.nodes.len() - 1
     }

@@ -1,18 +1,24 @@
 //! Files that are mapped into memory. What the program reads or writes there passes no system call.
 //!
-//! A mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed meanwhile.
-//! A small one is recorded like any read, and replay maps a copy. A large one is replayed from the real file, which
-//! must still be as it was.
+//! A small mapping is recorded like any read, and replay maps a copy. If it is read-only it is also *followed*: each time
+//! that the rank may have been told of a change, it looks, and the pages that differ are a receipt. So replay sees every
+//! change no later than the program could rely on it. Finding none is a receipt too, which later sends wait for. Nobody
+//! can then have answered anything that came after the first look without a receipt, where the real file takes over.
+//!
+//! Any other mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed
+//! meanwhile. A large one is replayed from the real file, which must still be as it was.
 
 use super::claims::{Action, Claim, Tick};
 use super::location::{THOROUGH, reopen};
-use super::table::{Found, Inode, Kind, State, Version, version};
+use super::mapped_pages::{self, PAGE, Pages};
+use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::threads::{self, Patience};
 use libc::*;
+use regrow_protocol::rank::Recalled;
 use rustix::fs::{MemfdFlags, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,7 +29,6 @@ use std::time::Duration;
 const MOST_COPIED: usize = 8 << 20;
 /// Away from the numbers that the program would be given.
 const ASIDE: RawFd = 800;
-const PAGE: usize = 4096;
 /// More than the kernel lets a process have by default.
 const SLOTS: usize = 1 << 16;
 
@@ -47,13 +52,19 @@ pub struct Mapping {
     seen: Option<Version>,
     /// When that was.
     pub since: Tick,
-    /// Of what was recorded of it.
+    /// Of what was recorded of it, unless it is followed.
     digest: Option<u64>,
     is_recorded: bool,
     /// Its file had been deleted by the latest capture, which has all of it.
     is_orphaned: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
     is_replayed: bool,
+    /// The receipts have ended, but the forecasts have not, so that may still be so.
+    is_retraced: bool,
+    /// What this machine calls the file.
+    inode: Inode,
+    /// `None` unless it is followed.
+    pages: Option<Pages>,
 }
 
 impl Mapping {
@@ -138,11 +149,12 @@ impl Session<'_> {
         }
         self.settle();
         let (question, mut is_replayed) = (Question::about(call.number, call.args[1]), true);
-        let (result, seen, since) = self.remember(question, |session| {
+        let (result, seen, since, is_protected) = self.remember(question, |session| {
             session.require(fd);
             is_replayed = false;
             let (since, seen) = (session.read_tick(), version(borrow(fd)));
-            (call.execute(), seen, since)
+            let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
+            (call.execute(), seen, since, is_protected)
         });
         if result < 0 {
             return result;
@@ -159,13 +171,23 @@ impl Session<'_> {
             is_recorded: false,
             is_orphaned: false,
             is_replayed,
+            is_retraced: false,
+            inode: self.outside.files.table[fd].inode,
+            pages: None,
         };
         let (len, mut hasher) = (mapping.len_in_file(), xxhash_rust::xxh3::Xxh3Default::new());
         mapping.is_recorded = len <= MOST_COPIED && mapping.file.kind == Kind::Regular;
         self.note_if_writable(&mut mapping, call.int(2));
-        let copy = (mapping.is_recorded && is_replayed)
-            .then(|| rustix::fs::memfd_create("mapped", MemfdFlags::CLOEXEC).ok())
-            .flatten();
+        let is_read_only = call.int(2) & (PROT_READ | PROT_WRITE) == PROT_READ;
+        let is_followed = mapping.is_recorded && is_read_only && !is_protected && call.args[1] <= MOST_COPIED;
+        mapping.pages = is_followed.then(Pages::default);
+        let copy = (mapping.is_recorded && is_replayed).then(|| {
+            // A file that is followed may grow.
+            let len = if is_followed { mapping.addresses().len() } else { len };
+            rustix::fs::memfd_create("mapped", MemfdFlags::CLOEXEC)
+                .and_then(|copy| rustix::fs::ftruncate(&copy, len as u64).map(|()| copy))
+                .unwrap_or_else(|_| self.halt_for_address(&mapping))
+        });
         for start in (0..len).step_by(MOST_RECORDED).filter(|_| mapping.is_recorded) {
             let mut piece = vec![0; MOST_RECORDED.min(len - start)];
             self.remember_filling(question, &mut piece, |session, piece| {
@@ -180,8 +202,9 @@ impl Session<'_> {
             });
             copy.iter().for_each(|copy| _ = rustix::io::write(copy, &piece));
             hasher.update(&piece);
+            mapping.pages.iter_mut().for_each(|pages| pages.extend(&piece));
         }
-        mapping.digest = mapping.is_recorded.then(|| hasher.digest());
+        mapping.digest = (mapping.is_recorded && !is_followed).then(|| hasher.digest());
         if is_replayed {
             let source = match copy {
                 Some(copy) => (
@@ -193,8 +216,7 @@ impl Session<'_> {
             // The address is only a hint, since another thread may have taken it.
             let address = source.1.with(0, result as usize).with(4, source.0.as_raw_fd() as usize).execute();
             if address < 0 {
-                self.recorder
-                    .halt(format!("{} cannot be mapped into its memory again", show(&mapping.file.at.path)));
+                self.halt_for_address(&mapping);
             }
             mapping.call.args[0] = address as usize;
             self.outside.files.is_detached = true;
@@ -239,7 +261,11 @@ impl Session<'_> {
         let is_ended = matches!(call.number, SYS_munmap | SYS_mmap)
             && changed.start <= own.start
             && own.end <= changed.end;
+        if is_ended && self.outside.files.mappings[&slot].pages.is_some() {
+            return self.end_mapping(slot);
+        }
         let was_unchanged = self.remember(Question::about(call.number, 0), |session| {
+            session.attach_followed(slot);
             let mut mapping = session.outside.files.mappings.remove(&slot).expect("the slot is in use");
             let file = mapping.file_now();
             let is_unchanged = session.is_unchanged(&mapping, file.as_ref());
@@ -253,10 +279,11 @@ impl Session<'_> {
             self.map_real_file(&mapping);
         }
         if is_ended {
-            mapping.holder.into_iter().for_each(|fd| self.close_holder(fd));
-            return ADDRESSES[slot][1].store(0, Relaxed);
+            self.outside.files.mappings.insert(slot, mapping);
+            return self.end_mapping(slot);
         }
-        (mapping.is_recorded, mapping.digest) = (false, None);
+        (mapping.is_recorded, mapping.digest, mapping.pages) = (false, None, None);
+        self.outside.files.is_detached |= mapping.is_replayed;
         if call.number == SYS_mprotect {
             self.note_if_writable(&mut mapping, call.int(2));
         } else if call.number == SYS_munmap && changed.start <= own.start {
@@ -266,6 +293,78 @@ impl Session<'_> {
             mapping.call.args[1] = changed.start - own.start;
         }
         mapping.occupy(slot, &mut self.outside.files.mappings);
+    }
+
+    fn end_mapping(&mut self, slot: usize) {
+        let holder = self.outside.files.mappings.remove(&slot).and_then(|mapping| mapping.holder);
+        holder.into_iter().for_each(|fd| self.close_holder(fd));
+        ADDRESSES[slot][1].store(0, Relaxed);
+    }
+
+    /// Records the pages that have changed, or puts those in the copy that had changed the first time.
+    fn follow(&mut self, slot: usize) {
+        let question = Question::about(SYS_mmap, slot);
+        let mut changes = None;
+        loop {
+            match self.recorder.recall() {
+                Recalled::Missed => return,
+                Recalled::Found(outcome) => {
+                    let mut bytes = vec![0; MOST_RECORDED];
+                    let numbers: Vec<usize> =
+                        question.decode(&outcome, &mut bytes).unwrap_or_else(|| self.stray());
+                    let mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+                    for (number, page) in numbers.into_iter().zip(bytes.chunks(PAGE)) {
+                        mapped_pages::put(mapping.call, number, page)
+                            .unwrap_or_else(|| self.halt_for_address(&mapping));
+                    }
+                    self.outside.files.mappings.insert(slot, mapping);
+                }
+                Recalled::Live => {
+                    let changes = changes.get_or_insert_with(|| self.changed_pages(slot).into_iter());
+                    let (numbers, pages): (Vec<_>, Vec<_>) = changes.take(MOST_RECORDED / PAGE).unzip();
+                    if numbers.is_empty() {
+                        return self.recorder.note(None);
+                    }
+                    self.recorder.note(Some(question.encode(&numbers, &pages.concat())));
+                }
+            }
+        }
+    }
+
+    fn changed_pages(&mut self, slot: usize) -> Vec<(usize, Vec<u8>)> {
+        self.attach();
+        self.attach_followed(slot);
+        let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+        let pages = mapping.pages.as_mut().expect("it is followed");
+        let changes = self.persist("read a file that it has mapped", |_| {
+            pages.changes(mapping.call, mapping.inode, &mapping.file.at.path)
+        });
+        self.outside.files.mappings.insert(slot, mapping);
+        changes
+    }
+
+    /// Live. Puts the real file, as it is now, in the place of the copy of a mapping that is followed.
+    fn attach_followed(&mut self, slot: usize) {
+        let mappings = &mut self.outside.files.mappings;
+        if !mappings[&slot].is_replayed || mappings[&slot].pages.is_none() {
+            return;
+        }
+        let mut mapping = mappings.remove(&slot).expect("the slot is in use");
+        let mut pages = Pages::default();
+        if !(mapping.is_orphaned && self.is_unchanged(&mapping, None)) {
+            let file =
+                self.open_again(&mapping.file, THOROUGH).unwrap_or_else(|_| self.halt_for_mapping(&mapping));
+            self.replace_copy(&mapping, &file);
+            mapping.inode = examine(file.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
+            pages.is_changing = version(file.as_fd()) != mapping.seen;
+            // Closing any descriptor of a file drops its locks.
+            drop(file);
+            let same = self.outside.files.table.files().filter(|file| mapping.is_of(file.found.shown));
+            same.for_each(|file| file.locks.is_lapsed = true);
+            self.retake_locks();
+        }
+        (mapping.pages, mapping.is_replayed) = (Some(pages), false);
+        self.outside.files.mappings.insert(slot, mapping);
     }
 
     /// `fd` is the last descriptor of a description that has locks, and is about to be closed.
@@ -303,15 +402,20 @@ impl Session<'_> {
             && self.is_untouched(&[claim], mapping.since)
     }
 
-    /// Checks the file, and puts it in the place of a copy. What the program has stored in a private mapping stays.
+    /// Checks the file, and puts it in the place of a copy.
     fn map_real_file(&mut self, mapping: &Mapping) {
         if mapping.is_orphaned && self.is_unchanged(mapping, None) {
             return;
         }
-        let (file, call) = (self.open_mapped(mapping), mapping.call);
-        if !mapping.is_recorded {
-            return;
+        let file = self.open_mapped(mapping);
+        if mapping.is_recorded {
+            self.replace_copy(mapping, &file);
         }
+    }
+
+    /// What the program has stored in a private mapping stays.
+    fn replace_copy(&mut self, mapping: &Mapping, file: &OwnedFd) {
+        let call = mapping.call;
         let len =
             if call.int(2) & PROT_WRITE == 0 { 0 } else { mapping.len_in_file().next_multiple_of(PAGE) };
         // SAFETY: these pages are mapped, writable, and within the file, both before the call and after it.
@@ -331,7 +435,9 @@ impl Session<'_> {
             return;
         }
         let now = self.read_tick();
-        for mapping in self.outside.files.mappings.values_mut().filter(|mapping| !mapping.is_replayed) {
+        let mappings = self.outside.files.mappings.values_mut();
+        for mapping in mappings.filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
+            mapping.pages.iter_mut().for_each(Pages::forget);
             mapping.since = now;
             match mapping.file_now() {
                 Some(file) if version(file.as_fd()) != mapping.seen => {
@@ -345,24 +451,51 @@ impl Session<'_> {
 
     /// This process has just been restored.
     pub(super) fn detach_mappings(&mut self) {
-        self.outside.files.mappings.values_mut().for_each(|mapping| mapping.is_replayed = true);
+        self.outside
+            .files
+            .mappings
+            .values_mut()
+            .for_each(|mapping| (mapping.is_replayed, mapping.is_retraced) = (true, false));
     }
 
     /// Call before the program goes on. Beyond the last receipt, nothing else would catch what it does with wrong bytes.
-    pub fn check_mappings_after_replay(&mut self) {
+    pub fn check_mappings(&mut self, may_have_received: bool) {
+        if std::mem::take(&mut self.outside.files.has_learnt) || may_have_received {
+            let followed = self.outside.files.mappings.iter().filter(|(_, mapping)| mapping.pages.is_some());
+            Vec::from_iter(followed.map(|(&slot, _)| slot)).into_iter().for_each(|slot| self.follow(slot));
+        }
         if !self.recorder.is_replaying() {
             self.attach_mappings();
+            self.check_retraced_mappings();
+        }
+    }
+
+    /// Another rank may change a file in answer to a message that this incarnation has yet to send again.
+    pub(crate) fn check_retraced_mappings(&mut self) {
+        let retraced = self.outside.files.mappings.extract_if(.., |_, mapping| mapping.is_retraced);
+        for (slot, mut mapping) in Vec::from_iter(retraced) {
+            let file = mapping.file_now();
+            if !mapping.file.at.is_on_another_host() && !self.is_unchanged(&mapping, file.as_ref()) {
+                self.halt_for_mapping(&mapping);
+            }
+            mapping.is_retraced = self.recorder.is_retracing();
+            self.outside.files.mappings.insert(slot, mapping);
         }
     }
 
     /// Replay has ended.
     pub(super) fn attach_mappings(&mut self) {
         let mut mappings = std::mem::take(&mut self.outside.files.mappings);
-        for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed) {
+        for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed && mapping.pages.is_none())
+        {
             self.map_real_file(mapping);
-            mapping.is_replayed = false;
+            (mapping.is_replayed, mapping.is_retraced) = (false, self.recorder.is_retracing());
         }
         self.outside.files.mappings = mappings;
+    }
+
+    fn halt_for_address(&mut self, mapping: &Mapping) -> ! {
+        self.recorder.halt(format!("{} cannot be mapped into its memory again", show(&mapping.file.at.path)))
     }
 
     fn halt_for_mapping(&mut self, mapping: &Mapping) -> ! {

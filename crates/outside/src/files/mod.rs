@@ -29,6 +29,7 @@ mod lending;
 mod location;
 mod lock_records;
 mod locks;
+mod mapped_pages;
 mod mapping;
 mod names;
 mod open;
@@ -72,6 +73,8 @@ pub struct Files {
     /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
     unannounced: Vec<table::Inode>,
     mappings: mapping::Mappings,
+    /// Whether the rank has learnt anything from outside since it last looked at its mappings.
+    pub has_learnt: bool,
     put_off: sync::PutOff,
     claims: claims::Log,
     leg: leg::Leg,
@@ -86,6 +89,7 @@ impl Files {
             is_detached: false,
             unannounced: Vec::new(),
             mappings: mapping::Mappings::new(),
+            has_learnt: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
             leg: leg::Leg::default(),
@@ -96,6 +100,11 @@ impl Files {
     #[inline]
     pub fn needs_attention(&self) -> bool {
         self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
+    }
+
+    #[inline]
+    pub fn has_mappings(&self) -> bool {
+        !self.mappings.is_empty()
     }
 
     pub fn placeholders(&self) -> Vec<RawFd> {

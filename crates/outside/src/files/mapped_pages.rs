@@ -1,0 +1,94 @@
+//! Finds the pages of a mapping that have changed since they were last recorded.
+
+use super::table::{Inode, inode_of};
+use crate::syscall::{Syscall, buffer};
+use libc::*;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_128;
+
+pub const PAGE: usize = 4096;
+/// Some file systems keep times in whole seconds, so a file this young may change and keep its time.
+const YOUNG_SECONDS: i64 = 2;
+
+/// A file's inode, size and time of change.
+type Stamp = (Inode, u64, (i64, u32));
+
+fn stamp(path: &[u8]) -> Option<Stamp> {
+    let status = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::BASIC_STATS).ok()?;
+    Some((inode_of(&status), status.stx_size, (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec)))
+}
+
+/// Timing decides what is in here, and so how much is recorded. It never decides what the program sees.
+#[derive(Default)]
+pub struct Pages {
+    /// Of each page as replay will have it. Those that are missing are not known.
+    digests: Vec<u128>,
+    /// The file at the first look.
+    stamp: Option<Stamp>,
+    /// It was no longer young at the latest comparison, so another is needed only if its stamp changes.
+    is_old: bool,
+    /// A write sets a file's time before it copies its bytes. So once one has been seen, no time proves it to be over.
+    pub is_changing: bool,
+}
+
+impl Pages {
+    /// These are the next bytes that replay will have.
+    pub fn extend(&mut self, bytes: &[u8]) {
+        let digest = |page: &[u8]| xxh3_128(&[page, &[0; PAGE][page.len()..]].concat());
+        self.digests.extend(bytes.chunks(PAGE).map(digest));
+    }
+
+    /// Replay will have other bytes, from a checkpoint or a receipt.
+    pub fn forget(&mut self) {
+        self.digests.clear();
+    }
+
+    /// The pages that differ, by their numbers. `call` mapped the file `inode`, which was at `path`.
+    pub fn changes(
+        &mut self,
+        call: Syscall,
+        inode: Inode,
+        path: &[u8],
+    ) -> rustix::io::Result<Vec<(usize, Vec<u8>)>> {
+        if !self.is_changing {
+            let now = stamp(path).filter(|now| now.0 == inode);
+            self.is_changing = now.is_none_or(|now| *self.stamp.get_or_insert(now) != now);
+            if self.is_old && !self.is_changing {
+                return Ok(Vec::new());
+            }
+            let old = clock_gettime(ClockId::RealtimeCoarse).tv_sec - YOUNG_SECONDS;
+            self.is_old = now.is_some_and(|(_, _, (seconds, _))| seconds < old);
+        }
+        // Here a page beyond the end of the file gives an error, and not a signal.
+        let memory = rustix::fs::open(c"/proc/self/mem", OFlags::CLOEXEC, Mode::empty())?;
+        let mut bytes = vec![0; call.args[1].next_multiple_of(PAGE)];
+        let len = match rustix::io::pread(memory, &mut bytes[..], call.args[0] as u64) {
+            Err(rustix::io::Errno::IO) => 0,
+            read => read?,
+        };
+        let mut changes = Vec::new();
+        for (number, page) in bytes[..len].chunks(PAGE).enumerate() {
+            let digest = xxh3_128(page);
+            if self.digests.get(number) != Some(&digest) {
+                self.digests.resize(self.digests.len().max(number + 1), digest);
+                self.digests[number] = digest;
+                changes.push((number, page.to_vec()));
+            }
+        }
+        Ok(changes)
+    }
+}
+
+/// Changes a page of the private copy that stands in for the read-only mapping which `call` made.
+pub fn put(call: Syscall, number: usize, page: &[u8]) -> Option<()> {
+    let address = call.args[0] + number * PAGE;
+    let protect = |protection: usize| {
+        (Syscall { number: SYS_mprotect, args: [address, PAGE, protection, 0, 0, 0] }.execute() == 0)
+            .then_some(())
+    };
+    protect((PROT_READ | PROT_WRITE) as usize)?;
+    // SAFETY: the page is writable now, and belongs to the copy, which is as long as the mapping.
+    unsafe { buffer(address, PAGE) }.copy_from_slice(page);
+    protect(call.args[2])
+}
