@@ -136,6 +136,13 @@ fn so_are_those_to_a_private_mapping_after_a_checkpoint() {
 }
 
 #[test]
+fn a_mapped_file_that_has_lost_one_of_its_names_is_still_followed() {
+    let mut job = sharing("linked", "1s");
+    job.wait_for_checkpoints(2);
+    assert_survives(job);
+}
+
+#[test]
 fn a_successor_does_not_see_in_a_mapping_the_answer_to_a_message_that_it_has_yet_to_send() {
     let mut job = sharing("late", "1h");
     job.wait_for_line("waiting").tell("again").kill_rank(1).wait_for_recovery();

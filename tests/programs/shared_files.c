@@ -266,6 +266,21 @@ static void follow(int kind) {
 static void followed(void) { follow(MAP_SHARED); }
 static void private(void) { follow(MAP_PRIVATE); }
 
+/* The name by which a file was mapped goes. It has another, and changes once a successor has taken over. */
+static void linked(void) {
+    static volatile char *data;
+    if (round_number == 0) {
+        if (rank == 0) make("first", "0"), link("first", "second"), output = open("second", O_WRONLY);
+        barrier();
+        if (rank == 1) input = open("first", O_RDONLY), data = mmap(NULL, 1, PROT_READ, MAP_SHARED, input, 0), close(input);
+        if (rank == 1) DO(unlink("first"));
+    }
+    char byte = rank == 0 && access("stop", F_OK) == 0 ? '1' : '0';
+    if (byte == '1') DO(pwrite(output, &byte, 1, 0));
+    MPI_Bcast(&byte, 1, MPI_CHAR, 0, MPI_COMM_WORLD);
+    REQUIRE(rank == 0 || *data == byte, "the mapping is of a copy");
+}
+
 /* Rank 0 answers rank 1's last message with a change, when rank 1's successor has yet to read what led to that message. */
 static void answer_late(int protection) {
     static volatile char *data;
@@ -359,7 +374,7 @@ int main(int argc, char **argv) {
                 {"nameless", nameless}, {"refused", refused},
                 {"header", header}, {"undone", undone}, {"grown", grown}, {"apart", apart}, {"resumed", resumed},
                 {"followed", followed}, {"private", private}, {"late", late}, {"late_writable", late_writable},
-                {"undone_writable", undone_writable}};
+                {"undone_writable", undone_writable}, {"linked", linked}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;

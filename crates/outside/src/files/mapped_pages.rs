@@ -20,7 +20,6 @@ fn stamp(path: &[u8]) -> Option<Stamp> {
 }
 
 /// Timing decides what is in here, and so how much is recorded. It never decides what the program sees.
-#[derive(Default)]
 pub struct Pages {
     /// Of each page as replay will have it. Those that are missing are not known.
     digests: Vec<u128>,
@@ -29,10 +28,14 @@ pub struct Pages {
     /// It was no longer young at the latest comparison, so another is needed only if its stamp changes.
     is_old: bool,
     /// A write sets a file's time before it copies its bytes. So once one has been seen, no time proves it to be over.
-    pub is_changing: bool,
+    is_changing: bool,
 }
 
 impl Pages {
+    pub fn new(is_changing: bool) -> Pages {
+        Pages { digests: Vec::new(), stamp: None, is_old: false, is_changing }
+    }
+
     /// These are the next bytes that replay will have.
     pub fn extend(&mut self, bytes: &[u8]) {
         let digest = |page: &[u8]| xxh3_128(&[page, &[0; PAGE][page.len()..]].concat());

@@ -27,6 +27,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const MOST_COPIED: usize = 8 << 20;
+/// How long to search for a file that seemed deleted, and may only have lost one of its names.
+const FOR_ORPHAN: Duration = Duration::from_secs(1);
 /// Away from the numbers that the program would be given.
 const ASIDE: RawFd = 800;
 /// More than the kernel lets a process have by default.
@@ -57,6 +59,8 @@ pub struct Mapping {
     is_recorded: bool,
     /// Its file had been deleted by the latest capture, which has all of it.
     is_orphaned: bool,
+    /// A successor has not found that file, and keeps the copy for as long as nobody claims a change to it.
+    is_lost: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
     is_replayed: bool,
     /// The receipts have ended, but the forecasts have not, so that may still be so.
@@ -170,6 +174,7 @@ impl Session<'_> {
             digest: None,
             is_recorded: false,
             is_orphaned: false,
+            is_lost: false,
             is_replayed,
             is_retraced: false,
             inode: self.outside.files.table[fd].inode,
@@ -180,7 +185,7 @@ impl Session<'_> {
         self.note_if_writable(&mut mapping, call.int(2));
         let is_read_only = call.int(2) & (PROT_READ | PROT_WRITE) == PROT_READ;
         let is_followed = mapping.is_recorded && is_read_only && !is_protected && call.args[1] <= MOST_COPIED;
-        mapping.pages = is_followed.then(Pages::default);
+        mapping.pages = is_followed.then(|| Pages::new(false));
         let copy = (mapping.is_recorded && is_replayed).then(|| {
             // A file that is followed may grow.
             let len = if is_followed { mapping.addresses().len() } else { len };
@@ -334,6 +339,9 @@ impl Session<'_> {
     fn changed_pages(&mut self, slot: usize) -> Vec<(usize, Vec<u8>)> {
         self.attach();
         self.attach_followed(slot);
+        if self.outside.files.mappings[&slot].is_lost {
+            return Vec::new();
+        }
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         let pages = mapping.pages.as_mut().expect("it is followed");
         let changes = self.persist("read a file that it has mapped", |_| {
@@ -350,20 +358,22 @@ impl Session<'_> {
             return;
         }
         let mut mapping = mappings.remove(&slot).expect("the slot is in use");
-        let mut pages = Pages::default();
-        if !(mapping.is_orphaned && self.is_unchanged(&mapping, None)) {
-            let file =
-                self.open_again(&mapping.file, THOROUGH).unwrap_or_else(|_| self.halt_for_mapping(&mapping));
+        let patience = if mapping.is_orphaned { FOR_ORPHAN } else { THOROUGH };
+        let file = (!mapping.is_lost).then(|| self.open_again(&mapping.file, patience).ok()).flatten();
+        mapping.is_lost = file.is_none();
+        if let Some(file) = file {
             self.replace_copy(&mapping, &file);
             mapping.inode = examine(file.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
-            pages.is_changing = version(file.as_fd()) != mapping.seen;
+            let pages = Pages::new(version(file.as_fd()) != mapping.seen);
+            (mapping.pages, mapping.is_replayed) = (Some(pages), false);
             // Closing any descriptor of a file drops its locks.
             drop(file);
             let same = self.outside.files.table.files().filter(|file| mapping.is_of(file.found.shown));
             same.for_each(|file| file.locks.is_lapsed = true);
             self.retake_locks();
+        } else if !mapping.is_orphaned || !self.is_unchanged(&mapping, None) {
+            self.halt_for_mapping(&mapping);
         }
-        (mapping.pages, mapping.is_replayed) = (Some(pages), false);
         self.outside.files.mappings.insert(slot, mapping);
     }
 
@@ -404,7 +414,10 @@ impl Session<'_> {
 
     /// Checks the file, and puts it in the place of a copy.
     fn map_real_file(&mut self, mapping: &Mapping) {
-        if mapping.is_orphaned && self.is_unchanged(mapping, None) {
+        if mapping.is_orphaned
+            && mapping.file.at.find(FOR_ORPHAN).is_none()
+            && self.is_unchanged(mapping, None)
+        {
             return;
         }
         let file = self.open_mapped(mapping);

@@ -1,0 +1,43 @@
+# Mappings, and files without names
+
+The code is `mapping.rs`, `mapped_pages.rs` and `lending.rs` in `crates/outside/src/files`, and `crates/outside/src/children`.
+
+## A file changes while another rank has it mapped
+
+Reading a mapping passes no system call. A failure used to halt the job if the file had changed, though messages ordered the change.
+It could also give a wrong answer. The real file took the copy's place at the last receipt, but forecasts let a predecessor get beyond that, and
+another rank could answer its last message with a change that the successor then saw too early.
+
+| Option | Verdict |
+|---|---|
+| The changer keeps the old bytes | every writer and child must learn who has mapped what, and replay must know between which two messages to switch, which needs vector clocks |
+| The mapper compares after each wait, and makes a receipt only of a change | a successor beyond its last receipt cannot tell a change in its past from one in its future |
+| **The mapper compares after each wait, and finding nothing is a receipt too** | chosen, for read-only mappings of up to 8 MiB. It is recorded like a poll that misses |
+
+A program that races with the writer may see a change sooner than replay does. Replay then either says something else, which halts the job, or is a run that
+could have happened. One that spins on the mapping with no call at all never sees the change in replay, and hangs, as it did before.
+
+The price is a wait for the loggers in each step of a rank that has such a mapping. It has not been measured on a quiet computer. A write-protected file is not followed, and costs nothing.
+A file's time spares the comparison only until the first change, because a write sets the time before it copies the bytes.
+
+These still halt, and are now checked until the successor has broken new ground:
+
+- **A private, writable mapping.** A successor cannot tell a page that the program has stored to from one that is merely out of date.
+- **A large mapping, or a large write-protected file.** Their bytes were never recorded, which is the point of them, so only the changer could keep them. It would have
+  to copy the file before each `chmod`, `unlink` or `rename`, in children too, and free the copy when every reader has a later checkpoint. That is a second log for undoing, and was not built.
+
+Wrong guesses: that a mapping which the kernel shows as deleted can no longer change, when its file may have another name (`tests/random-files --seed 1011 --class ordered` found that); and that a file can be opened
+to map it again at any time, when closing it drops the rank's locks.
+
+## What a child can change besides files with names
+
+Of eleven ways that `tests/programs/shared_memory.c` tries, nine gave a wrong answer. Shared anonymous memory halted, and `shm_open` was not tried by itself.
+
+| The child uses | Now |
+|---|---|
+| a file from `memfd_create` | it is a scratch file. Its digest is compared, since a store through a mapping need not change its times. Checkpoints keep its seals |
+| a scratch file that the rank reads before it waits | such reads and seeks are receipts |
+| a scratch file that is open for appending | it is written back through another description |
+| a new pipe that `system` passes on | it is recorded, as with any other child |
+| an `eventfd`, a pipe that the rank has read itself, a scratch file that the rank has mapped | replay halts at the child's start. Threads use the first two in an order that timing decides, so they cannot be receipts |
+| System V shared memory or semaphores, a message queue | a warning, and replay halts at the call |
