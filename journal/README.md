@@ -51,7 +51,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
 | [Slurm and ssh](slurm.md) | one job step, with each of its ways of ending early turned off; deputies for a dead batch host |
 | [Draining](draining.md) | a planned restart from a checkpoint that leaves nothing to replay; rehearsals go through consensus |
-| [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and new pipes halts a replay |
+| [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Mutation testing](mutation-testing.md) | a quarter of the protocol's mutants passed every test; staged stories about one machine or one engine catch those that matter |

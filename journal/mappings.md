@@ -38,6 +38,6 @@ Of eleven ways that `tests/programs/shared_memory.c` tries, nine gave a wrong an
 | a file from `memfd_create` | it is a scratch file. Its digest is compared, since a store through a mapping need not change its times. Checkpoints keep its seals |
 | a scratch file that the rank reads before it waits | such reads and seeks are receipts |
 | a scratch file that is open for appending | it is written back through another description |
-| a new pipe that `system` passes on | it is recorded, as with any other child |
-| an `eventfd`, a pipe that the rank has read itself, a scratch file that the rank has mapped | replay halts at the child's start. Threads use the first two in an order that timing decides, so they cannot be receipts |
+| a pipe that `system` passes on, or that the rank has read itself | it is recorded, as with any other child |
+| an `eventfd`, or a scratch file that the rank has mapped | replay halts at the child's start. Threads use an `eventfd` in an order that timing decides, so its calls cannot be receipts |
 | System V shared memory or semaphores, a message queue | a warning, and replay halts at the call |

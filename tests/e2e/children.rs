@@ -148,6 +148,11 @@ fn a_childs_change_to_a_mapped_file_is_noticed_though_it_was_taken_back() {
     let mut job = writing("child_writes.c", "hidden");
     job.wait_for_line("waiting").kill_rank(1).tell("go");
     job.assert_halts(&["/data has changed"]);
+
+    let mut job = writing("child_writes.c", "followed");
+    job.wait_for_line("waiting").kill_rank(1).wait_for_recovery();
+    job.tell("go");
+    job.finish().assert_passed();
 }
 
 /// Rank 1 is killed within its `write` to descriptor 9, after a child has appended.

@@ -104,8 +104,8 @@ static void ordered(void) {
 }
 
 /* Rank 1 sees a child's change in its mapping, which another child takes back. */
-static void hidden(void) {
-    volatile char *data = mmap(NULL, 1, PROT_READ, MAP_SHARED, DATA, 0);
+static void hidden(int protection, int kind) {
+    volatile char *data = mmap(NULL, 1, protection, kind, DATA, 0);
     char seen[2];
     for (int turn = 0; turn < 2; turn++) {
         barrier();
@@ -168,7 +168,8 @@ int main(int argc, char **argv) {
     barrier();
     if (is("ordered")) ordered();
     else if (is("crowded")) crowded();
-    else if (is("hidden")) hidden();
+    else if (is("hidden")) hidden(PROT_READ | PROT_WRITE, MAP_PRIVATE);
+    else if (is("followed")) hidden(PROT_READ, MAP_SHARED);
     else if (is("same-line")) appended("line", "0lineline");
     else if (is("other-line")) appended("other", "0otherline");
     else answered();
