@@ -122,3 +122,9 @@ A restarted rank waits until 2.5 s after its start before it first changes a fil
 out. Replay runs meanwhile, so the wait shows only when replay is shorter than that, and never in the worst stall. Over 84
 failures it is at most 210 s in three weeks, or 0.012% (calculated). The loggers could shorten it, by saying when they last heard
 from the predecessor. That would put clocks into sealing, and was not thought worth it.
+
+## Mappings of scratch files
+
+A scratch file's writes make no claims, so nothing showed that the copy which stood in for its mapping had gone stale. Replay
+really writes a scratch file, and a checkpoint contains it. So no copy is needed: replay maps the new file from the moment that the
+name goes, and a restore maps the file that it has refilled. Only once the last descriptor is closed is the mapping saved as a copy.

@@ -113,3 +113,14 @@ fn a_pipe_that_a_script_put_on_stdout_is_reported_and_halts_the_job() {
     job.wait_for_checkpoints(1).kill_rank(0);
     job.assert_halts(&["a pipe to another process"]);
 }
+
+#[test]
+fn a_mapping_of_a_scratch_file_shows_its_changes_after_replay_and_after_a_restore() {
+    for (every, checkpoints) in [("1h", 0), ("1s", 1)] {
+        let mut job =
+            Job::run(&format!("-n 1 --checkpoint-every {every}"), &Program::new("mapped_scratch.c", ""));
+        job.wait_for_line("under way").wait_for_checkpoints(checkpoints).kill_rank(0).wait_for_recovery();
+        job.wait_for_checkpoints(2 * checkpoints);
+        assert_eq!(job.stop().stdout, "under way\n");
+    }
+}

@@ -110,8 +110,8 @@ pub struct Area<'t> {
     pub protection: u8,
     pub shared: bool,
     pub offset: u64,
-    /// The device and the inode number, as they are printed.
-    pub file: [&'t [u8]; 2],
+    pub device: u64,
+    pub inode: u64,
     pub name: &'t [u8],
 }
 
@@ -121,6 +121,7 @@ impl<'t> Area<'t> {
         let mut next = || fields.next().unwrap_or_default();
         let (range, access, offset, device, inode, name) = (next(), next(), next(), next(), next(), next());
         let dash = range.iter().position(|&byte| byte == b'-').ok_or(Errno::BADMSG)?;
+        let colon = device.iter().position(|&byte| byte == b':').ok_or(Errno::BADMSG)?;
         let bit = |letter, bit: i32| if access.contains(&letter) { bit as u8 } else { 0 };
         Ok(Self {
             start: hex(&range[..dash])?,
@@ -128,7 +129,8 @@ impl<'t> Area<'t> {
             protection: bit(b'r', libc::PROT_READ) | bit(b'w', libc::PROT_WRITE) | bit(b'x', libc::PROT_EXEC),
             shared: access.contains(&b's'),
             offset: hex(offset)?,
-            file: [device, inode],
+            device: rustix::fs::makedev(hex(&device[..colon])? as u32, hex(&device[colon + 1..])? as u32),
+            inode: str::from_utf8(inode).ok().and_then(|it| it.parse().ok()).ok_or(Errno::BADMSG)?,
             name: name.trim_ascii_start(),
         })
     }

@@ -61,6 +61,8 @@ pub struct Mapping {
     is_orphaned: bool,
     /// A successor has not found that file, and keeps the copy for as long as nobody claims a change to it.
     is_lost: bool,
+    /// Its file is a scratch file, which replay really writes and checkpoints contain. So it is never a copy of that.
+    is_scratch: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
     is_replayed: bool,
     /// The receipts have ended, but the forecasts have not, so that may still be so.
@@ -175,6 +177,7 @@ impl Session<'_> {
             is_recorded: false,
             is_orphaned: false,
             is_lost: false,
+            is_scratch: false,
             is_replayed,
             is_retraced: false,
             inode: self.outside.files.table[fd].inode,
@@ -269,14 +272,7 @@ impl Session<'_> {
         if is_ended && self.outside.files.mappings[&slot].pages.is_some() {
             return self.end_mapping(slot);
         }
-        let was_unchanged = self.remember(Question::about(call.number, 0), |session| {
-            session.attach_followed(slot);
-            let mut mapping = session.outside.files.mappings.remove(&slot).expect("the slot is in use");
-            let file = mapping.file_now();
-            let is_unchanged = session.is_unchanged(&mapping, file.as_ref());
-            session.outside.files.mappings.insert(slot, mapping);
-            is_unchanged
-        });
+        let was_unchanged = self.was_unchanged(slot, call.number);
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         if mapping.is_replayed && !was_unchanged {
             self.halt_for_mapping(&mapping);
@@ -298,6 +294,51 @@ impl Session<'_> {
             mapping.call.args[1] = changed.start - own.start;
         }
         mapping.occupy(slot, &mut self.outside.files.mappings);
+    }
+
+    /// A receipt, where the read that a mapping stands for ends.
+    fn was_unchanged(&mut self, slot: usize, call: i64) -> bool {
+        self.remember(Question::about(call, 0), |session| {
+            session.attach_followed(slot);
+            let mut mapping = session.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            let file = mapping.file_now();
+            let is_unchanged = session.is_unchanged(&mapping, file.as_ref());
+            session.outside.files.mappings.insert(slot, mapping);
+            is_unchanged
+        })
+    }
+
+    fn slots_of(&self, fd: RawFd) -> Vec<usize> {
+        let (found, mappings) = (&self.outside.files.table[fd].found, self.outside.files.mappings.iter());
+        let is_of = |it: &Mapping| it.is_of(found.shown) && it.file.at.id == found.at.id && !it.is_scratch;
+        mappings.filter(|(_, mapping)| is_of(mapping)).map(|(&slot, _)| slot).collect()
+    }
+
+    /// The file at `fd` is about to become a scratch file, so this is the last chance to compare it with its copies.
+    pub(super) fn check_mappings_of(&mut self, fd: RawFd) {
+        for slot in self.slots_of(fd) {
+            let was_unchanged = self.was_unchanged(slot, SYS_unlink);
+            let mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            if mapping.is_replayed && mapping.pages.is_none() && !was_unchanged {
+                self.halt_for_mapping(&mapping);
+            }
+            self.outside.files.mappings.insert(slot, mapping);
+        }
+    }
+
+    /// The file at `fd` has become a scratch file. Replay has made it `anew`, and that takes the place of its copies.
+    pub(super) fn move_mappings_to_scratch(&mut self, fd: RawFd, anew: Option<&OwnedFd>) {
+        for slot in self.slots_of(fd) {
+            let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
+            match anew {
+                Some(anew) if mapping.is_recorded => self.replace_copy(&mapping, anew),
+                None if !mapping.is_replayed => {}
+                _ => self.halt_for_mapping(&mapping),
+            }
+            (mapping.is_scratch, mapping.pages) = (true, None);
+            (mapping.is_replayed, mapping.is_retraced) = (false, false);
+            self.outside.files.mappings.insert(slot, mapping);
+        }
     }
 
     fn end_mapping(&mut self, slot: usize) {
@@ -468,7 +509,7 @@ impl Session<'_> {
             .files
             .mappings
             .values_mut()
-            .for_each(|mapping| (mapping.is_replayed, mapping.is_retraced) = (true, false));
+            .for_each(|mapping| (mapping.is_replayed, mapping.is_retraced) = (!mapping.is_scratch, false));
     }
 
     /// Call before the program goes on. Beyond the last receipt, nothing else would catch what it does with wrong bytes.

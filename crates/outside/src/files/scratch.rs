@@ -157,6 +157,7 @@ impl Session<'_> {
                 (read == Ok(piece.len()), piece.len())
             });
         }
+        self.check_mappings_of(fd);
         is_whole.then_some(Kept { contents, attributes })
     }
 
@@ -181,7 +182,7 @@ impl Session<'_> {
                 && found.flags & O_ACCMODE == O_WRONLY
                 && reopen(fd, OFlags::RDONLY).is_err()
         });
-        for fd in descriptions {
+        for &fd in &descriptions {
             let file = &mut self.outside.files.table[fd];
             if file.found.kind == Kind::Directory {
                 (file.found.kind, file.attributes) = (Kind::Removed, Some(kept.attributes.clone()));
@@ -195,6 +196,7 @@ impl Session<'_> {
             }
             self.outside.files.table[fd].state = State::Scratch;
         }
+        descriptions.first().into_iter().for_each(|&fd| self.move_mappings_to_scratch(fd, anew.as_ref()));
         anew.into_iter().for_each(|anew| kept.attributes.apply(anew.as_raw_fd()));
     }
 

@@ -17,8 +17,8 @@ use crate::{launcher, sys};
 #[derive(Clone, Copy)]
 pub struct OpenFile {
     pub fd: RawFd,
-    status: Stat,
-    flags: OFlags,
+    pub status: Stat,
+    pub flags: OFlags,
 }
 
 pub fn save(
@@ -103,8 +103,6 @@ fn source<'n>(
     }
     let first_or_sibling = |first| earlier().next().map_or(first, |other| Source::Sibling(other.fd));
     let last_slash = name.iter().rposition(|&byte| byte == b'/').unwrap_or(0);
-    // NFS keeps an unlinked file under a hidden name, until this machine closes it or dies.
-    let unlinked = file.status.st_nlink == 0 || name[last_slash..].starts_with(b"/.nfs");
     let size = file.status.st_size as u64;
 
     Ok(match FileType::from_raw_mode(file.status.st_mode) {
@@ -122,17 +120,23 @@ fn source<'n>(
         }
         FileType::Fifo => Err("a pipe to another process"),
         _ if !name.starts_with(b"/") => Err("a kernel object"),
-        FileType::RegularFile if unlinked => {
+        FileType::RegularFile if file.is_unlinked(name) => {
             let directory = if name.starts_with(IN_MEMORY) { IN_MEMORY } else { &name[..last_slash] };
             Ok(first_or_sibling(Source::Unlinked { directory, size }))
         }
-        FileType::Directory if unlinked => Err("a deleted directory"),
+        FileType::Directory if file.is_unlinked(name) => Err("a deleted directory"),
         _ if launcher::can_be_reopened(&file.status) => Ok(Source::Path(name)),
         _ => Err("a device or GPU"),
     })
 }
 
 impl OpenFile {
+    /// NFS keeps an unlinked file under a hidden name, until this machine closes it or dies.
+    pub fn is_unlinked(&self, name: &[u8]) -> bool {
+        let last = name.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        self.status.st_nlink == 0 || last.starts_with(b".nfs")
+    }
+
     pub fn is(&self, status: &Stat) -> bool {
         (self.status.st_dev, self.status.st_ino) == (status.st_dev, status.st_ino)
     }
@@ -154,7 +158,7 @@ impl OpenFile {
     }
 
     /// Its path, with this process's own directory in `/proc` named so that it survives a new pid.
-    fn name<'b>(&self, buffer: &'b mut [u8]) -> Result<&'b [u8]> {
+    pub fn name<'b>(&self, buffer: &'b mut [u8]) -> Result<&'b [u8]> {
         const SELF: &[u8] = b"/proc/self/";
         let link = ProcPath::new(format_args!("/proc/thread-self/fd/{}", self.fd));
         let end = SELF.len() + fs::readlinkat_raw(CWD, link.as_c_str(), &mut buffer[SELF.len()..])?;

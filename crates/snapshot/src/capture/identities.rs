@@ -26,7 +26,7 @@ pub struct Identities {
 
 /// A digest of what the kernel says of a mapping's file without asking its server.
 fn mapped_as(area: &Area) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one((area.file, area.name))
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((area.device, area.inode, area.name))
 }
 
 impl Identities {

@@ -3,7 +3,7 @@
 use std::ffi::CStr;
 
 use arrayvec::ArrayVec;
-use rustix::fs::{FileType, Stat};
+use rustix::fs::{FileType, OFlags, Stat};
 use rustix::io::Result;
 
 use super::descriptors::OpenFile;
@@ -48,7 +48,8 @@ pub fn save(
         };
         let is_copied =
             area.name.starts_with(b"/") && copied.iter().any(|it| it.start < area.end && area.start < it.end);
-        match if is_copied { Treatment::CopyWhole } else { treatment(&area, open, identities) } {
+        let otherwise = || if is_copied { Treatment::CopyWhole } else { treatment(&area, open, identities) };
+        match treatment_if_unlinked(&area, open).unwrap_or_else(otherwise) {
             Treatment::Refuse(what) => writer.refuse(format_args!("{what} ({})", Lossy(area.name)))?,
             _ if writer.has_refused() => {}
             Treatment::Remap(backing) => {
@@ -67,6 +68,34 @@ pub fn save(
         }
     }
     Ok(())
+}
+
+/// A file that the process has open can still change, so a copy of its mapping would go stale. Memory that may be meant
+/// for other processes is left to [`treatment`], which refuses it.
+fn treatment_if_unlinked<'a>(area: &Area, open: &[OpenFile]) -> Option<Treatment<'a>> {
+    let Area { offset, shared, name, .. } = *area;
+    let is_memory = name.starts_with(b"/memfd:") || name.starts_with(b"/dev/");
+    if area.inode == 0 || shared && (is_memory || i32::from(area.protection) & libc::PROT_WRITE != 0) {
+        return None;
+    }
+    let is_mapped = |file: &&OpenFile| {
+        let mut buffer = [0; libc::PATH_MAX as usize];
+        // Btrfs and overlays show another device in the list of mappings.
+        file.status.st_ino == area.inode
+            && file
+                .name(&mut buffer)
+                .is_ok_and(|own| file.is_unlinked(own) && (file.status.st_dev == area.device || own == name))
+    };
+    let access = |file: &&OpenFile| match file.flags & (OFlags::ACCMODE | OFlags::PATH) {
+        OFlags::RDWR => 2,
+        OFlags::RDONLY => 1,
+        _ => 0,
+    };
+    let file = open.iter().filter(is_mapped).max_by_key(access)?;
+    Some(match access(&file) {
+        0 => Treatment::Refuse("a mapping of an unlinked file that it no longer has open for reading"),
+        _ => Treatment::Remap(Backing::Unlinked { fd: file.fd, offset, shared }),
+    })
 }
 
 fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities) -> Treatment<'a> {

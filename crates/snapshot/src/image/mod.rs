@@ -109,6 +109,12 @@ pub enum Backing<'a> {
         shared: bool,
         identity: FileIdentity,
     },
+    /// The unlinked file that is open at this descriptor. What is written through that shows in the mapping.
+    Unlinked {
+        fd: RawFd,
+        offset: u64,
+        shared: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

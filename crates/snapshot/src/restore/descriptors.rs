@@ -77,6 +77,11 @@ impl<'a> Descriptors<'a> {
         Ok(this)
     }
 
+    /// What will be moved to `fd`.
+    pub fn opened_for(&self, fd: RawFd) -> Option<RawFd> {
+        self.opened.get(&fd).map(AsRawFd::as_raw_fd)
+    }
+
     fn path_of(&self, fd: RawFd) -> &'a [u8] {
         match self.image.descriptors.iter().find(|descriptor| descriptor.fd == fd) {
             Some(Descriptor { source: Source::Path(path), .. }) => path,

@@ -7,11 +7,13 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED};
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
-use super::descriptors::Numbers;
+use super::descriptors::{Descriptors, Numbers};
 use super::script::Script;
 use super::{Locate, as_path, file_error};
 use crate::RestoreError;
+use crate::error::Doing;
 use crate::image::{Backing, FileIdentity, Image, Mapping, Region};
 use crate::platform::Host;
 use crate::sys::USER_TOP;
@@ -24,6 +26,8 @@ pub struct AddressSpace<'a> {
     vdso_parts: &'a [Range<u64>],
     /// By path.
     files: HashMap<&'a [u8], OwnedFd>,
+    /// Where each unlinked file is for now, by the number that it is to have.
+    unlinked: HashMap<RawFd, RawFd>,
 }
 
 impl<'a> AddressSpace<'a> {
@@ -41,7 +45,17 @@ impl<'a> AddressSpace<'a> {
                 entry.insert(numbers.move_aside(open_mapped(&path, identity)?)?);
             }
         }
-        Ok(Self { image, vdso_parts: &host.vdso_parts, files })
+        Ok(Self { image, vdso_parts: &host.vdso_parts, files, unlinked: HashMap::new() })
+    }
+
+    /// `descriptors` must stay open until the script has run.
+    pub fn find_unlinked(&mut self, descriptors: &Descriptors) -> Result<(), RestoreError> {
+        for region in &self.image.regions {
+            let Backing::Unlinked { fd, .. } = region.mapping.backing else { continue };
+            let opened = descriptors.opened_for(fd).ok_or(Errno::BADF).doing("find a mapped file")?;
+            self.unlinked.insert(fd, opened);
+        }
+        Ok(())
     }
 
     pub fn vdso_len(&self) -> u64 {
@@ -88,6 +102,12 @@ impl<'a> AddressSpace<'a> {
             Backing::File { path, offset, shared, .. } => {
                 (if shared { MAP_SHARED } else { MAP_PRIVATE }, self.files[path].as_raw_fd(), offset, path)
             }
+            Backing::Unlinked { fd, offset, shared } => (
+                if shared { MAP_SHARED } else { MAP_PRIVATE },
+                self.unlinked[&fd],
+                offset,
+                &b"an unlinked file"[..],
+            ),
         };
         let (len, protection) = (end - start, u64::from(protection));
         let while_filling =

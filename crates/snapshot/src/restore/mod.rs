@@ -67,8 +67,9 @@ fn try_restore(file: File, offset: u64, locate: Locate) -> Result<Infallible, Re
         rustix::fs::open(image.process.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())
             .map_err(file_error("enter the working directory", image.process.directory))?;
     let directory = numbers.move_aside(directory)?;
-    let space = AddressSpace::prepare(&image, host, &numbers, locate)?;
+    let mut space = AddressSpace::prepare(&image, host, &numbers, locate)?;
     let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate)?;
+    space.find_unlinked(&descriptors)?;
 
     let write_script = |script: &mut Script| {
         space.replace(script, file.as_raw_fd(), offset);
