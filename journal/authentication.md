@@ -8,7 +8,7 @@ receives 320,000 frames of about 940 B a second, on cores that the ranks want. W
 
 ## Measured
 
-    cargo run --release -p regrow-wire --example frame_cost
+    cargo run --release -p regrow-transport --example frame_cost
 
 One thread drives two meshes over loopback TCP. The figure is processor time, the kernel's included,
 to queue, write, read and check one frame. Median (least-most) of 7 alternating runs, on a shared

@@ -11,7 +11,7 @@ use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{self, Circumstance, Proposal};
-use regrow_protocol::{CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -68,9 +68,10 @@ pub fn feed(bytes: &[u8]) {
             Step::NeighbourSends(len) => tell(1, appended(0, len)),
             Step::NeighbourIsFull => tell(1, RankEvent::Pressure(Pressure::Full)),
             Step::Crash => {
-                let life = Life { rank: 0, incarnation: world.ledger.roster().ranks[0].incarnation };
+                let incarnation_id =
+                    IncarnationId { rank: 0, incarnation: world.ledger.roster().ranks[0].incarnation };
                 world.propose(Proposal::Crashed {
-                    life,
+                    incarnation_id,
                     signal: 9,
                     progress: 0,
                     circumstance: Circumstance::Running,
@@ -88,8 +89,11 @@ pub fn feed(bytes: &[u8]) {
 
 pub fn samples() -> Vec<Vec<u8>> {
     let taken = vec![(1, Mark::START.after(&[0; 9]))];
-    let wait =
-        |rank: Rank| Wait { by: Life { rank, incarnation: 1 - rank }, source: 1 - rank, taken: ORIGIN };
+    let wait = |rank: Rank| Wait {
+        by: IncarnationId { rank, incarnation: 1 - rank },
+        source: 1 - rank,
+        taken: ORIGIN,
+    };
     let forecasts = |deliveries| {
         encode(&[
             Step::Report(Report::Receipt(Receipt::Forecast(Forecast::delivery(ORIGIN, 1, ORIGIN)))),
@@ -177,7 +181,7 @@ impl World for Alone {
         self.answers.push_back(Answer::Message(message.clone(), body.to_vec()));
     }
 
-    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &vec![0; range.count()]);
     }
 
@@ -193,8 +197,8 @@ impl World for Alone {
         true
     }
 
-    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, _: &[u8]) -> bool {
-        self.vault.extend(checkpoint.zip(self.fetched.remove(&life.rank)));
+    fn start(&mut self, incarnation_id: IncarnationId, checkpoint: Option<CheckpointId>, _: &[u8]) -> bool {
+        self.vault.extend(checkpoint.zip(self.fetched.remove(&incarnation_id.rank)));
         true
     }
 

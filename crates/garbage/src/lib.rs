@@ -19,11 +19,11 @@ pub struct Target {
 }
 
 pub const TARGETS: &[Target] = &[
-    Target { name: "handshake", feed: regrow_wire::fuzz::handshake, samples: || vec![vec![1; 100]] },
+    Target { name: "handshake", feed: regrow_transport::fuzz::handshake, samples: || vec![vec![1; 100]] },
     Target { name: "datagram", feed: messages::datagram, samples: || vec![vec![1; 60]] },
     Target {
         name: "frames",
-        feed: regrow_wire::fuzz::frames,
+        feed: regrow_transport::fuzz::frames,
         samples: || vec![vec![3, 1, 0, 0, 0, 7, 7, 7, 7, 7]],
     },
     Target { name: "message", feed: messages::message, samples: messages::message_samples },

@@ -6,19 +6,19 @@ use regrow_job::{Arrival, Headline, RankReport, Reply, Request, Route};
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_protocol::message::{Message, ReceiptLog, Wait};
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Destination, Life, MachineId, Mark, ORIGIN};
+use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN};
 use regrow_shm::Record;
-use regrow_wire::{Credentials, Key};
+use regrow_transport::{Credentials, Key};
 
-const LIFE: Life = Life { rank: 1, incarnation: 2 };
+const INCARNATION_ID: IncarnationId = IncarnationId { rank: 1, incarnation: 2 };
 
 /// Without the key nothing opens, and with it anything comes back.
 pub fn datagram(bytes: &[u8]) {
     for encrypt in [false, true] {
         let credentials = Credentials::fresh(Key::generate(), encrypt);
-        assert_eq!(regrow_wire::open(&credentials, bytes), None);
+        assert_eq!(regrow_transport::open(&credentials, bytes), None);
         assert_eq!(
-            regrow_wire::open(&credentials, &regrow_wire::protect(&credentials, bytes)).as_deref(),
+            regrow_transport::open(&credentials, &regrow_transport::protect(&credentials, bytes)).as_deref(),
             Some(bytes)
         );
     }
@@ -35,13 +35,13 @@ pub fn message(bytes: &[u8]) {
 
 pub fn message_samples() -> Vec<Vec<u8>> {
     let receipts = Some(ReceiptLog { writer: 1, end: ORIGIN, base: ORIGIN });
-    let payload = Message::Payload { from: LIFE, to: Destination::Stdout, at: ORIGIN };
-    let wait = Wait { by: LIFE, source: 0, taken: ORIGIN };
+    let payload = Message::Payload { from: INCARNATION_ID, to: Destination::Stdout, at: ORIGIN };
+    let wait = Wait { by: INCARNATION_ID, source: 0, taken: ORIGIN };
     vec![
         encode(&Message::Awaited { first: wait, last: wait, of: 1, hops: 2 }),
         encode(&Message::InVain(wait)),
         encode(&(payload, "tide")),
-        encode(&Message::Sealed { by: LIFE, receipts, checkpoint: None, durable: None }),
+        encode(&Message::Sealed { by: INCARNATION_ID, receipts, checkpoint: None, durable: None }),
         vec![0; 40],
     ]
 }
@@ -63,7 +63,7 @@ pub fn client_samples() -> Vec<Vec<u8>> {
     vec![
         routed,
         encode(&Reply::View(View::default())),
-        encode(&Request::Propose(Proposal::Halt { life: LIFE, reason: "ebb".into() })),
+        encode(&Request::Propose(Proposal::Halt { incarnation_id: INCARNATION_ID, reason: "ebb".into() })),
         encode(&Reply::Status {
             ranks: vec![RankReport::default()],
             costs: Default::default(),

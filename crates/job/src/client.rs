@@ -28,7 +28,7 @@ pub enum Request {
         insists: bool,
     },
     Propose(Proposal),
-    /// A [`Message::Want`] follows.
+    /// A [`Message::Ack`] follows.
     Output,
     /// From a daemon to its parent in the tree. It only keeps their connection open.
     Greeting,
@@ -44,7 +44,7 @@ pub enum Reply {
     },
     Headline(Headline),
     View(View),
-    /// A [`Message::Offer`] or a [`Message::Payload`] follows.
+    /// A [`Message::StreamStatus`] or a [`Message::Payload`] follows.
     Output,
     /// The job has ended, and this daemon has no more output for the console.
     Goodbye,

@@ -1,7 +1,7 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
 use crate::{Description, Error, FORMAT, files, legs};
-use regrow_wire::{Credentials, Key};
+use regrow_transport::{Credentials, Key};
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;

@@ -3,7 +3,7 @@
 
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, peer_of};
-use regrow_protocol::message::{Message, Offer, Pressure};
+use regrow_protocol::message::{Message, Pressure, StreamStatus};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Mark};
 
@@ -48,7 +48,7 @@ pub enum Bug {
     /// A source says that a wait is in vain, however much it has sent.
     OverlookSent,
     /// A source says that a wait is in vain, though it has steps left to retrace.
-    AnswerWhileRetracing,
+    AnswerDuringReplay,
     /// A source says that a wait is in vain, and goes on shipping to the asker's predecessor.
     SkipTheFence,
     /// A source that is itself waiting does not pass the question on.
@@ -65,12 +65,12 @@ impl Bug {
             | (Bug::DurableEarly, Message::Holding { .. })
             | (Bug::ReadTooFew, Message::Sealed { .. }) => speaks_for_all = true,
             (Bug::TrustWhatWasFound, Message::Holding { writer, checkpoints, .. }) => {
-                let incarnation = writer.life.incarnation;
+                let incarnation = writer.incarnation_id.incarnation;
                 checkpoints.iter_mut().for_each(|id| id.incarnation = incarnation);
                 speaks_for_all = incarnation > 0;
             }
             (Bug::TrustPartialCopy, Message::Receipts { span, .. }) => span.inherited = span.base,
-            (Bug::TrimEarly, Message::Want(want)) => want.covered = want.received,
+            (Bug::TrimEarly, Message::Ack(ack)) => ack.covered = ack.received,
             (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
             (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
             (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
@@ -78,9 +78,15 @@ impl Bug {
             (Bug::NeverPassOn, Message::Awaited { hops: 1.., .. }) => return Vec::new(),
             // A receiver says what has arrived only when it is asked.
             (Bug::TrimEarly, &mut Message::Payload { from, to, at }) => {
-                let offer =
-                    Offer { from, to, base: Mark::START, sent: at, released: at, pressure: Pressure::None };
-                let content = Content::Message(Message::Offer(offer), Vec::new());
+                let stream_status = StreamStatus {
+                    from,
+                    to,
+                    base: Mark::START,
+                    sent: at,
+                    released: at,
+                    pressure: Pressure::None,
+                };
+                let content = Content::Message(Message::StreamStatus(stream_status), Vec::new());
                 return vec![packet.clone(), Packet { content, ..packet }];
             }
             _ => {}

@@ -7,7 +7,7 @@ use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEven
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Proposal, Roster};
-use regrow_protocol::{Basis, CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -51,12 +51,12 @@ pub struct Output {
     pub packets: Vec<Packet>,
     pub proposals: Vec<Proposal>,
     /// Checkpoints that it found to be durable, as the step at which they were taken.
-    pub durable: Vec<(Life, usize)>,
+    pub durable: Vec<(IncarnationId, usize)>,
     /// It read a part of a sender log that it had freed.
     pub read_freed: bool,
 }
 
-struct Surroundings<'a> {
+struct DaemonIo<'a> {
     site: &'a mut Site,
     output: &'a mut Output,
     scenario: &'a Scenario,
@@ -104,10 +104,10 @@ impl Node {
             Input::Timeout => self.now += TIMEOUT,
         }
         loop {
-            let world = &mut Surroundings { site: &mut self.site, output: &mut output, scenario };
+            let world = &mut DaemonIo { site: &mut self.site, output: &mut output, scenario };
             self.machine.flush(self.now, world);
             for (rank, process) in world.site.processes.clone() {
-                if process.memory.driver.is_none() && !process.is_replaying() {
+                if process.memory.driver.is_none() && !process.is_replaying_receipts() {
                     self.machine.handle_rank(rank, RankEvent::Report(Report::CaughtUp), self.now, world);
                 }
             }
@@ -139,11 +139,11 @@ impl Node {
             }
             _ => {}
         }
-        let world = &mut Surroundings { site: &mut self.site, output, scenario };
+        let world = &mut DaemonIo { site: &mut self.site, output, scenario };
         if let (Some(Bug::SendUnsaved), &RankEvent::Appended { to, .. }) = (scenario.bug, &event) {
             let process = world.process(rank).clone();
             let home = self.machine.roster().ranks[process.peer() as usize].machine;
-            let payload = Message::Payload { from: process.life, to, at: ORIGIN };
+            let payload = Message::Payload { from: process.incarnation_id, to, at: ORIGIN };
             world.send(Peer::Machine(home), &payload, &process.memory.sent[peer_of(to)]);
         }
         self.machine.handle_rank(rank, event, now, world);
@@ -156,12 +156,12 @@ impl Node {
         {
             *self = Node::new(self.site.me, scenario);
         }
-        let world = &mut Surroundings { site: &mut self.site, output, scenario };
+        let world = &mut DaemonIo { site: &mut self.site, output, scenario };
         self.machine.handle_roster(roster.clone(), self.now, world);
         if scenario.bug == Some(Bug::SettleEarly) {
             for (rank, placement) in (0..).zip(roster.ranks.iter()) {
-                let life = Life { rank, incarnation: placement.incarnation };
-                world.propose(Proposal::Settled { life, set: roster.version });
+                let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
+                world.propose(Proposal::Settled { incarnation_id, set: roster.version });
             }
         }
     }
@@ -171,14 +171,14 @@ impl Node {
             Some(bug) => bug.forge(packet, self.machine.roster()),
             None => vec![packet],
         };
-        let world = &mut Surroundings { site: &mut self.site, output, scenario };
+        let world = &mut DaemonIo { site: &mut self.site, output, scenario };
         for packet in packets {
             world.dispatch(&mut self.machine, packet, self.now);
         }
     }
 }
 
-impl Surroundings<'_> {
+impl DaemonIo<'_> {
     fn dispatch(&mut self, machine: &mut Machine, Packet { from, content, .. }: Packet, now: Time) {
         let reason = "the model says so".to_string();
         match content {
@@ -188,10 +188,10 @@ impl Surroundings<'_> {
                 machine.clone().handle_message(Peer::Machine(from), &seal, &[], now, self);
             }
             Content::Message(question @ Message::Awaited { last, .. }, _)
-                if matches!(self.scenario.bug, Some(Bug::SkipTheFence | Bug::AnswerWhileRetracing)) =>
+                if matches!(self.scenario.bug, Some(Bug::SkipTheFence | Bug::AnswerDuringReplay)) =>
             {
                 let mut copy = machine.clone();
-                if self.scenario.bug == Some(Bug::AnswerWhileRetracing) {
+                if self.scenario.bug == Some(Bug::AnswerDuringReplay) {
                     copy.handle_rank(last.source, RankEvent::Report(Report::NewGround), now, self);
                     machine.handle_message(Peer::Machine(from), &question, &[], now, self);
                 }
@@ -241,7 +241,7 @@ impl Surroundings<'_> {
     }
 }
 
-impl World for Surroundings<'_> {
+impl World for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         let Peer::Machine(to) = to else { unreachable!("no rank prints") };
         let mut message = message.clone();
@@ -252,7 +252,7 @@ impl World for Surroundings<'_> {
         self.post(to, Content::Message(message, body.to_vec()));
     }
 
-    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         let body = self.read(from.rank, stream, range.clone());
         let process = self.process(from.rank);
         if process.memory.driver.is_some() {
@@ -279,13 +279,19 @@ impl World for Surroundings<'_> {
         true
     }
 
-    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
-        let fetched = self.site.fetched.remove(&life.rank);
+    fn start(
+        &mut self,
+        incarnation_id: IncarnationId,
+        checkpoint: Option<CheckpointId>,
+        receipts: &[u8],
+    ) -> bool {
+        let fetched = self.site.fetched.remove(&incarnation_id.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
-        self.site
-            .processes
-            .insert(life.rank, Process::start(life, fetched.as_ref(), receipts, self.scenario));
-        self.site.pinned.extend(fetched.map(|fetched| (life.rank, fetched)));
+        self.site.processes.insert(
+            incarnation_id.rank,
+            Process::start(incarnation_id, fetched.as_ref(), receipts, self.scenario),
+        );
+        self.site.pinned.extend(fetched.map(|fetched| (incarnation_id.rank, fetched)));
         true
     }
 
@@ -321,8 +327,8 @@ impl World for Surroundings<'_> {
 
     fn unpin(&mut self, rank: Rank) {
         let checkpoint = self.site.pinned.remove(&rank).expect("what is unpinned was pinned");
-        let life = self.process(rank).life;
-        self.output.durable.push((life, checkpoint.memory.step));
+        let incarnation_id = self.process(rank).incarnation_id;
+        self.output.durable.push((incarnation_id, checkpoint.memory.step));
     }
 
     fn deposit(&mut self, id: CheckpointId, to: MachineId) {

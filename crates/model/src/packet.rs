@@ -61,7 +61,7 @@ impl Packet {
         matches!(
             (&self.content, request.message()),
             (Content::Message(Saved { .. } | Holding { .. } | Sealed { .. } | Excerpt { .. }, _), _)
-                | (Content::Message(Want(_), _), Some(Offer(_)))
+                | (Content::Message(Ack(_), _), Some(StreamStatus(_)))
                 | (Content::Fetched(..), _)
         )
     }
@@ -69,9 +69,9 @@ impl Packet {
     /// The rank that it is for, if it belongs to a stream.
     pub fn addressee(&self) -> Option<Rank> {
         let to = match self.message()? {
-            Message::Want(want) => return Some(want.of.rank),
+            Message::Ack(ack) => return Some(ack.of.rank),
             Message::Awaited { last, .. } => return Some(last.source),
-            Message::Offer(offer) => offer.to,
+            Message::StreamStatus(stream_status) => stream_status.to,
             Message::Payload { to, .. } => *to,
             _ => return None,
         };

@@ -5,7 +5,7 @@ use crate::{Scenario, Step};
 use regrow_protocol::machine::{Manifest, RankEvent};
 use regrow_protocol::rank::{Capture, Report, Stall};
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::{Destination, Incarnation, Life, Mark, ORIGIN, Rank};
+use regrow_protocol::{Destination, Incarnation, IncarnationId, Mark, ORIGIN, Rank};
 
 /// What a receipt records: the incarnation that first made it.
 pub type Choice = Incarnation;
@@ -36,7 +36,7 @@ pub struct Checkpoint {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Process {
-    pub life: Life,
+    pub incarnation_id: IncarnationId,
     pub memory: Memory,
     /// The step that it started at, and all the choices that recovery gave it.
     pub restored_at: usize,
@@ -63,15 +63,16 @@ pub fn peer_of(stream: Destination) -> usize {
 
 impl Process {
     pub fn start(
-        life: Life,
+        incarnation_id: IncarnationId,
         checkpoint: Option<&Checkpoint>,
         mut script: &[u8],
         scenario: &Scenario,
     ) -> Process {
         let mut memory = checkpoint.map(|checkpoint| checkpoint.memory.clone()).unwrap_or_default();
-        if scenario.programs[life.rank as usize].last() == Some(&Step::Finish) {
+        if scenario.programs[incarnation_id.rank as usize].last() == Some(&Step::Finish) {
             let driver = memory.driver.get_or_insert_with(|| Box::new(Driver::new(scenario.programs.len())));
-            driver.script = Some(std::mem::take(&mut script).to_vec()).filter(|_| life.incarnation > 0);
+            driver.script =
+                Some(std::mem::take(&mut script).to_vec()).filter(|_| incarnation_id.incarnation > 0);
         }
         let to_replay = Receipt::all(script).map(|(receipt, _)| match receipt {
             Receipt::Delivery { source, .. } => source,
@@ -82,7 +83,7 @@ impl Process {
             freed[peer_of(tail.stream)] = offset(tail.base.position);
         }
         Process {
-            life,
+            incarnation_id,
             restored_at: memory.step,
             inherited: memory.choices.iter().copied().chain(to_replay).collect(),
             freed,
@@ -95,15 +96,15 @@ impl Process {
     }
 
     pub fn peer(&self) -> Rank {
-        1 - self.life.rank
+        1 - self.incarnation_id.rank
     }
 
     /// Every choice, including those that it has yet to replay.
     pub fn history(&self) -> &[Choice] {
-        if self.is_replaying() { &self.inherited } else { &self.memory.choices }
+        if self.is_replaying_receipts() { &self.inherited } else { &self.memory.choices }
     }
 
-    pub fn is_replaying(&self) -> bool {
+    pub fn is_replaying_receipts(&self) -> bool {
         self.memory.choices.len() < self.inherited.len()
     }
 
@@ -118,7 +119,7 @@ impl Process {
 
     /// Takes the next step if it can, and returns what the daemon has to hear of it.
     pub fn step(&mut self, scenario: &Scenario) -> Vec<RankEvent> {
-        let program = scenario.programs[self.life.rank as usize];
+        let program = scenario.programs[self.incarnation_id.rank as usize];
         let Memory { driver: Some(driver), sent, step: next, .. } = &mut self.memory else {
             return Vec::from_iter(self.step_without_engine(program));
         };
@@ -128,7 +129,12 @@ impl Process {
                 *next += 1;
                 continue;
             }
-            match driver.step(step, scenario.forecasts(self.life.rank), self.life.incarnation, &mut link) {
+            match driver.step(
+                step,
+                scenario.forecasts(self.incarnation_id.rank),
+                self.incarnation_id.incarnation,
+                &mut link,
+            ) {
                 Ok(()) => *next += 1,
                 Err(Stall::Pending) => break,
                 Err(Stall::Diverged(how)) => return vec![RankEvent::Halt(how.into())],
@@ -155,7 +161,7 @@ impl Process {
                 self.memory.sent[peer].push(digest as u8);
                 Some(RankEvent::Appended { to: Destination::Rank(self.peer()), len: 1 })
             }
-            Step::Checkpoint if self.is_replaying() => None,
+            Step::Checkpoint if self.is_replaying_receipts() => None,
             Step::Checkpoint if !self.is_capture_wanted => return None,
             Step::Checkpoint => Some(self.capture()),
             step => unreachable!("{step:?} needs an engine"),
@@ -166,7 +172,7 @@ impl Process {
 
     fn choose(&mut self) -> Option<RankEvent> {
         let replayed = self.inherited.get(self.memory.choices.len()).copied();
-        let source = replayed.unwrap_or(self.life.incarnation);
+        let source = replayed.unwrap_or(self.incarnation_id.incarnation);
         self.memory.choices.push(source);
         let receipt = Receipt::Delivery { source, sequence: 0, receive: 0 };
         replayed.is_none().then_some(RankEvent::Report(Report::Receipt(receipt)))

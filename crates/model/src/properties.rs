@@ -3,7 +3,7 @@
 use crate::node::Node;
 use crate::process::{Choice, MOST_RANKS, Process, Streams};
 use regrow_protocol::roster::Roster;
-use regrow_protocol::{Incarnation, Life, Rank};
+use regrow_protocol::{Incarnation, IncarnationId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
@@ -29,33 +29,39 @@ pub struct Promised {
     /// By rank and index: the choice, and the earliest incarnation that counted it as saved.
     saved: BTreeMap<(Rank, usize), (Choice, Incarnation)>,
     /// The steps at which durable checkpoints were taken.
-    durable: BTreeSet<(Life, usize)>,
-    shipped: BTreeMap<Life, Streams>,
-    grounds: BTreeMap<Life, [usize; MOST_RANKS]>,
+    durable: BTreeSet<(IncarnationId, usize)>,
+    shipped: BTreeMap<IncarnationId, Streams>,
+    grounds: BTreeMap<IncarnationId, [usize; MOST_RANKS]>,
 }
 
 /// The receipts that a node counts as saved, and the checkpoints that it has just found durable.
 #[derive(Default, PartialEq, Eq, Hash)]
 pub struct Claims {
-    saved: Vec<(Life, Vec<Choice>)>,
-    durable: Vec<(Life, usize)>,
+    saved: Vec<(IncarnationId, Vec<Choice>)>,
+    durable: Vec<(IncarnationId, usize)>,
     /// Of ranks with an engine.
-    shipped: Vec<(Life, Streams)>,
-    grounds: Vec<(Life, [usize; MOST_RANKS])>,
+    shipped: Vec<(IncarnationId, Streams)>,
+    grounds: Vec<(IncarnationId, [usize; MOST_RANKS])>,
 }
 
 impl Claims {
-    pub fn of(node: &Node, durable: Vec<(Life, usize)>) -> Claims {
+    pub fn of(node: &Node, durable: Vec<(IncarnationId, usize)>) -> Claims {
         let saved = node.machine.statuses().map(|status| {
-            let history = node.site.processes[&status.life.rank].history();
-            let has_engine = node.site.processes[&status.life.rank].memory.driver.is_some();
-            (status.life, history[..if has_engine { 0 } else { status.receipts_saved as usize }].to_vec())
+            let history = node.site.processes[&status.incarnation_id.rank].history();
+            let has_engine = node.site.processes[&status.incarnation_id.rank].memory.driver.is_some();
+            (
+                status.incarnation_id,
+                history[..if has_engine { 0 } else { status.receipts_saved as usize }].to_vec(),
+            )
         });
         let processes = node.site.processes.values();
         let shipped = processes.clone().filter(|process| process.shipped != [0; MOST_RANKS]).map(|process| {
-            (process.life, std::array::from_fn(|to| process.memory.sent[to][..process.shipped[to]].to_vec()))
+            (
+                process.incarnation_id,
+                std::array::from_fn(|to| process.memory.sent[to][..process.shipped[to]].to_vec()),
+            )
         });
-        let grounds = processes.filter_map(|process| Some((process.life, process.ground?)));
+        let grounds = processes.filter_map(|process| Some((process.incarnation_id, process.ground?)));
         Claims { saved: saved.collect(), durable, shipped: shipped.collect(), grounds: grounds.collect() }
     }
 }
@@ -64,26 +70,31 @@ impl Promised {
     pub fn with(&self, claims: &Claims) -> Result<Promised, Property> {
         let mut promised = self.clone();
         promised.durable.extend(&claims.durable);
-        for (life, choices) in &claims.saved {
+        for (incarnation_id, choices) in &claims.saved {
             for (index, &choice) in choices.iter().enumerate() {
-                let (first, by) =
-                    promised.saved.entry((life.rank, index)).or_insert((choice, life.incarnation));
+                let (first, by) = promised
+                    .saved
+                    .entry((incarnation_id.rank, index))
+                    .or_insert((choice, incarnation_id.incarnation));
                 require(*first == choice, Property::SavedIsKept)?;
-                *by = life.incarnation.min(*by);
+                *by = incarnation_id.incarnation.min(*by);
             }
         }
         promised.shipped.extend(claims.shipped.iter().cloned());
         promised.grounds.extend(claims.grounds.iter().copied());
-        for (life, streams) in &promised.shipped {
-            for (_, ground) in
-                promised.grounds.range(life..).filter(|(later, _)| later.rank == life.rank && *later != life)
+        for (incarnation_id, streams) in &promised.shipped {
+            for (_, ground) in promised
+                .grounds
+                .range(incarnation_id..)
+                .filter(|(later, _)| later.rank == incarnation_id.rank && *later != incarnation_id)
             {
                 require(
                     zip(streams, ground).all(|(stream, &sent)| stream.len() <= sent),
                     Property::NewGroundIsNew,
                 )?;
             }
-            for (_, others) in promised.shipped.iter().filter(|(other, _)| other.rank == life.rank) {
+            for (_, others) in promised.shipped.iter().filter(|(other, _)| other.rank == incarnation_id.rank)
+            {
                 require(zip(streams, others).all(|(one, other)| agree(one, other)), Property::StreamsAgree)?;
             }
         }
@@ -91,19 +102,24 @@ impl Promised {
     }
 
     pub fn check(&self, processes: &[&Process], roster: &Roster) -> Result<(), Property> {
-        let is_newest = |process: &&&Process| !roster.has_replaced(process.life);
+        let is_newest = |process: &&&Process| !roster.has_replaced(process.incarnation_id);
         for process in processes.iter().filter(is_newest) {
-            for sender in processes.iter().filter(|sender| sender.life.rank != process.life.rank) {
-                let (to, arrived) =
-                    (process.life.rank as usize, &process.memory.arrived[sender.life.rank as usize]);
+            for sender in
+                processes.iter().filter(|sender| sender.incarnation_id.rank != process.incarnation_id.rank)
+            {
+                let (to, arrived) = (
+                    process.incarnation_id.rank as usize,
+                    &process.memory.arrived[sender.incarnation_id.rank as usize],
+                );
                 require(sender.freed[to] <= arrived.len(), Property::FreedIsNotNeeded)?;
                 require(
                     agree(&sender.memory.sent[to], arrived) || !is_newest(&sender),
                     Property::StreamsAgree,
                 )?;
             }
-            let is_earlier =
-                |rank, incarnation| rank == process.life.rank && incarnation < process.life.incarnation;
+            let is_earlier = |rank, incarnation| {
+                rank == process.incarnation_id.rank && incarnation < process.incarnation_id.incarnation
+            };
             for (&(rank, index), &(choice, by)) in &self.saved {
                 let is_kept = process.inherited.get(index) == Some(&choice);
                 require(is_kept || !is_earlier(rank, by), Property::SavedIsKept)?;

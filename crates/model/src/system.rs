@@ -8,7 +8,7 @@ use crate::table::Id;
 use crate::{Fault, Property, Victim};
 use regrow_control::{Command, Silence};
 use regrow_protocol::roster::{Circumstance, Proposal, Roster};
-use regrow_protocol::{Life, Rank};
+use regrow_protocol::{IncarnationId, Rank};
 use std::collections::BTreeSet;
 
 const MOST_MACHINES: usize = 6;
@@ -140,16 +140,20 @@ impl System {
 
     pub fn add_faults(&self, actions: &mut Vec<Action>, steps: &mut Steps) {
         let Some(&fault) = steps.scenario.faults.get(self.faults as usize) else { return };
-        let life =
-            |rank: Rank| Life { rank, incarnation: self.roster(steps).ranks[rank as usize].incarnation };
+        let incarnation_id = |rank: Rank| IncarnationId {
+            rank,
+            incarnation: self.roster(steps).ranks[rank as usize].incarnation,
+        };
         let proposal = match fault {
             Fault::Crash(rank) => Proposal::Crashed {
-                life: life(rank),
+                incarnation_id: incarnation_id(rank),
                 signal: 9,
                 progress: 0,
                 circumstance: Circumstance::Running,
             },
-            Fault::Move(rank) => Proposal::Unfit { life: life(rank), reason: String::new() },
+            Fault::Move(rank) => {
+                Proposal::Unfit { incarnation_id: incarnation_id(rank), reason: String::new() }
+            }
             Fault::Die(victim) => return self.add_losses(victim, true, actions, steps),
             Fault::Replace(victim) => return self.add_losses(victim, false, actions, steps),
             Fault::Impatience(rank) => {
@@ -258,8 +262,8 @@ impl System {
     fn has_recovered(&self, steps: &Steps) -> bool {
         (0..).zip(self.roster(steps).ranks.iter()).all(|(rank, placement)| {
             let node = &steps.nodes[self.nodes[index_of(placement.machine)].expect("a home is alive")];
-            let life = Life { rank, incarnation: placement.incarnation };
-            let status = node.machine.statuses().find(|status| status.life == life);
+            let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
+            let status = node.machine.statuses().find(|status| status.incarnation_id == incarnation_id);
             placement.sets.len() == 1
                 && status.is_some_and(|status| status.receipts_saved == status.deliveries)
                 && node.site.processes[&rank].memory.step == steps.scenario.programs[rank as usize].len()
@@ -328,7 +332,7 @@ impl System {
         let is_question = steps.packet(flight).question().is_some();
         let (roster, process) = (self.roster(steps), steps.nodes[node].site.processes.get(&rank));
         roster.ranks[rank as usize].machine == machine_id(flight.to.into())
-            && (is_question || process.is_none_or(|process| roster.has_replaced(process.life)))
+            && (is_question || process.is_none_or(|process| roster.has_replaced(process.incarnation_id)))
     }
 
     fn is_home(&self, machine: usize, steps: &Steps) -> bool {

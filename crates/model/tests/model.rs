@@ -67,7 +67,7 @@ caught! {
     falling_back_with_short_tails_is_caught: ROUND, FallBackWithShortTails breaks FreedIsNotNeeded;
     sending_before_a_forecast_is_saved_is_caught: FORECAST_LOST.may_halt(), IgnoreForeseen breaks NewGroundIsNew;
     a_verdict_on_what_has_been_sent_is_caught: FORECAST_LOST.may_halt(), OverlookSent breaks NewGroundIsNew;
-    a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerWhileRetracing breaks NewGroundIsNew;
+    a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerDuringReplay breaks NewGroundIsNew;
     a_cycle_that_is_never_found_is_caught: FORECAST_CYCLE, NeverPassOn breaks RecoveryIsPossible;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
 }

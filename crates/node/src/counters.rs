@@ -1,43 +1,46 @@
 //! What this machine and its ranks have counted, as commands and metrics get it.
 
-use crate::site::Site;
+use crate::daemon_state::DaemonState;
 use regrow_job::{Costs, RankReport, Sent};
 use regrow_protocol::machine::{Machine, RankStatus};
 
-pub fn costs(machine: &Machine, site: &Site) -> Costs {
+pub fn costs(machine: &Machine, state: &DaemonState) -> Costs {
     let logger_bytes = machine.logger_bytes();
     Costs {
-        age_ms: site.clock.now().as_millis() as u64,
-        deliveries: site.totals.deliveries,
-        waits: site.totals.waits,
-        sent: Sent { tails: site.sent.tails + site.vault.tails_sent(), ..site.sent },
-        time_to_saved: site.time_to_saved.delays(),
+        age_ms: state.clock.now().as_millis() as u64,
+        deliveries: state.totals.deliveries,
+        waits: state.totals.waits,
+        sent: Sent { tails: state.sent.tails + state.vault.tails_sent(), ..state.sent },
+        time_to_saved: state.time_to_saved.delays(),
         logger_bytes,
-        most_logger_bytes: site.most_logger_bytes.max(logger_bytes),
+        most_logger_bytes: state.most_logger_bytes.max(logger_bytes),
     }
 }
 
 /// The counters of this machine's ranks.
-pub fn reports(machine: &Machine, site: &Site) -> Vec<RankReport> {
+pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
     let report = |status: RankStatus| {
-        let tenant = site.tenants.get(&status.life.rank).filter(|tenant| !tenant.is_starting())?;
-        let (log_bytes, spilled_bytes) = tenant.log.usage();
+        let rank_process = state
+            .rank_processes
+            .get(&status.incarnation_id.rank)
+            .filter(|rank_process| !rank_process.is_starting())?;
+        let (log_bytes, spilled_bytes) = rank_process.log.usage();
         Some(RankReport {
-            rank: status.life.rank,
-            incarnation: status.life.incarnation,
-            pid: tenant.pid(),
+            rank: status.incarnation_id.rank,
+            incarnation: status.incarnation_id.incarnation,
+            pid: rank_process.pid(),
             checkpoints: status.checkpoints,
-            checkpoint_age_ms: tenant.gauges.checkpoint_age(site.clock.now()).as_millis() as u64,
+            checkpoint_age_ms: rank_process.gauges.checkpoint_age(state.clock.now()).as_millis() as u64,
             log_bytes,
             spilled_bytes,
             deliveries: status.deliveries,
             receipts_saved: status.receipts_saved,
-            restored_deliveries: tenant.restored_deliveries,
-            payload_bytes: tenant.payload_bytes,
-            pauses: tenant.pauses,
-            replayed_percent: tenant.replayed_percent(),
-            stopped: site.stops.stop_of(status.life),
-            rooted: tenant.rooted.clone(),
+            restored_deliveries: rank_process.restored_deliveries,
+            payload_bytes: rank_process.payload_bytes,
+            pauses: rank_process.pauses,
+            replayed_percent: rank_process.replayed_percent(),
+            stopped: state.stops.stop_of(status.incarnation_id),
+            rooted: rank_process.rooted.clone(),
         })
     };
     machine.statuses().filter_map(report).collect()

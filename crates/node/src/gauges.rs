@@ -85,13 +85,13 @@ impl Gauges {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use regrow_protocol::Life;
+    use regrow_protocol::IncarnationId;
 
     const MS: fn(u64) -> Duration = Duration::from_millis;
 
     fn status(deliveries: u64, checkpoints: u64, holds_sends: bool) -> RankStatus {
-        let life = Life { rank: 0, incarnation: 1 };
-        RankStatus { life, checkpoints, deliveries, receipts_saved: 0, holds_sends }
+        let incarnation_id = IncarnationId { rank: 0, incarnation: 1 };
+        RankStatus { incarnation_id, checkpoints, deliveries, receipts_saved: 0, holds_sends }
     }
 
     #[test]

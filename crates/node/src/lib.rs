@@ -24,7 +24,8 @@ mod clock;
 mod code;
 mod cores;
 mod counters;
-mod courier;
+mod daemon_state;
+mod event_loop;
 #[cfg(feature = "fuzz")]
 #[expect(clippy::disallowed_methods, reason = "has no event loop")]
 pub mod fuzz;
@@ -44,17 +45,16 @@ mod metrics;
 mod oom;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
+mod rank_process;
 #[expect(unsafe_code, reason = "sets a kernel timer")]
 mod rehearsal;
 #[expect(unsafe_code, reason = "locks memory")]
 mod resident;
 #[expect(unsafe_code, reason = "forks, and takes inherited descriptors")]
 mod script;
-mod site;
 mod start;
 #[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
-mod tenant;
 mod time_to_saved;
 mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]

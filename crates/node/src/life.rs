@@ -3,12 +3,12 @@
 use crate::archivist::Fence;
 use crate::blocking::Blocking;
 use crate::counters::{costs, reports};
-use crate::courier::Courier;
+use crate::event_loop::EventLoop;
 use crate::heap::Holes;
 use crate::lookout::Lookout;
+use crate::rank_process::RankProcess;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
-use crate::tenant::Tenant;
 use regrow_control::{Standing, What};
 use regrow_job::{Farewell, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
@@ -50,25 +50,25 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     }
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
     let blocking = Blocking::outside_the_loop();
-    let (mut courier, serving) = start(job, &options, &blocking)?;
+    let (mut event_loop, serving) = start(job, &options, &blocking)?;
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
-    tracing::info!("machine {} is up as {:?}", options.name, courier.site.me);
+    tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 
-    let parting = serve(&mut courier, &signal)?;
-    courier.site.tenants.values_mut().for_each(Tenant::evict);
+    let parting = serve(&mut event_loop, &signal)?;
+    event_loop.state.rank_processes.values_mut().for_each(RankProcess::evict);
     let code = match parting {
         Parting::Ended(end) => {
-            linger(&mut courier, &end)?;
-            let code = say_farewell(&mut courier, end, true, &signal)?;
-            relay_for_others(&mut courier, &signal)?;
+            linger(&mut event_loop, &end)?;
+            let code = say_farewell(&mut event_loop, end, true, &signal)?;
+            relay_for_others(&mut event_loop, &signal)?;
             Some(code)
         }
-        Parting::CutOff(end) => Some(say_farewell(&mut courier, end, false, &signal)?),
+        Parting::CutOff(end) => Some(say_farewell(&mut event_loop, end, false, &signal)?),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => {
             let name = signal_hook::low_level::signal_name(number).unwrap_or("a signal");
             tracing::warn!("this daemon got {name}, and exits");
-            tell_of_signal(&mut courier, number)?;
+            tell_of_signal(&mut event_loop, number)?;
             Some(128 + number)
         }
         Parting::Drained => {
@@ -81,7 +81,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
             );
             // Nobody waits for this machine any more, so it can wait for a file server that it has lost too.
             drop(watchdog);
-            leave_contacts(&courier, &blocking);
+            leave_contacts(&event_loop, &blocking);
             None
         }
         Parting::Superseded => {
@@ -89,10 +89,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
             Some(SUPERSEDED)
         }
     };
-    courier.site.member.stop();
-    crate::code::clear_store(&courier.site.store);
-    courier.site.vault.close();
-    drop((courier, serving));
+    event_loop.state.member.stop();
+    crate::code::clear_store(&event_loop.state.store);
+    event_loop.state.vault.close();
+    drop((event_loop, serving));
     Ok(code)
 }
 
@@ -107,14 +107,14 @@ fn is_ignored(signal: i32) -> bool {
     }
 }
 
-fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
+fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting> {
     let (mut lookout, mut holes) = (Lookout::new(), Holes::default());
     let mut rehearsal = Rehearsal::default();
     loop {
-        courier.run_for_a_tick()?;
-        holes.tend(&courier.view.roster, courier.site.clock.now());
-        rehearsal.tick(&courier.site, &courier.view);
-        match (&courier.view.standing, &courier.view.roster.end, signal.load(Ordering::Relaxed)) {
+        event_loop.run_for_a_tick()?;
+        holes.tend(&event_loop.view.roster, event_loop.state.clock.now());
+        rehearsal.tick(&event_loop.state, &event_loop.view);
+        match (&event_loop.view.standing, &event_loop.view.roster.end, signal.load(Ordering::Relaxed)) {
             (Standing::Drained, ..) => return Ok(Parting::Drained),
             (Standing::Lost, Some(end), _) => return Ok(Parting::Missed(end.clone())),
             (_, Some(end), _) => return Ok(Parting::Ended(end.clone())),
@@ -123,21 +123,21 @@ fn serve(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<Parting> {
             (Standing::CutOff(end), ..) => return Ok(Parting::CutOff(end.clone())),
             _ => {}
         }
-        if courier.site.fence.as_ref().is_some_and(Fence::is_superseded) {
+        if event_loop.state.fence.as_ref().is_some_and(Fence::is_superseded) {
             return Ok(Parting::Superseded);
         }
-        if let Some(end) = lookout.poll(&courier.site, courier.view.has_quorum) {
+        if let Some(end) = lookout.poll(&event_loop.state, event_loop.view.has_quorum) {
             return Ok(Parting::Missed(end));
         }
     }
 }
 
 /// Slurm ends a job by signalling all of its processes. The daemons that go first must not seem to have failed.
-fn tell_of_signal(courier: &mut Courier, signal: i32) -> io::Result<()> {
-    let (since, earlier) = (Instant::now(), courier.view.events.last().map_or(0, |event| event.number));
-    courier.site.member.propose(Proposal::Signalled { machine: courier.site.me, signal });
+fn tell_of_signal(event_loop: &mut EventLoop, signal: i32) -> io::Result<()> {
+    let (since, earlier) = (Instant::now(), event_loop.view.events.last().map_or(0, |event| event.number));
+    event_loop.state.member.propose(Proposal::Signalled { machine: event_loop.state.me, signal });
     loop {
-        let (view, name) = (&courier.view, &courier.site.name);
+        let (view, name) = (&event_loop.view, &event_loop.state.name);
         let mut new = view.events.iter().rev().take_while(|event| event.number > earlier);
         let is_told =
             new.any(|event| matches!(&event.what, What::MachineSignalled { machine, .. } if machine == name));
@@ -145,17 +145,17 @@ fn tell_of_signal(courier: &mut Courier, signal: i32) -> io::Result<()> {
         if is_told || !may_be_told || since.elapsed() >= LAST_WORDS {
             return Ok(());
         }
-        courier.run_for_a_tick()?;
+        event_loop.run_for_a_tick()?;
     }
 }
 
-fn linger(courier: &mut Courier, end: &End) -> io::Result<()> {
+fn linger(event_loop: &mut EventLoop, end: &End) -> io::Result<()> {
     let since = Instant::now();
     let least = if end.code == 0 { Duration::ZERO } else { LINGER_AS_LOGGER };
     loop {
-        let has_output =
-            courier.machine.has_output() || courier.site.tenants.values().any(Tenant::is_running);
-        let is_needed = courier.view.standing == Standing::Member;
+        let has_output = event_loop.machine.has_output()
+            || event_loop.state.rank_processes.values().any(RankProcess::is_running);
+        let is_needed = event_loop.view.standing == Standing::Member;
         let most = if is_needed {
             SPREAD
         } else if has_output {
@@ -163,72 +163,78 @@ fn linger(courier: &mut Courier, end: &End) -> io::Result<()> {
         } else {
             least
         };
-        let is_flowing = has_output && courier.site.clock.now() < courier.site.last_output + LINGER;
+        let is_flowing = has_output && event_loop.state.clock.now() < event_loop.state.last_output + LINGER;
         if since.elapsed() >= most && !is_flowing {
             return Ok(());
         }
-        courier.run_for_a_tick()?;
+        event_loop.run_for_a_tick()?;
     }
 }
 
 /// The console hangs up once it has everything, and the relays then leave from the trunk outwards.
-fn relay_for_others(courier: &mut Courier, signal: &AtomicUsize) -> io::Result<()> {
-    while courier.clients.is_needed_as_relay(courier.site.clock.now()) && signal.load(Ordering::Relaxed) == 0
+fn relay_for_others(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<()> {
+    while event_loop.clients.is_needed_as_relay(event_loop.state.clock.now())
+        && signal.load(Ordering::Relaxed) == 0
     {
-        courier.run_for_a_tick()?;
+        event_loop.run_for_a_tick()?;
     }
     Ok(())
 }
 
 /// Serves on while the job directory takes its time. After a signal, that has only as long as output has to reach a console.
 fn serve_until(
-    courier: &mut Courier,
+    event_loop: &mut EventLoop,
     deadline: Instant,
     signal: &AtomicUsize,
-    mut is_done: impl FnMut(&mut Courier) -> bool,
+    mut is_done: impl FnMut(&mut EventLoop) -> bool,
 ) -> io::Result<()> {
-    let (mut has_finished, least) = (is_done(courier), Instant::now() + LINGER);
+    let (mut has_finished, least) = (is_done(event_loop), Instant::now() + LINGER);
     while !has_finished && Instant::now() < if signal.load(Ordering::Relaxed) == 0 { deadline } else { least }
     {
-        courier.run_for_a_tick_or_until(|courier| {
-            has_finished = is_done(courier);
+        event_loop.run_for_a_tick_or_until(|event_loop| {
+            has_finished = is_done(event_loop);
             has_finished
         })?;
     }
     Ok(())
 }
 
-fn say_farewell(courier: &mut Courier, end: End, committed: bool, signal: &AtomicUsize) -> io::Result<i32> {
-    let description = courier.site.job.description();
+fn say_farewell(
+    event_loop: &mut EventLoop,
+    end: End,
+    committed: bool,
+    signal: &AtomicUsize,
+) -> io::Result<i32> {
+    let description = event_loop.state.job.description();
     let patience = crate::watchdog::patience(description.failure_timeout);
     let deadline = Instant::now() + patience.max(description.wait_for_machines);
     // A console that is still there has had its chance.
-    serve_until(courier, deadline, signal, Courier::leave_output)?;
-    let (code, site) = (end.code, &courier.site);
+    serve_until(event_loop, deadline, signal, EventLoop::leave_output)?;
+    let (code, state) = (end.code, &event_loop.state);
     if end.report.is_empty() {
         tracing::info!("the job has ended with code {code}");
     } else {
         tracing::warn!("{}", end.report);
     }
-    let ranks = reports(&courier.machine, site);
-    let costs = [(site.name.clone(), costs(&courier.machine, site))].into();
+    let ranks = reports(&event_loop.machine, state);
+    let costs = [(state.name.clone(), costs(&event_loop.machine, state))].into();
     let farewell =
-        Farewell { machine: site.name.clone(), view: courier.view.clone(), ranks, costs, end, committed };
-    let job = site.job.clone();
+        Farewell { machine: state.name.clone(), view: event_loop.view.clone(), ranks, costs, end, committed };
+    let job = state.job.clone();
     let writing =
-        site.workers.run("farewell", move |blocking| job.directory(blocking).say_farewell(&farewell));
+        state.workers.run("farewell", move |blocking| job.directory(blocking).say_farewell(&farewell));
     let mut outcome = Err(io::ErrorKind::TimedOut.into());
-    serve_until(courier, deadline, signal, |_| writing.poll().map(|written| outcome = written).is_some())?;
+    serve_until(event_loop, deadline, signal, |_| writing.poll().map(|written| outcome = written).is_some())?;
     if let Err(error) = outcome {
-        tracing::warn!("cannot note the job's end in {}: {error}", courier.site.job.path().display());
+        tracing::warn!("cannot note the job's end in {}: {error}", event_loop.state.job.path().display());
     }
-    courier.clients.tell_console(&courier.site, &Reply::Goodbye);
+    event_loop.clients.tell_console(&event_loop.state, &Reply::Goodbye);
     Ok(code)
 }
 
 /// Its successor must find the job, and a copy of the job's directory names only the founders.
-fn leave_contacts(courier: &Courier, blocking: &Blocking) {
-    let (job, machines) = (courier.site.job.directory(blocking), &courier.view.roster.machines);
+fn leave_contacts(event_loop: &EventLoop, blocking: &Blocking) {
+    let (job, machines) = (event_loop.state.job.directory(blocking), &event_loop.view.roster.machines);
     let known = job.addresses();
     for machine in machines.values().filter(|machine| !machine.lost && !known.contains(&machine.address)) {
         // Any one of the addresses will do, and the founders' may yet.

@@ -7,7 +7,7 @@ use regrow_control::View;
 use regrow_job::Description;
 use regrow_protocol::roster::{Proposal, Urgency};
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::{Error, Failure};
+use regrow_transport::{Error, Failure};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Looks whether the job has ended without this machine.
 
 use crate::blocking::Pending;
-use crate::site::Site;
+use crate::daemon_state::DaemonState;
 use regrow_protocol::roster::End;
 use std::time::{Duration, Instant};
 
@@ -18,15 +18,15 @@ impl Lookout {
     }
 
     /// A machine with a quorum hears of the end from the others.
-    pub fn poll(&mut self, site: &Site, has_quorum: bool) -> Option<End> {
+    pub fn poll(&mut self, state: &DaemonState, has_quorum: bool) -> Option<End> {
         if has_quorum {
             self.since = Instant::now();
             return None;
         }
         if self.look.is_none() && self.since.elapsed() > LOOK_EVERY {
-            let job = site.job.clone();
+            let job = state.job.clone();
             self.look = Some(
-                site.workers.run("lookout", move |blocking| Ok(job.directory(blocking).committed_end())),
+                state.workers.run("lookout", move |blocking| Ok(job.directory(blocking).committed_end())),
             );
             self.since = Instant::now();
         }

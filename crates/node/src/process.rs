@@ -48,7 +48,7 @@ pub struct Process {
     pidfd: OwnedFd,
     /// The rank itself, if the child is only a script around it.
     inner: Option<(u32, OwnedFd)>,
-    bell: OwnedFd,
+    doorbell: OwnedFd,
     /// Stdout and stderr.
     pipes: [File; 2],
 }
@@ -121,10 +121,10 @@ impl Launcher {
                 command
             }
         };
-        let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let doorbell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let mut inherited = vec![
             (files.link.as_fd(), fd::LINK),
-            (bell.as_fd(), fd::BELL),
+            (doorbell.as_fd(), fd::DOORBELL),
             (files.staging.as_fd(), fd::STAGING),
             (files.receipts.as_fd(), fd::RECEIPTS),
         ];
@@ -168,7 +168,8 @@ impl Launcher {
 
         let pipes: [OwnedFd; 2] = [stdout.into(), stderr.into()];
         let pidfd = rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let process = Process { child: Some(child), pidfd, inner: None, bell, pipes: pipes.map(File::from) };
+        let process =
+            Process { child: Some(child), pidfd, inner: None, doorbell, pipes: pipes.map(File::from) };
         for pipe in &process.pipes {
             rustix::io::ioctl_fionbio(pipe, true)?;
         }
@@ -177,8 +178,8 @@ impl Launcher {
         }
         // Each write to an eventfd is an edge, so the bell never has to be read.
         registry.register(
-            &mut SourceFd(&process.bell.as_raw_fd()),
-            crate::courier::BELL,
+            &mut SourceFd(&process.doorbell.as_raw_fd()),
+            crate::event_loop::DOORBELL,
             Interest::READABLE,
         )?;
         Ok(process)

@@ -1,7 +1,7 @@
 //! Carries out `regrow kill`. The daemon tells nobody, so the failure has to be detected like a real one.
 
-use crate::site::Site;
-use crate::tenant::Tenant;
+use crate::daemon_state::DaemonState;
+use crate::rank_process::RankProcess;
 use regrow_control::View;
 use regrow_protocol::Time;
 use regrow_protocol::roster::Failure;
@@ -20,16 +20,17 @@ pub struct Rehearsal {
 
 impl Rehearsal {
     /// Does not return if it is this machine's time to fail.
-    pub fn tick(&mut self, site: &Site, view: &View) {
-        let (orders, now) = (&view.roster.orders, site.clock.now());
+    pub fn tick(&mut self, state: &DaemonState, view: &View) {
+        let (orders, now) = (&view.roster.orders, state.clock.now());
         if view.roster.end.is_some() {
             return;
         }
-        site.tenants
+        state
+            .rank_processes
             .values()
-            .filter(|tenant| orders.doomed_ranks.contains(&tenant.life))
-            .for_each(Tenant::kill);
-        let Some(&failure) = orders.doomed_machines.get(&site.me) else { return };
+            .filter(|rank_process| orders.doomed_ranks.contains(&rank_process.incarnation_id))
+            .for_each(RankProcess::kill);
+        let Some(&failure) = orders.doomed_machines.get(&state.me) else { return };
         let since = *self.doomed_since.get_or_insert_with(|| {
             tracing::warn!("this machine fails now, in a rehearsal");
             now
@@ -37,8 +38,9 @@ impl Rehearsal {
         if now < since + LAST_WORDS {
             return;
         }
-        site.tenants.values().for_each(Tenant::kill);
-        if failure == Failure::Silence && kill_after(site.job.description().failure_timeout * SILENT_TIMEOUTS)
+        state.rank_processes.values().for_each(RankProcess::kill);
+        if failure == Failure::Silence
+            && kill_after(state.job.description().failure_timeout * SILENT_TIMEOUTS)
         {
             let _ = kill_process(getpid(), Signal::STOP);
         }

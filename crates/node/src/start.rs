@@ -5,20 +5,20 @@ use crate::blocking::{Blocking, Job, Workers};
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::cores::Cores;
-use crate::courier::{CLIENTS, Courier, Notice, PEERS, WAKER};
+use crate::daemon_state::DaemonState;
+use crate::event_loop::{CLIENTS, EventLoop, Notice, PEERS, WAKER};
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
 use crate::metrics::Metrics;
 use crate::process::Launcher;
-use crate::site::Site;
 use crate::stops::StopDetector;
 use mio::{Events, Poll, Waker};
 use regrow_job::JobDir;
 use regrow_protocol::machine::{Config, Limits, Machine};
 use regrow_protocol::roster;
+use regrow_transport::{Channel, Connection, Credentials, Idleness, Listener, Mesh, Serving};
 use regrow_vault::Vault;
-use regrow_wire::{Connection, Credentials, Idleness, Lane, Listener, Mesh, Serving};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -40,7 +40,7 @@ pub enum StartError {
     #[error("the job lists no machine of that name. To join as a spare, give --address and --rack.")]
     NoAddress,
     #[error(transparent)]
-    Port(#[from] regrow_wire::Error),
+    Port(#[from] regrow_transport::Error),
     #[error("cannot use UDP port {0}: {1}. Free it, or give the machine another port.")]
     Datagrams(SocketAddr, io::Error),
     #[error(transparent)]
@@ -51,7 +51,7 @@ pub enum StartError {
 
 impl StartError {
     pub fn is_port_in_use(&self) -> bool {
-        matches!(self, StartError::Port(regrow_wire::Error::PortInUse(_)))
+        matches!(self, StartError::Port(regrow_transport::Error::PortInUse(_)))
     }
 }
 
@@ -60,7 +60,7 @@ pub fn start(
     job: &JobDir,
     options: &NodeOptions,
     blocking: &Blocking,
-) -> Result<(Courier, Serving), StartError> {
+) -> Result<(EventLoop, Serving), StartError> {
     let description = job.description();
     let listed = description.host(&options.name);
     let address = options.address.or(listed.map(|host| host.address)).ok_or(StartError::NoAddress)?;
@@ -112,20 +112,20 @@ pub fn start(
 
     let (control, bulk) = (member.clone(), vault.clone());
     let serving =
-        listener.serve(credentials.clone(), move |connection: Connection| match connection.lane() {
-            Lane::Control => control.adopt(connection),
-            Lane::Bulk => bulk.adopt(connection),
-            Lane::Data | Lane::Client => notify(Notice::Accepted(Box::new(connection))),
+        listener.serve(credentials.clone(), move |connection: Connection| match connection.channel() {
+            Channel::Control => control.adopt(connection),
+            Channel::Bulk => bulk.adopt(connection),
+            Channel::Data | Channel::Client => notify(Notice::Accepted(Box::new(connection))),
         })?;
 
-    let mesh = |lane, tokens| {
-        io::Result::Ok(Mesh::new(credentials.clone(), lane, poll.registry().try_clone()?, tokens))
+    let mesh = |channel, tokens| {
+        io::Result::Ok(Mesh::new(credentials.clone(), channel, poll.registry().try_clone()?, tokens))
     };
     let clock = Clock::new(description.created);
-    let courier = Courier {
-        peers: mesh(Lane::Data, PEERS)?.closing(idleness(description.checkpoint_every)),
+    let event_loop = EventLoop {
+        peers: mesh(Channel::Data, PEERS)?.closing(idleness(description.checkpoint_every)),
         links: Links::new(me, description),
-        clients: Clients::new(mesh(Lane::Client, CLIENTS)?),
+        clients: Clients::new(mesh(Channel::Client, CLIENTS)?),
         machine: Machine::new(Config {
             me,
             replicas: description.k as usize,
@@ -137,7 +137,7 @@ pub fn start(
         }),
         // Not the member's view, which may hold a roster already: only a change of view starts ranks.
         view: Default::default(),
-        site: Site {
+        state: DaemonState {
             me,
             name,
             job: Job::new(job),
@@ -153,7 +153,7 @@ pub fn start(
             fence: None,
             roster: Arc::default(),
             cores: Cores::Shared,
-            tenants: BTreeMap::new(),
+            rank_processes: BTreeMap::new(),
             fetched: BTreeMap::new(),
             writes_made: BTreeMap::new(),
             console: None,
@@ -174,7 +174,7 @@ pub fn start(
         last_work: clock.now(),
         last_cleared: clock.now(),
     };
-    Ok((courier, serving))
+    Ok((event_loop, serving))
 }
 
 /// Some connections are used only by rounds of checkpoints, whose calls should not have to wait for a handshake.

@@ -6,7 +6,7 @@
 
 use crate::member::Member;
 use regrow_protocol::roster::{Proposal, Stop, StoppedBy};
-use regrow_protocol::{Life, Time};
+use regrow_protocol::{IncarnationId, Time};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
@@ -19,13 +19,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKS_UNTIL_STOPPED: u32 = 15;
 
 /// A rank's process, and that of the script around it.
-type Processes = Vec<(Life, Vec<u32>)>;
+type Processes = Vec<(IncarnationId, Vec<u32>)>;
 
 /// Has a thread of its own, since reading about a process can wait for that process.
 pub struct StopDetector {
     looks: SyncSender<Processes>,
     next_look: Time,
-    stopped: Arc<Mutex<BTreeMap<Life, Stop>>>,
+    stopped: Arc<Mutex<BTreeMap<IncarnationId, Stop>>>,
 }
 
 impl StopDetector {
@@ -34,24 +34,27 @@ impl StopDetector {
         let detector = StopDetector { looks, next_look: Time::ZERO, stopped: Arc::default() };
         let stopped = detector.stopped.clone();
         std::thread::Builder::new().name("stops".into()).spawn(move || {
-            let mut watches = BTreeMap::<Life, Watch>::new();
+            let mut watches = BTreeMap::<IncarnationId, Watch>::new();
             for (number, processes) in (1..).zip(requests) {
                 let mut earlier = std::mem::take(&mut watches);
-                for (life, pids) in processes {
-                    let mut watch = earlier.remove(&life).unwrap_or_default();
+                for (incarnation_id, pids) in processes {
+                    let mut watch = earlier.remove(&incarnation_id).unwrap_or_default();
                     if watch.look(pids.into_iter().flat_map(held_threads)) {
-                        member.propose(Proposal::Stopped { life, number, stop: watch.stop });
+                        member.propose(Proposal::Stopped { incarnation_id, number, stop: watch.stop });
                     }
-                    watches.insert(life, watch);
+                    watches.insert(incarnation_id, watch);
                 }
-                let found = watches.iter().filter_map(|(&life, watch)| Some((life, watch.stop?))).collect();
+                let found = watches
+                    .iter()
+                    .filter_map(|(&incarnation_id, watch)| Some((incarnation_id, watch.stop?)))
+                    .collect();
                 *stopped.lock().unwrap_or_else(PoisonError::into_inner) = found;
             }
         })?;
         Ok(detector)
     }
 
-    pub fn tick(&mut self, now: Time, processes: impl Iterator<Item = (Life, Vec<u32>)>) {
+    pub fn tick(&mut self, now: Time, processes: impl Iterator<Item = (IncarnationId, Vec<u32>)>) {
         if now >= self.next_look {
             self.next_look = now + LOOK_EVERY;
             // If the last look is not over, this one is left out.
@@ -59,8 +62,8 @@ impl StopDetector {
         }
     }
 
-    pub fn stop_of(&self, life: Life) -> Option<Stop> {
-        self.stopped.lock().unwrap_or_else(PoisonError::into_inner).get(&life).copied()
+    pub fn stop_of(&self, incarnation_id: IncarnationId) -> Option<Stop> {
+        self.stopped.lock().unwrap_or_else(PoisonError::into_inner).get(&incarnation_id).copied()
     }
 }
 

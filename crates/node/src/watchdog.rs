@@ -115,7 +115,7 @@ mod tests {
     }
 
     #[test]
-    fn a_courier_that_is_busy_or_starved_is_left_alone() {
+    fn an_event_loop_that_is_busy_or_starved_is_left_alone() {
         assert_eq!(verdict(1.0, 1), None);
         assert_eq!(verdict(0.001, 500), None);
     }

@@ -20,10 +20,10 @@ pub trait Recorder {
     /// Like noting `None`, for a call that would answer the same if it were made again.
     fn pass(&mut self);
 
-    fn is_replaying(&self) -> bool;
+    fn is_replaying_receipts(&self) -> bool;
 
     /// Whether the rank has been restarted, and a predecessor may have got further than this, by its forecasts.
-    fn is_retracing(&self) -> bool;
+    fn is_in_replay(&self) -> bool;
 
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;

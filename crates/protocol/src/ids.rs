@@ -36,7 +36,7 @@ impl fmt::Debug for MachineId {
 
 /// One incarnation of one rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Life {
+pub struct IncarnationId {
     pub rank: Rank,
     pub incarnation: Incarnation,
 }

@@ -4,7 +4,7 @@
 //! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
 
 use crate::roster::Committed;
-use crate::{CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Round, Time};
+use crate::{CheckpointId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Round, Time};
 use serde::{Deserialize, Serialize};
 
 /// Nearly every frame is a payload for a rank. Those begin with this, which no other does, and have fixed fields.
@@ -14,12 +14,12 @@ const BETWEEN_RANKS: u8 = 0xff;
 pub enum Message {
     /// The body is the stream's bytes from `at`.
     Payload {
-        from: Life,
+        from: IncarnationId,
         to: Destination,
         at: u64,
     },
-    Offer(Offer),
-    Want(Want),
+    StreamStatus(StreamStatus),
+    Ack(Ack),
 
     /// The body is the writer's receipts from `at`. It may be empty, to ask what the logger has.
     Receipts {
@@ -88,11 +88,11 @@ pub enum Message {
 
     /// Makes a logger and vault refuse all earlier incarnations, and then say what they hold.
     Seal {
-        by: Life,
+        by: IncarnationId,
         committed: Committed,
     },
     Sealed {
-        by: Life,
+        by: IncarnationId,
         receipts: Option<ReceiptLog>,
         checkpoint: Option<CheckpointId>,
         /// The latest that it has been told is durable. This is only for counting.
@@ -100,22 +100,22 @@ pub enum Message {
     },
     /// Asks a sealed logger for some of the receipts that `writer` left, from `at`.
     Read {
-        by: Life,
+        by: IncarnationId,
         writer: Incarnation,
         at: u64,
     },
     /// The body is the receipts asked for.
     Excerpt {
-        by: Life,
+        by: IncarnationId,
         writer: Incarnation,
         at: u64,
     },
 }
 
-/// From a sender: the state of its stream. Always answered with a [`Want`].
+/// From a sender: the state of its stream. Always answered with a [`Ack`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Offer {
-    pub from: Life,
+pub struct StreamStatus {
+    pub from: IncarnationId,
     pub to: Destination,
     /// Everything before this has been freed. A console that has no history starts here.
     pub base: Mark,
@@ -138,9 +138,9 @@ pub enum Pressure {
 
 /// From a receiver: what it has, and how much more it will take.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Want {
-    /// The sender, as in its latest [`Offer`]. The receiver takes no more from earlier incarnations.
-    pub of: Life,
+pub struct Ack {
+    /// The sender, as in its latest [`StreamStatus`]. The receiver takes no more from earlier incarnations.
+    pub of: IncarnationId,
     pub by: Destination,
     /// The receiver's incarnation. A console gives 0.
     pub incarnation: Incarnation,
@@ -156,7 +156,7 @@ pub struct Want {
 /// A restarted rank can retrace its steps no further without more of `source`'s stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wait {
-    pub by: Life,
+    pub by: IncarnationId,
     pub source: Rank,
     pub taken: u64,
 }
@@ -164,7 +164,7 @@ pub struct Wait {
 /// Who is writing to a replica, and as a member of which set it is being asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Writer {
-    pub life: Life,
+    pub incarnation_id: IncarnationId,
     pub set: u64,
 }
 
@@ -208,7 +208,7 @@ impl Message {
         let (names, rest) = rest.split_first_chunk::<12>()?;
         let (at, body) = rest.split_first_chunk()?;
         let [rank, incarnation, to] = std::array::from_fn(|n| u32::from_le_bytes(names.as_chunks().0[n]));
-        let (from, at) = (Life { rank, incarnation }, u64::from_le_bytes(*at));
+        let (from, at) = (IncarnationId { rank, incarnation }, u64::from_le_bytes(*at));
         Some((Message::Payload { from, to: Destination::Rank(to), at }, body))
     }
 }
@@ -218,11 +218,11 @@ mod tests {
     use super::*;
     use crate::ORIGIN;
 
-    const LIFE: Life = Life { rank: 70_000, incarnation: 3 };
+    const INCARNATION_ID: IncarnationId = IncarnationId { rank: 70_000, incarnation: 3 };
 
     fn saved(urgent: bool) -> Message {
         Message::Saved {
-            writer: Writer { life: LIFE, set: 5 },
+            writer: Writer { incarnation_id: INCARNATION_ID, set: 5 },
             end: ORIGIN,
             sent: Time::ZERO,
             gap: false,
@@ -232,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_frame_gives_back_its_message_and_body_unless_it_is_cut_short() {
-        let payload = |to| Message::Payload { from: LIFE, to, at: 3 * ORIGIN };
+        let payload = |to| Message::Payload { from: INCARNATION_ID, to, at: 3 * ORIGIN };
         for message in [payload(Destination::Rank(9)), payload(Destination::Stdout), saved(true)] {
             let mut frame = Vec::new();
             message.encode(&mut frame);
@@ -246,6 +246,6 @@ mod tests {
     fn only_what_holds_nobody_up_can_wait() {
         assert!(saved(false).can_wait());
         assert!(!saved(true).can_wait());
-        assert!(!Message::Payload { from: LIFE, to: Destination::Rank(9), at: ORIGIN }.can_wait());
+        assert!(!Message::Payload { from: INCARNATION_ID, to: Destination::Rank(9), at: ORIGIN }.can_wait());
     }
 }

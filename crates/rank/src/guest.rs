@@ -3,22 +3,22 @@
 //! The waiting thread keeps its turn, and lends the runtime to one *guest* at a time. It does so where it could also
 //! take a checkpoint. Timing decides where that is, so replay is unlikely to agree, and then the job halts.
 
+use crate::owner_lock::{NAP, OwnerLock, Taken};
 use crate::runtime::Runtime;
-use crate::turn::{NAP, Taken, Turn};
 use rustix::thread::futex;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32};
 
 /// Held by the guest, from when it begins to wait.
-static GUEST: Turn = Turn::new();
+static GUEST: OwnerLock = OwnerLock::new();
 static OFFER: AtomicPtr<Runtime> = AtomicPtr::new(null_mut());
 static IS_LENT: AtomicBool = AtomicBool::new(false);
 /// The futex on which the rank sleeps.
-static BELL: AtomicPtr<AtomicU32> = AtomicPtr::new(null_mut());
+static DOORBELL: AtomicPtr<AtomicU32> = AtomicPtr::new(null_mut());
 
-pub fn note_bell(bell: &AtomicU32) {
-    BELL.store(std::ptr::from_ref(bell).cast_mut(), Relaxed);
+pub fn note_doorbell(doorbell: &AtomicU32) {
+    DOORBELL.store(std::ptr::from_ref(doorbell).cast_mut(), Relaxed);
 }
 
 pub fn is_waiting() -> bool {
@@ -37,9 +37,9 @@ pub fn lend(runtime: &mut Runtime) {
     pause_until(|| (!IS_LENT.load(Acquire)).then_some(()));
 }
 
-/// Waits for `turn`, and returns it. But if the thread that has it lends the runtime first, runs `action` on that.
+/// Waits for `lock`, and returns it. But if the thread that has it lends the runtime first, runs `action` on that.
 #[cold]
-pub fn visit<'a>(turn: &'a Turn, action: &mut dyn FnMut(&mut Runtime)) -> Option<Taken<'a>> {
+pub fn visit<'a>(lock: &'a OwnerLock, action: &mut dyn FnMut(&mut Runtime)) -> Option<Taken<'a>> {
     let guest = GUEST.take();
     let arrival = pause_until(|| {
         let offered = OFFER.swap(null_mut(), Acquire);
@@ -47,7 +47,7 @@ pub fn visit<'a>(turn: &'a Turn, action: &mut dyn FnMut(&mut Runtime)) -> Option
             return Some(Err(offered));
         }
         ring();
-        turn.try_take().map(Ok)
+        lock.try_take().map(Ok)
     });
     arrival
         .map_err(|runtime| {
@@ -62,8 +62,8 @@ pub fn visit<'a>(turn: &'a Turn, action: &mut dyn FnMut(&mut Runtime)) -> Option
 
 fn ring() {
     // SAFETY: only the address is used, and by the kernel, which does no harm if a restore has left it stale.
-    if let Some(bell) = unsafe { BELL.load(Relaxed).as_ref() } {
-        let _ = futex::wake(bell, futex::Flags::empty(), 1);
+    if let Some(doorbell) = unsafe { DOORBELL.load(Relaxed).as_ref() } {
+        let _ = futex::wake(doorbell, futex::Flags::empty(), 1);
     }
 }
 
@@ -71,7 +71,7 @@ fn pause_until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     for tries in 0u64.. {
         match attempt() {
             Some(result) => return result,
-            None if tries < crate::turn::EAGER_TRIES => rustix::thread::sched_yield(),
+            None if tries < crate::owner_lock::EAGER_TRIES => rustix::thread::sched_yield(),
             None => drop(rustix::thread::nanosleep(&NAP.try_into().expect("it is short"))),
         }
     }

@@ -4,7 +4,7 @@
 //! would move the program's own blocks about, and some programs hash their addresses. Besides, Regrow
 //! is called from inside `malloc`, when that asks the system for something.
 
-use crate::turn::Turn;
+use crate::owner_lock::OwnerLock;
 use dlmalloc::Dlmalloc;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use std::alloc::{GlobalAlloc, Layout};
@@ -25,12 +25,12 @@ const LEAST_RELEASED: usize = 128 << 10;
 
 #[global_allocator]
 static HEAP: Heap = Heap {
-    turn: Turn::new(),
+    lock: OwnerLock::new(),
     small: UnsafeCell::new(Dlmalloc::new_with_allocator(Arena { may_grow: true })),
 };
 
 struct Heap {
-    turn: Turn,
+    lock: OwnerLock,
     small: UnsafeCell<Dlmalloc<Arena>>,
 }
 
@@ -39,7 +39,7 @@ unsafe impl Sync for Heap {}
 
 /// True if a signal has interrupted this thread inside the allocator.
 pub fn is_entered() -> bool {
-    HEAP.turn.is_mine()
+    HEAP.lock.is_mine()
 }
 
 /// Gives the pages of free blocks back to the kernel, so that no checkpoint has to carry what one burst of
@@ -75,7 +75,7 @@ pub fn release_unused() {
 impl Heap {
     #[inline]
     fn with_small<T>(&self, action: impl FnOnce(&mut Dlmalloc<Arena>) -> T) -> T {
-        let _turn = self.turn.take();
+        let _lock = self.lock.take();
         // SAFETY: this thread has the turn.
         action(unsafe { &mut *self.small.get() })
     }

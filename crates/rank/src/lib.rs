@@ -10,11 +10,11 @@ mod foreign_launcher;
 mod guest;
 mod heap;
 mod link;
+mod owner_lock;
 mod recorder;
 mod runtime;
 mod stack;
 mod start;
-mod turn;
 
 pub use regrow_outside::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};

@@ -48,12 +48,12 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.pass();
     }
 
-    fn is_replaying(&self) -> bool {
-        self.engine.is_replaying()
+    fn is_replaying_receipts(&self) -> bool {
+        self.engine.is_replaying_receipts()
     }
 
-    fn is_retracing(&self) -> bool {
-        self.engine.is_retracing()
+    fn is_in_replay(&self) -> bool {
+        self.engine.is_in_replay()
     }
 
     fn has_joined(&self) -> bool {

@@ -3,8 +3,8 @@
 use crate::checkpoint::{Checkpointer, Returned};
 use crate::guest;
 use crate::link::Link;
+use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
-use crate::turn::{Taken, Turn};
 use regrow_outside::{Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
@@ -16,7 +16,7 @@ use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
 /// Beyond this many bytes of unmatched messages, sources that the program is not waiting for are slowed.
-const UNMATCHED_LIMIT: usize = 8 << 20;
+const UNEXPECTED_LIMIT: usize = 8 << 20;
 
 /// A rank that has missed this many polls in a row offers its core at each further one.
 const EAGER_POLLS: u32 = 16;
@@ -69,20 +69,20 @@ pub struct Runtime {
 
 struct Global(UnsafeCell<Option<Runtime>>);
 
-// SAFETY: only the thread that has `TURN` uses it.
+// SAFETY: only the thread that has `OWNER_LOCK` uses it.
 unsafe impl Sync for Global {}
 
 static RUNTIME: Global = Global(UnsafeCell::new(None));
-static TURN: Turn = Turn::new();
+static OWNER_LOCK: OwnerLock = OwnerLock::new();
 
 /// Runs `action` on the process's runtime, starting that if need be.
 #[inline]
 pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
-    in_turn(TURN.take(), action)
+    under_lock(OWNER_LOCK.take(), action)
 }
 
 #[inline]
-fn in_turn<T>(_turn: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
+fn under_lock<T>(_lock: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
     // SAFETY: this thread has the turn, which it cannot take twice.
     run(unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start), action)
 }
@@ -101,7 +101,7 @@ fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
 }
 
 fn is_inside() -> bool {
-    TURN.is_mine() || guest::is_me() || crate::heap::is_entered()
+    OWNER_LOCK.is_mine() || guest::is_me() || crate::heap::is_entered()
 }
 
 /// Like `with`, for a caller that may have interrupted Regrow itself.
@@ -109,12 +109,12 @@ fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
     if is_inside() {
         return;
     }
-    let turn = TURN.try_take().or_else(|| match patience {
-        Patience::Brief => TURN.take_within(BRIEF),
-        Patience::Endless => guest::visit(&TURN, &mut |runtime| run(runtime, &mut action)),
+    let lock = OWNER_LOCK.try_take().or_else(|| match patience {
+        Patience::Brief => OWNER_LOCK.take_within(BRIEF),
+        Patience::Endless => guest::visit(&OWNER_LOCK, &mut |runtime| run(runtime, &mut action)),
     });
-    if let Some(turn) = turn {
-        in_turn(turn, action);
+    if let Some(lock) = lock {
+        under_lock(lock, action);
     }
 }
 
@@ -139,7 +139,7 @@ impl Runtime {
         let is_protected = setup.as_ref().is_some_and(|setup| setup.protected);
         let timing = if is_protected { Timing::Ahead } else { Timing::After };
         let mut runtime = Runtime {
-            engine: Engine::new(link.place().1, UNMATCHED_LIMIT).with_timing(timing),
+            engine: Engine::new(link.place().1, UNEXPECTED_LIMIT).with_timing(timing),
             checkpointer: Checkpointer::new(),
             outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),
@@ -228,7 +228,7 @@ impl Runtime {
                 }
             }
         });
-        let missed = answer == Answer::Missed && !self.engine.is_replaying();
+        let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
         if self.misses_in_a_row > EAGER_POLLS {
             // What it polls for has to come through a daemon, which may need this core.
@@ -362,7 +362,7 @@ impl Runtime {
         self.pid = own_pid();
         let Some(daemon) = self.link.daemon() else { return };
         daemon.note_progress(self.progress);
-        guest::note_bell(daemon.bell());
+        guest::note_doorbell(daemon.doorbell());
         let legacy = daemon.hold(self.pid);
         if let Some(legacy) = legacy {
             self.engine.skip_to(legacy.call);
@@ -388,7 +388,7 @@ impl Runtime {
         self.progress += 1;
         if let Some(daemon) = self.link.daemon() {
             daemon.note_progress(self.progress);
-            if self.engine.is_replaying() {
+            if self.engine.is_replaying_receipts() {
                 daemon.note_replay(self.engine.left_to_replay());
             }
         }

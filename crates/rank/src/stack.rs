@@ -4,7 +4,7 @@
 //! replaying. Programs send uninitialised local arrays and the padding of structures, and would pick
 //! those leavings up. Replay would then send other bytes, and the job would halt for nothing.
 
-use crate::turn::Turn;
+use crate::owner_lock::OwnerLock;
 use std::arch::asm;
 use std::cell::UnsafeCell;
 
@@ -17,16 +17,16 @@ const WIPED: usize = 2048;
 #[repr(C, align(4096))]
 struct Stack(UnsafeCell<[u8; SIZE]>);
 
-// SAFETY: only the thread that has `TURN` runs on it.
+// SAFETY: only the thread that has `OWNER_LOCK` runs on it.
 unsafe impl Sync for Stack {}
 
 static STACK: Stack = Stack(UnsafeCell::new([0; SIZE]));
-static TURN: Turn = Turn::new();
+static OWNER_LOCK: OwnerLock = OwnerLock::new();
 
 /// Runs `action` on the library's stack, or where it is if this thread or another is there already.
 #[inline]
 pub fn apart<T>(action: impl FnOnce() -> T) -> T {
-    let Some(_turn) = TURN.try_take() else { return action() };
+    let Some(_lock) = OWNER_LOCK.try_take() else { return action() };
     // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
     let result = unsafe { psm::on_stack(STACK.0.get().cast(), SIZE, action) };
     wipe_below();

@@ -212,18 +212,18 @@ impl DaemonEnd {
 
     /// Wakes the rank, if it sleeps and there is anything for it.
     pub fn wake_rank(&mut self) {
-        if std::mem::take(&mut self.has_news) && self.header().rank_bell.ring() {
-            crate::sync::wake_rank(&self.header().rank_bell.0);
+        if std::mem::take(&mut self.has_news) && self.header().rank_doorbell.ring() {
+            crate::sync::wake_rank(&self.header().rank_doorbell.0);
         }
     }
 
-    /// Asks the rank to write to [`fd::BELL`](crate::fd::BELL) when it next has news. Look once more after this.
+    /// Asks the rank to write to [`fd::DOORBELL`](crate::fd::DOORBELL) when it next has news. Look once more after this.
     pub fn doze(&self) {
-        self.header().daemon_bell.doze();
+        self.header().daemon_doorbell.doze();
     }
 
     pub fn rise(&self) {
-        self.header().daemon_bell.rise();
+        self.header().daemon_doorbell.rise();
     }
 
     fn header(&self) -> &Header {

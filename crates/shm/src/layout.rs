@@ -8,7 +8,7 @@
 //! The daemon hands out empty pages. The rank fills them as `runs` says, and describes each
 //! append in the outbox, in order with its receipts. The daemon sends straight from the pages.
 
-use crate::bell::Bell;
+use crate::doorbell::Doorbell;
 use crate::ring::{Positions, Ring};
 use crate::stopwatch::Stopwatches;
 use crate::sync::{AtomicU32, AtomicU64};
@@ -98,8 +98,8 @@ pub struct Header {
     pub from_daemon: FromDaemon,
     pub from_rank: FromRank,
     pub waits: Stopwatches,
-    pub rank_bell: Bell,
-    pub daemon_bell: Bell,
+    pub rank_doorbell: Doorbell,
+    pub daemon_doorbell: Doorbell,
     pub rings: [Positions; 3],
 }
 

@@ -4,11 +4,11 @@
 //! what it reads as untrusted: a program with a wild pointer may crash itself, but not its machine.
 #![deny(unsafe_code)]
 
-mod bell;
 #[expect(unsafe_code, reason = "borrows an inherited descriptor")]
 mod board;
 #[expect(unsafe_code, reason = "reads shared memory")]
 mod daemon_end;
+mod doorbell;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 #[cfg(all(test, loom))]
@@ -44,7 +44,7 @@ pub mod fd {
     /// The shared memory.
     pub const LINK: RawFd = 1000;
     /// An eventfd that wakes the daemon.
-    pub const BELL: RawFd = 1001;
+    pub const DOORBELL: RawFd = 1001;
     /// Where the rank puts its captures.
     pub const STAGING: RawFd = 1002;
     /// The receipts to replay.
@@ -53,7 +53,7 @@ pub mod fd {
     pub const BOARD: RawFd = 1004;
     /// The daemon's pipes for stdout and stderr, whatever a script has put in their places.
     pub const OUTPUTS: [RawFd; 2] = [1005, 1006];
-    pub const ALL: [RawFd; 7] = [LINK, BELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1]];
+    pub const ALL: [RawFd; 7] = [LINK, DOORBELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1]];
     /// The checkpoint to restore, if there is one. The restored process does not have it.
     pub const CHECKPOINT: RawFd = 1007;
     /// Where a process of the script that started the rank leaves its own image.
@@ -62,7 +62,7 @@ pub mod fd {
     pub const LENT_BOARD: RawFd = 1009;
     /// What a capture leaves out. A rank keeps [`LENT_BOARD`] taken between children, so that the program is never given it.
     pub const UNCAPTURED: [RawFd; 8] =
-        [LINK, BELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1], LENT_BOARD];
+        [LINK, DOORBELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1], LENT_BOARD];
     /// The kept dynamic loader, and the directory of a kept program. They are open only while that is being started.
     pub const LOADER: RawFd = 1020;
     pub const PROGRAM_DIRECTORY: RawFd = 1021;

@@ -1,6 +1,6 @@
 //! A rank's end of the link to its daemon.
 
-use crate::bell::ASLEEP;
+use crate::doorbell::ASLEEP;
 use crate::fd;
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
@@ -140,7 +140,7 @@ impl RankEnd {
             sync::fence(SeqCst);
             self.has_news = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
         }
-        if std::mem::take(&mut self.has_news) && self.header().daemon_bell.ring() {
+        if std::mem::take(&mut self.has_news) && self.header().daemon_doorbell.ring() {
             sync::wake_daemon();
         }
     }
@@ -151,7 +151,7 @@ impl RankEnd {
         self.wait_unless(capture_from, || false);
     }
 
-    /// The same, or until `is_wanted`. The thread that makes that true must keep waking the [`bell`](Self::bell).
+    /// The same, or until `is_wanted`. The thread that makes that true must keep waking the [`doorbell`](Self::doorbell).
     pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
         self.wait_until(if self.needs_page { Awaited::Page } else { Awaited::Message }, |end| {
             end.inbox.refresh()
@@ -162,8 +162,8 @@ impl RankEnd {
     }
 
     /// The futex on which the rank sleeps.
-    pub fn bell(&self) -> &sync::AtomicU32 {
-        &self.header().rank_bell.0
+    pub fn doorbell(&self) -> &sync::AtomicU32 {
+        &self.header().rank_doorbell.0
     }
 
     /// Waits for the inbox to have something, and says whether it has by `deadline`.
@@ -277,11 +277,11 @@ impl RankEnd {
                 rustix::thread::sched_yield();
                 continue;
             }
-            self.header().rank_bell.doze();
+            self.header().rank_doorbell.doze();
             if !is_ready(self) {
-                sync::sleep_while(&self.header().rank_bell.0, ASLEEP, deadline - now);
+                sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, deadline - now);
             }
-            self.header().rank_bell.rise();
+            self.header().rank_doorbell.rise();
         }
         true
     }

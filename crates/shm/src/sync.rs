@@ -19,7 +19,7 @@ pub fn wake_rank(word: &AtomicU32) {
 
 pub fn wake_daemon() {
     // SAFETY: the descriptor was inherited with the link, and is never closed.
-    let _ = rustix::io::write(unsafe { BorrowedFd::borrow_raw(fd::BELL) }, &1u64.to_ne_bytes());
+    let _ = rustix::io::write(unsafe { BorrowedFd::borrow_raw(fd::DOORBELL) }, &1u64.to_ne_bytes());
 }
 
 /// Declares a plain access to bytes of a ring, which loom could not see otherwise.

@@ -118,15 +118,15 @@ impl Bug {
             {
                 (*receipts, *checkpoint) = (None, None);
             }
-            (Bug::TrimEarly, Message::Want(want)) if matches!(want.by, Destination::Rank(_)) => {
-                want.covered = want.received;
+            (Bug::TrimEarly, Message::Ack(ack)) if matches!(ack.by, Destination::Rank(_)) => {
+                ack.covered = ack.received;
             }
             (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
             (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
             (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
-            (Bug::CryWolf, Message::Want(want)) => want.received.digest ^= 1,
-            (Bug::NeverRewind, Message::Want(want)) => want.rewind = false,
-            (Bug::IgnoreWindows, Message::Want(want)) => want.limit += 1 << 30,
+            (Bug::CryWolf, Message::Ack(ack)) => ack.received.digest ^= 1,
+            (Bug::NeverRewind, Message::Ack(ack)) => ack.rewind = false,
+            (Bug::IgnoreWindows, Message::Ack(ack)) => ack.limit += 1 << 30,
             _ => {}
         }
         None

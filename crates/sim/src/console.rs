@@ -5,8 +5,8 @@ use crate::checkers::Fact;
 use crate::daemon;
 use crate::env::{self, Env, Packet, trace};
 use regrow_protocol::machine::Peer;
-use regrow_protocol::message::{Message, Want};
-use regrow_protocol::{Destination, Life, Mark, ORIGIN, Rank};
+use regrow_protocol::message::{Ack, Message};
+use regrow_protocol::{Destination, IncarnationId, Mark, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Debug)]
@@ -26,7 +26,7 @@ struct Stream {
     received: Mark,
     covered: Mark,
     unsynced: Vec<u8>,
-    sender: Option<(Life, Peer)>,
+    sender: Option<(IncarnationId, Peer)>,
 }
 
 pub struct Console {
@@ -99,23 +99,25 @@ impl Console {
     }
 
     fn receive(&mut self, packet: &Packet, env: &mut Env) {
-        let (life, to, has_sent) = match packet.message {
-            Message::Offer(ref offer) => (offer.from, offer.to, offer.sent),
+        let (incarnation_id, to, has_sent) = match packet.message {
+            Message::StreamStatus(ref stream_status) => {
+                (stream_status.from, stream_status.to, stream_status.sent)
+            }
             Message::Payload { from, to, at } => (from, to, at),
             _ => unreachable!("the console gets only streams"),
         };
-        let stream = self.stream((life.rank, to));
-        if stream.sender.is_some_and(|(latest, _)| latest > life) {
+        let stream = self.stream((incarnation_id.rank, to));
+        if stream.sender.is_some_and(|(latest, _)| latest > incarnation_id) {
             return;
         }
-        stream.sender = Some((life, packet.from));
+        stream.sender = Some((incarnation_id, packet.from));
         let rewind = has_sent > stream.received.position;
         if env.has(Bug::PrintRepeats) && has_sent < stream.received.position {
             stream.unsynced.extend(&packet.body);
         }
         stream.accept(has_sent, &packet.body);
-        if rewind || matches!(packet.message, Message::Offer(_)) {
-            stream.want(to, rewind, env);
+        if rewind || matches!(packet.message, Message::StreamStatus(_)) {
+            stream.ack(to, rewind, env);
         }
         if !stream.unsynced.is_empty() && !std::mem::replace(&mut self.will_sync, true) {
             let delay = env.dice.millis(1, 100);
@@ -128,7 +130,7 @@ impl Console {
         for (&(rank, to), stream) in self.streams.iter_mut().filter(|(_, s)| !s.unsynced.is_empty()) {
             env.observe(Fact::Printed { rank, to, bytes: &std::mem::take(&mut stream.unsynced) });
             stream.covered = stream.received;
-            stream.want(to, false, env);
+            stream.ack(to, false, env);
         }
     }
 
@@ -146,11 +148,11 @@ impl Stream {
         self.unsynced.extend(fresh);
     }
 
-    fn want(&self, by: Destination, rewind: bool, env: &mut Env) {
+    fn ack(&self, by: Destination, rewind: bool, env: &mut Env) {
         let Some((of, daemon)) = self.sender else { return };
         let (received, covered) = (self.received, self.covered);
         let limit = received.position + env.scenario.limits.window.end;
-        let want = Want { of, by, incarnation: 0, received, limit, covered, rewind };
-        env.transmit(Peer::Console, daemon, Message::Want(want), Vec::new());
+        let ack = Ack { of, by, incarnation: 0, received, limit, covered, rewind };
+        env.transmit(Peer::Console, daemon, Message::Ack(ack), Vec::new());
     }
 }

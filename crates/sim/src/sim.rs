@@ -12,7 +12,7 @@ use crate::workload::Op;
 use crate::{Bug, Scenario, consensus};
 use regrow_control::{Command, Ledger, STOPPED, Standing};
 use regrow_protocol::roster::{self, Circumstance, End, Proposal, Step};
-use regrow_protocol::{Life, MachineId, Rank, Time};
+use regrow_protocol::{IncarnationId, MachineId, Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -215,14 +215,14 @@ impl Sim {
     fn handle_consensus(&mut self, event: consensus::Event) {
         match event {
             consensus::Event::Propose(from, proposal) => {
-                if let (Proposal::Crashed { life, .. }, true) =
+                if let (Proposal::Crashed { incarnation_id, .. }, true) =
                     (&proposal, self.env.has(Bug::RestartNeighbour))
                 {
-                    let life = Life { rank: life.rank ^ 1, ..*life };
+                    let incarnation_id = IncarnationId { rank: incarnation_id.rank ^ 1, ..*incarnation_id };
                     self.propose(
                         from,
                         Proposal::Crashed {
-                            life,
+                            incarnation_id,
                             signal: 9,
                             progress: 0,
                             circumstance: Circumstance::Running,
@@ -315,7 +315,9 @@ impl Sim {
         let present = || self.daemons.iter().filter(|daemon| !self.env.network.is_dead(daemon.here.node));
         let copies = |rank| present().filter(|it| it.here.vault.intact().any(|id| id.rank == rank)).count();
         let durable = ledger.shortages().filter(|(_, shortage)| !shortage.kept_on.is_empty());
-        let Some(copies) = durable.map(|(life, _)| copies(life.rank)).min() else { return };
+        let Some(copies) = durable.map(|(incarnation_id, _)| copies(incarnation_id.rank)).min() else {
+            return;
+        };
         let can_lose = ledger.can_lose(ledger.suspects()) as usize;
         self.env.observe(Fact::ShortOfCopies { copies, can_lose });
     }

@@ -72,7 +72,7 @@ impl Story {
     /// How many durable checkpoints `regrow status` would show.
     pub fn checkpoints_of(&self, rank: Rank) -> u64 {
         let mut statuses = self.0.daemons[node(self.machine_of(rank))].machine.statuses();
-        statuses.find(|status| status.life.rank == rank).map_or(0, |status| status.checkpoints)
+        statuses.find(|status| status.incarnation_id.rank == rank).map_or(0, |status| status.checkpoints)
     }
 
     pub fn can_lose(&self) -> usize {
@@ -137,7 +137,7 @@ impl Story {
     #[track_caller]
     pub fn await_incarnation(&mut self, rank: Rank, incarnation: Incarnation) -> &mut Story {
         self.run_until(|story| {
-            story.process(rank).is_some_and(|process| process.life.incarnation == incarnation)
+            story.process(rank).is_some_and(|process| process.incarnation_id.incarnation == incarnation)
         })
     }
 

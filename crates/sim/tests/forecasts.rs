@@ -4,7 +4,7 @@ use regrow_protocol::Rank;
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::{HowMany, Pattern};
-use regrow_sim::workload::{Foresight, Op, Workload};
+use regrow_sim::workload::{Op, Prediction, Workload};
 use regrow_sim::{Bug, Cut, Scenario, Story};
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ fn halo_scenario(steps: usize) -> Scenario {
         [&posts[..], &neighbours.map(|to| Op::send(to, 0, 40)), &work].concat()
     };
     let mut scenario = sensitive((0..4).map(|rank| step(rank).repeat(steps)));
-    scenario.workload.foresight = Foresight::USUAL;
+    scenario.workload.prediction = Prediction::USUAL;
     scenario
 }
 

@@ -3,8 +3,8 @@
 //!     cargo run --release -p regrow-vault --example transfer_rate -- DIRECTORY
 
 use regrow_protocol::{Basis, CheckpointId};
+use regrow_transport::{Credentials, Key, Listener};
 use regrow_vault::{Event, Place, Source, Vault};
-use regrow_wire::{Credentials, Key, Listener};
 use std::error::Error;
 use std::io::{self, Write};
 use std::sync::{Arc, mpsc::channel};

@@ -6,7 +6,7 @@
 use crate::Failure;
 use crate::courtesy::Courtesy;
 use crate::message::Channel;
-use regrow_wire::Bare;
+use regrow_transport::Bare;
 
 /// Small enough to stay in a core's cache between its copies, and for a rank to wait for.
 pub const BLOCK: usize = 128 << 10;

@@ -3,7 +3,7 @@
 //! Such a transfer would otherwise keep its thread, its buffers and a partial file until its patience ran out.
 
 use regrow_protocol::MachineId;
-use regrow_wire::Connection;
+use regrow_transport::Connection;
 use rustix::net::{Shutdown, shutdown};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Mutex, Weak};

@@ -141,5 +141,5 @@ enum Failure {
     #[error("{0}")]
     Reported(String),
     #[error(transparent)]
-    Wire(#[from] regrow_wire::Error),
+    Wire(#[from] regrow_transport::Error),
 }

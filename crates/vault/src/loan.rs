@@ -7,7 +7,7 @@ use crate::block::{BLOCK, Block, Blocks};
 use crate::message::Channel;
 use crate::tails::{self, LEAST_SHARED, MOST_LISTED};
 use crate::{Failure, Source, Stretch, Tail};
-use regrow_wire::Bare;
+use regrow_transport::Bare;
 use std::sync::{Arc, Mutex, OnceLock};
 
 type Checksums = Arc<[OnceLock<u32>]>;

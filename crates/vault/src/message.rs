@@ -12,7 +12,7 @@ use crate::calls::Calls;
 use crate::throttle::Throttle;
 use crate::{Failure, Tail};
 use regrow_protocol::CheckpointId;
-use regrow_wire::{Bare, Connection};
+use regrow_transport::{Bare, Connection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -89,7 +89,7 @@ impl Channel {
     }
 
     /// A vault that hangs up says why first, and that is more use than "connection reset".
-    fn explain(&mut self, error: regrow_wire::Error) -> Failure {
+    fn explain(&mut self, error: regrow_transport::Error) -> Failure {
         match self.connection.try_recv().ok().flatten().map(decode) {
             Some(Err(reported @ Failure::Reported(_))) => reported,
             _ => error.into(),

@@ -4,7 +4,7 @@
 //! deposits to one machine share a limit, which falls when their round trips lengthen and otherwise creeps up.
 
 use regrow_protocol::MachineId;
-use regrow_wire::{Connection, Route};
+use regrow_transport::{Connection, Route};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};

@@ -11,7 +11,7 @@ use crate::tails::{self, Missing, Pieces, Plan};
 use crate::throttle::Throttles;
 use crate::{Event, Failure, Place, Tail};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
-use regrow_wire::{Credentials, Lane, dial};
+use regrow_transport::{Credentials, dial};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::net::SocketAddr;
@@ -206,7 +206,13 @@ impl Store {
 
     fn call(&self, machine: MachineId, address: SocketAddr, patience: Duration) -> Result<Channel, Failure> {
         self.while_open()?;
-        let connection = dial(address, &self.credentials, Lane::Bulk, Some(machine), patience.min(ANSWER))?;
+        let connection = dial(
+            address,
+            &self.credentials,
+            regrow_transport::Channel::Bulk,
+            Some(machine),
+            patience.min(ANSWER),
+        )?;
         Ok(Channel::new(connection, patience, &self.calls))
     }
 

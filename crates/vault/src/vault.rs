@@ -12,7 +12,7 @@ use crate::throttle::Throttles;
 use crate::transfer::Store;
 use crate::{Event, Failure, Place, Source};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
-use regrow_wire::{Connection, Credentials};
+use regrow_transport::{Connection, Credentials};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
@@ -108,7 +108,7 @@ impl Vault {
         Ok(Vault(inner))
     }
 
-    /// Serves a connection that was accepted on [`Lane::Bulk`](regrow_wire::Lane::Bulk).
+    /// Serves a connection that was accepted on [`Channel::Bulk`](regrow_transport::Channel::Bulk).
     pub fn adopt(&self, connection: Connection) {
         let peer = Some(connection.peer());
         let mut channel = Channel::new(connection, self.0.store.patience, &self.0.store.calls);

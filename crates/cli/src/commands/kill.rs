@@ -6,7 +6,7 @@ use crate::contact::survey::Survey;
 use crate::words::{Result, refusal, say, story};
 use regrow_job::JobDir;
 use regrow_protocol::roster::{Failure, Roster, Task, Victims};
-use regrow_protocol::{Life, Rank};
+use regrow_protocol::{IncarnationId, Rank};
 use std::collections::BTreeSet;
 
 pub fn kill(args: &KillArgs) -> Result<i32> {
@@ -32,11 +32,13 @@ pub fn kill(args: &KillArgs) -> Result<i32> {
         )
     } else {
         let ranks = BTreeSet::from_iter(args.ranks.iter().copied());
-        let lives = ranks.iter().map(|&rank| life(roster, rank)).collect::<Result<_>>()?;
+        let lives = ranks.iter().map(|&rank| incarnation_id(roster, rank)).collect::<Result<_>>()?;
         (Victims::Ranks(lives), story::ranks(&ranks), ranks)
     };
     for &rank in ranks.iter().filter(|_| !args.force) {
-        if let Some(reason) = survey.reports.get(&life(roster, rank)?).and_then(|it| it.rooted.as_ref()) {
+        if let Some(reason) =
+            survey.reports.get(&incarnation_id(roster, rank)?).and_then(|it| it.rooted.as_ref())
+        {
             return Err(refusal!(
                 "will not kill {listed}: rank {rank} may not come back, because it {reason}. \
                  With --force it is done all the same."
@@ -55,7 +57,7 @@ pub fn kill(args: &KillArgs) -> Result<i32> {
     Ok(0)
 }
 
-fn life(roster: &Roster, rank: Rank) -> Result<Life> {
+fn incarnation_id(roster: &Roster, rank: Rank) -> Result<IncarnationId> {
     let no_such = || refusal!("the job has no rank {rank}. Its ranks are 0 to {}.", roster.ranks.len() - 1);
-    Ok(Life { rank, incarnation: roster.placement(rank).ok_or_else(no_such)?.incarnation })
+    Ok(IncarnationId { rank, incarnation: roster.placement(rank).ok_or_else(no_such)?.incarnation })
 }

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use regrow_control::{JobState, What};
 use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
 use regrow_protocol::roster::{Archived, End, Stop};
-use regrow_protocol::{Incarnation, Life, Rank};
+use regrow_protocol::{Incarnation, IncarnationId, Rank};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -160,7 +160,7 @@ pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
     let placements = (0..).zip(roster.ranks.iter());
     let statuses = placements.map(|(rank, placement)| {
         let incarnation = placement.incarnation;
-        let report = survey.reports.get(&Life { rank, incarnation }).cloned().unwrap_or_default();
+        let report = survey.reports.get(&IncarnationId { rank, incarnation }).cloned().unwrap_or_default();
         RankStatus {
             rank,
             machine: roster.name(placement.machine),

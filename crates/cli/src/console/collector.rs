@@ -3,7 +3,7 @@
 use super::journal::Writer;
 use super::streams::{Entry, StreamId, Streams};
 use regrow_job::{JobDir, LeftOutput};
-use regrow_protocol::message::{Message, Want};
+use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Mark};
 use std::fs::File;
@@ -31,8 +31,9 @@ impl Collector {
         message: &Message,
         body: &[u8],
     ) -> io::Result<()> {
-        if let Message::Offer(offer) = message
-            && offer.base.position > self.streams.received(StreamId { rank: offer.from.rank, to: offer.to })
+        if let Message::StreamStatus(stream_status) = message
+            && stream_status.base.position
+                > self.streams.received(StreamId { rank: stream_status.from.rank, to: stream_status.to })
         {
             // What the sender has freed, it may have left in the job directory first.
             self.gather_left_output(false)?;
@@ -89,7 +90,7 @@ impl Collector {
         Ok(())
     }
 
-    pub fn poll_want(&mut self) -> Option<(MachineId, Want)> {
-        self.streams.poll_want()
+    pub fn poll_ack(&mut self) -> Option<(MachineId, Ack)> {
+        self.streams.poll_ack()
     }
 }

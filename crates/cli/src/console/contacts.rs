@@ -8,7 +8,7 @@ use crate::contact::news::News;
 use regrow_job::Request;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::{Failure, Mesh};
+use regrow_transport::{Failure, Mesh};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -227,8 +227,8 @@ impl Console {
             self.quiet_since = self.quiet_since.and(Some(self.now));
             self.printer.wake();
         }
-        while let Some((daemon, want)) = collector.poll_want() {
-            self.client.send(daemon, |frame| Request::encode_output(&Message::Want(want), frame));
+        while let Some((daemon, ack)) = collector.poll_ack() {
+            self.client.send(daemon, |frame| Request::encode_output(&Message::Ack(ack), frame));
         }
         Ok(())
     }

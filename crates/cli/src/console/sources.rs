@@ -7,7 +7,7 @@ use crate::contact::client::Client;
 use regrow_control::View;
 use regrow_job::{Request, Route, Tree};
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::{Failure, Mesh};
+use regrow_transport::{Failure, Mesh};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -3,9 +3,9 @@
 //! A stream is the same bytes at the same positions in every incarnation of its rank. Taking each
 //! position once is therefore all that it takes to show each line once.
 
-use regrow_protocol::message::{Message, Offer, Want};
+use regrow_protocol::message::{Ack, Message, StreamStatus};
 use regrow_protocol::roster::Roster;
-use regrow_protocol::{Destination, Incarnation, Life, MachineId, Mark, Rank};
+use regrow_protocol::{Destination, Incarnation, IncarnationId, MachineId, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -72,7 +72,7 @@ impl Streams {
         body: &'a [u8],
     ) -> Option<(StreamId, Entry<'a>)> {
         match *message {
-            Message::Offer(Offer { from, to, base, sent, released, .. }) => {
+            Message::StreamStatus(StreamStatus { from, to, base, sent, released, .. }) => {
                 let id = self.admit(roster, daemon, from, to)?;
                 let gap = (base.position > self.received(id)).then_some(Entry::Gap(base));
                 gap.inspect(|&gap| self.apply(id, gap));
@@ -133,7 +133,7 @@ impl Streams {
         }
     }
 
-    pub fn poll_want(&mut self) -> Option<(MachineId, Want)> {
+    pub fn poll_ack(&mut self) -> Option<(MachineId, Ack)> {
         loop {
             let id = self.owed.pop_first()?;
             let stream = self.stream(id);
@@ -144,8 +144,8 @@ impl Streams {
             }
             let Stream { received, covered, .. } = *stream;
             let limit = self.limit(id, received.position);
-            let of = Life { rank: id.rank, incarnation };
-            return Some((daemon, Want { of, by: id.to, incarnation: 0, received, limit, covered, rewind }));
+            let of = IncarnationId { rank: id.rank, incarnation };
+            return Some((daemon, Ack { of, by: id.to, incarnation: 0, received, limit, covered, rewind }));
         }
     }
 
@@ -159,18 +159,24 @@ impl Streams {
         offered.max(with_share_of(2 * self.ranks))
     }
 
-    /// The stream that `life` writes to, unless a later incarnation has been decided or heard from.
-    fn admit(&mut self, roster: &Roster, daemon: MachineId, life: Life, to: Destination) -> Option<StreamId> {
-        if matches!(to, Destination::Rank(_)) || roster.has_replaced(life) {
+    /// The stream that `incarnation_id` writes to, unless a later incarnation has been decided or heard from.
+    fn admit(
+        &mut self,
+        roster: &Roster,
+        daemon: MachineId,
+        incarnation_id: IncarnationId,
+        to: Destination,
+    ) -> Option<StreamId> {
+        if matches!(to, Destination::Rank(_)) || roster.has_replaced(incarnation_id) {
             return None;
         }
         self.ranks = roster.ranks.len();
-        let id = StreamId { rank: life.rank, to };
+        let id = StreamId { rank: incarnation_id.rank, to };
         let stream = self.stream(id);
-        if stream.sender.is_some_and(|(latest, _)| latest > life.incarnation) {
+        if stream.sender.is_some_and(|(latest, _)| latest > incarnation_id.incarnation) {
             return None;
         }
-        stream.sender = Some((life.incarnation, daemon));
+        stream.sender = Some((incarnation_id.incarnation, daemon));
         Some(id)
     }
 
@@ -211,9 +217,9 @@ mod tests {
             }
         }
 
-        fn offer(&mut self, incarnation: u32, freed: &[u8], sent: u64) {
-            let (from, base) = (Life { rank: 0, incarnation }, Mark::START.after(freed));
-            let offer = Offer {
+        fn stream_status(&mut self, incarnation: u32, freed: &[u8], sent: u64) {
+            let (from, base) = (IncarnationId { rank: 0, incarnation }, Mark::START.after(freed));
+            let stream_status = StreamStatus {
                 from,
                 to: Destination::Stdout,
                 base,
@@ -221,11 +227,11 @@ mod tests {
                 released: u64::MAX,
                 pressure: Pressure::None,
             };
-            self.deliver(incarnation, Message::Offer(offer), &[]);
+            self.deliver(incarnation, Message::StreamStatus(stream_status), &[]);
         }
 
         fn payload(&mut self, incarnation: u32, at: u64, body: &[u8]) {
-            let from = Life { rank: 0, incarnation };
+            let from = IncarnationId { rank: 0, incarnation };
             self.deliver(
                 incarnation,
                 Message::Payload { from, to: Destination::Stdout, at: ORIGIN + at },
@@ -234,10 +240,10 @@ mod tests {
         }
 
         /// The machine that it goes to, `received`, `covered` and `rewind`.
-        fn want(&mut self) -> Option<(u64, u64, u64, bool)> {
-            let (daemon, want) = self.streams.poll_want()?;
-            assert!(want.limit > want.received.position);
-            Some((daemon.0, want.received.position - ORIGIN, want.covered.position - ORIGIN, want.rewind))
+        fn ack(&mut self) -> Option<(u64, u64, u64, bool)> {
+            let (daemon, ack) = self.streams.poll_ack()?;
+            assert!(ack.limit > ack.received.position);
+            Some((daemon.0, ack.received.position - ORIGIN, ack.covered.position - ORIGIN, ack.rewind))
         }
     }
 
@@ -245,21 +251,21 @@ mod tests {
     fn output_is_covered_only_once_it_is_synced() {
         let mut script = Script::default();
         script.payload(0, 0, b"tide\n");
-        script.offer(0, b"", 5);
-        assert_eq!(script.want(), Some((0, 5, 0, false)));
+        script.stream_status(0, b"", 5);
+        assert_eq!(script.ack(), Some((0, 5, 0, false)));
         script.streams.synced();
-        assert_eq!([script.want(), script.want()], [Some((0, 5, 5, false)), None]);
+        assert_eq!([script.ack(), script.ack()], [Some((0, 5, 5, false)), None]);
     }
 
     #[test]
     fn a_loss_asks_for_one_rewind_and_each_offer_for_another() {
         let mut script = Script::default();
         script.payload(0, 2, b"c");
-        assert_eq!(script.want(), Some((0, 0, 0, true)));
+        assert_eq!(script.ack(), Some((0, 0, 0, true)));
         script.payload(0, 3, b"d");
-        assert_eq!(script.want(), None);
-        script.offer(0, b"", 4);
-        assert_eq!(script.want(), Some((0, 0, 0, true)));
+        assert_eq!(script.ack(), None);
+        script.stream_status(0, b"", 4);
+        assert_eq!(script.ack(), Some((0, 0, 0, true)));
         script.payload(0, 0, b"abcd");
         assert_eq!(script.journal, b"abcd");
     }
@@ -271,25 +277,25 @@ mod tests {
         script.payload(1, 0, b"one\ntwo\n");
         script.payload(0, 8, b"from the grave\n");
         script.streams.synced();
-        assert_eq!((script.want(), &script.journal[..]), (Some((1, 8, 8, false)), &b"one\ntwo\n"[..]));
+        assert_eq!((script.ack(), &script.journal[..]), (Some((1, 8, 8, false)), &b"one\ntwo\n"[..]));
     }
 
     #[test]
     fn an_incarnation_that_the_roster_has_replaced_is_ignored() {
         let mut script = Script::default();
         script.roster.ranks.push(placement(1));
-        script.offer(0, b"", 0);
+        script.stream_status(0, b"", 0);
         script.payload(0, 0, b"late");
-        assert_eq!((script.want(), script.journal.len()), (None, 0));
+        assert_eq!((script.ack(), script.journal.len()), (None, 0));
     }
 
     #[test]
     fn a_console_without_history_starts_at_the_base() {
         let mut script = Script::default();
-        script.offer(0, b"gone\n", 5);
+        script.stream_status(0, b"gone\n", 5);
         script.payload(0, 5, b"kept\n");
         assert_eq!(script.journal, b"<gap>kept\n");
-        assert_eq!(script.streams.poll_want().unwrap().1.received, Mark::START.after(b"gone\nkept\n"));
+        assert_eq!(script.streams.poll_ack().unwrap().1.received, Mark::START.after(b"gone\nkept\n"));
     }
 
     #[test]
@@ -298,12 +304,19 @@ mod tests {
         (roster.ranks.len()..4096).for_each(|_| roster.ranks.push(placement(0)));
         let mut allowed_when_offered_by = |ranks: Rank| {
             for rank in 0..ranks {
-                let (from, to, base) = (Life { rank, incarnation: 0 }, Destination::Stdout, Mark::START);
-                let offer =
-                    Offer { from, to, base, sent: ORIGIN, released: u64::MAX, pressure: Pressure::None };
-                streams.handle(&roster, MachineId(0), &Message::Offer(offer), &[]);
+                let (from, to, base) =
+                    (IncarnationId { rank, incarnation: 0 }, Destination::Stdout, Mark::START);
+                let stream_status = StreamStatus {
+                    from,
+                    to,
+                    base,
+                    sent: ORIGIN,
+                    released: u64::MAX,
+                    pressure: Pressure::None,
+                };
+                streams.handle(&roster, MachineId(0), &Message::StreamStatus(stream_status), &[]);
             }
-            std::iter::from_fn(|| streams.poll_want()).map(|(_, want)| want.limit - ORIGIN).sum::<u64>()
+            std::iter::from_fn(|| streams.poll_ack()).map(|(_, ack)| ack.limit - ORIGIN).sum::<u64>()
         };
         assert_eq!(allowed_when_offered_by(1), *WINDOW.end());
         assert_eq!(allowed_when_offered_by(4096), IN_FLIGHT);

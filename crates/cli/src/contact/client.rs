@@ -6,7 +6,7 @@ use mio::{Events, Poll};
 use regrow_job::{Arrival, JobDir, Reply, Route};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Roster;
-use regrow_wire::{Lane, Mesh};
+use regrow_transport::{Channel, Mesh};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -31,7 +31,7 @@ impl Client {
         let (poll, credentials) = (Poll::new().map_err(failed)?, job.credentials());
         let me = credentials.me;
         let mesh =
-            Mesh::new(credentials, Lane::Client, poll.registry().try_clone().map_err(failed)?, 0..1 << 20);
+            Mesh::new(credentials, Channel::Client, poll.registry().try_clone().map_err(failed)?, 0..1 << 20);
         Ok(Client { me, mesh, routes: BTreeMap::new(), poll, events: Events::with_capacity(1024) })
     }
 

@@ -5,7 +5,7 @@
 use crate::contact::survey::Survey;
 use crate::words::{Result, say};
 use regrow_job::JobDir;
-use regrow_wire::{Error, Lane};
+use regrow_transport::{Channel, Error};
 use std::thread;
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ pub fn rule_out(job: &JobDir, may_be_starting: bool) -> Result<()> {
     let is_suspicious = thread::scope(|scope| {
         let calls = Vec::from_iter(few.map(|&address| {
             scope.spawn(move || {
-                regrow_wire::dial(address, &job.credentials(), Lane::Client, None, PATIENCE).err()
+                regrow_transport::dial(address, &job.credentials(), Channel::Client, None, PATIENCE).err()
             })
         }));
         calls.into_iter().filter_map(|call| call.join().ok()?).any(|error| explain(&error).is_some())

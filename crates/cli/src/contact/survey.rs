@@ -11,7 +11,7 @@ use crate::words::{Result, refusal};
 use regrow_control::{Event, JobState, View};
 use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
 use regrow_protocol::roster::End;
-use regrow_protocol::{Life, MachineId};
+use regrow_protocol::{IncarnationId, MachineId};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -28,7 +28,7 @@ pub struct Survey {
     /// The newest view, with a `state` and a `can_lose` that also allow for farewells and silence.
     pub view: View,
     pub end: Option<End>,
-    pub reports: HashMap<Life, RankReport>,
+    pub reports: HashMap<IncarnationId, RankReport>,
     /// The costs of each machine that answered.
     pub answered: HashMap<MachineId, Costs>,
     /// The same for those that have left, by name.
@@ -249,8 +249,9 @@ impl Survey {
     }
 
     fn add_reports(&mut self, reports: Vec<RankReport>) {
-        let life = |report: &RankReport| Life { rank: report.rank, incarnation: report.incarnation };
-        self.reports.extend(reports.into_iter().map(|report| (life(&report), report)));
+        let incarnation_id =
+            |report: &RankReport| IncarnationId { rank: report.rank, incarnation: report.incarnation };
+        self.reports.extend(reports.into_iter().map(|report| (incarnation_id(&report), report)));
     }
 }
 

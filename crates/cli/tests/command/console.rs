@@ -3,17 +3,17 @@
 use crate::sandbox::{Outcome, Sandbox};
 use regrow_control::{JobState, Standing, View};
 use regrow_job::{Farewell, Headline, JobDir, RankReport, Reply, Request};
-use regrow_protocol::message::{Message, Offer, Pressure, Want};
+use regrow_protocol::message::{Ack, Message, Pressure, StreamStatus};
 use regrow_protocol::roster::{End, Machine, Placement, Roster};
-use regrow_protocol::{Destination, Life, MachineId, Mark, ORIGIN};
-use regrow_wire::{Connection, Credentials, Listener, Serving};
+use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN};
+use regrow_transport::{Connection, Credentials, Listener, Serving};
 use serde_json::Value;
 use std::process::{Child, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 const ME: MachineId = MachineId(1);
-const LIFE: Life = Life { rank: 0, incarnation: 0 };
+const INCARNATION_ID: IncarnationId = IncarnationId { rank: 0, incarnation: 0 };
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn init() -> (Sandbox, JobDir) {
@@ -102,32 +102,32 @@ impl Daemon {
     }
 
     /// Waits for a new console, offers it `sent` bytes, and gives its answer.
-    fn offer(&mut self, freed: &str, sent: u64) -> Want {
+    fn stream_status(&mut self, freed: &str, sent: u64) -> Ack {
         self.serve_until(|request, _| {
             matches!(request, Request::Collect { insists: true, .. }).then_some(())
         });
         let (base, sent) = (Mark::START.after(freed.as_bytes()), ORIGIN + sent);
-        let offer = Offer {
-            from: LIFE,
+        let stream_status = StreamStatus {
+            from: INCARNATION_ID,
             to: Destination::Stdout,
             base,
             sent,
             released: sent,
             pressure: Pressure::None,
         };
-        self.send(&Message::Offer(offer), "");
-        self.want(|_| true)
+        self.send(&Message::StreamStatus(stream_status), "");
+        self.ack(|_| true)
     }
 
     /// Returns once the console has covered `text`.
     fn print(&mut self, at: u64, text: &str) {
-        self.send(&Message::Payload { from: LIFE, to: Destination::Stdout, at: ORIGIN + at }, text);
-        self.want(|want| want.covered.position == ORIGIN + at + text.len() as u64);
+        self.send(&Message::Payload { from: INCARNATION_ID, to: Destination::Stdout, at: ORIGIN + at }, text);
+        self.ack(|ack| ack.covered.position == ORIGIN + at + text.len() as u64);
     }
 
-    fn want(&mut self, accept: impl Fn(&Want) -> bool) -> Want {
+    fn ack(&mut self, accept: impl Fn(&Ack) -> bool) -> Ack {
         self.serve_until(|_, rest| match Message::decode(rest) {
-            Some((Message::Want(want), _)) if accept(&want) => Some(want),
+            Some((Message::Ack(ack), _)) if accept(&ack) => Some(ack),
             _ => None,
         })
     }
@@ -150,14 +150,14 @@ fn a_second_console_takes_over_and_every_console_prints_each_line_once() {
     let (sandbox, job) = init();
     let mut first = attach(&sandbox);
     let mut daemon = Daemon::start(&job);
-    daemon.offer("", 0);
+    daemon.stream_status("", 0);
     daemon.print(0, "one\ntw");
 
     let second = attach(&sandbox);
     first.kill().unwrap();
     first.wait().unwrap();
-    let want = daemon.offer("one\ntw", 9);
-    assert_eq!((want.received, want.rewind), (Mark::START.after(b"one\ntw"), true));
+    let ack = daemon.stream_status("one\ntw", 9);
+    assert_eq!((ack.received, ack.rewind), (Mark::START.after(b"one\ntw"), true));
     daemon.print(4, "two\n");
     job.leave_output(0, Destination::Stdout, ORIGIN + 6, b"o\nthree").unwrap();
     say_farewell(&job, 3);
@@ -174,7 +174,7 @@ fn a_stdout_that_nobody_reads_does_not_hold_up_the_job() {
     let (sandbox, job) = init();
     let console = attach(&sandbox);
     let mut daemon = Daemon::start(&job);
-    daemon.offer("", 0);
+    daemon.stream_status("", 0);
     let piece = "0123456\n".repeat(1 << 15);
     (0..8).for_each(|number| daemon.print(number * piece.len() as u64, &piece));
     say_farewell(&job, 0);
@@ -188,7 +188,7 @@ fn output_that_another_journal_took_is_reported_as_missing() {
     let (sandbox, job) = init();
     let console = attach(&sandbox);
     let mut daemon = Daemon::start(&job);
-    daemon.offer("gone\n", 5);
+    daemon.stream_status("gone\n", 5);
     daemon.print(5, "kept\n");
     say_farewell(&job, 0);
     drop(daemon);
@@ -201,7 +201,7 @@ fn daemons_that_die_without_a_word_halt_the_job() {
     let (sandbox, job) = init();
     let console = attach(&sandbox);
     let mut daemon = Daemon::start(&job);
-    daemon.offer("", 0);
+    daemon.stream_status("", 0);
     daemon.print(0, "so far\n");
     drop(daemon);
     let outcome = Outcome::from(console.wait_with_output().unwrap());

@@ -4,7 +4,7 @@ use crate::sandbox::Sandbox;
 use regrow_control::{JobState, View};
 use regrow_job::{Farewell, JobDir};
 use regrow_protocol::roster::{End, Roster};
-use regrow_wire::{Credentials, Key, Listener};
+use regrow_transport::{Credentials, Key, Listener};
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::process::Command;

@@ -6,17 +6,18 @@
 use super::Ledger;
 use crate::What;
 use regrow_protocol::roster::Shortage;
-use regrow_protocol::{Life, MachineId, Rank};
+use regrow_protocol::{IncarnationId, MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 impl Ledger {
-    pub(super) fn is_shortage_news(&self, life: Life, report: u64) -> bool {
-        self.shortages.get(&life).is_none_or(|&(latest, _)| report > latest)
+    pub(super) fn is_shortage_news(&self, incarnation_id: IncarnationId, report: u64) -> bool {
+        self.shortages.get(&incarnation_id).is_none_or(|&(latest, _)| report > latest)
     }
 
-    pub(super) fn note_shortage(&mut self, life: Life, report: u64, shortage: &Shortage) {
-        let (_, known) = self.shortages.insert(life, (report, shortage.clone())).unwrap_or_default();
+    pub(super) fn note_shortage(&mut self, incarnation_id: IncarnationId, report: u64, shortage: &Shortage) {
+        let (_, known) =
+            self.shortages.insert(incarnation_id, (report, shortage.clone())).unwrap_or_default();
         let news = &shortage.lost_on - &known.lost_on;
         if !news.is_empty() {
             let roster = self.revise();
@@ -24,7 +25,7 @@ impl Ledger {
             let names = BTreeSet::from_iter(news.iter().map(|&id| roster.name(id).to_owned()));
             let machines = Vec::from_iter(names);
             self.degraded = true;
-            self.record(What::CopiesLost { rank: life.rank, machines, lacking: shortage.lacking });
+            self.record(What::CopiesLost { rank: incarnation_id.rank, machines, lacking: shortage.lacking });
         }
     }
 
@@ -36,9 +37,11 @@ impl Ledger {
                 placement.sets.last().is_some_and(|set| set.members.contains(&vault))
             });
             users
-                .flat_map(|(ranks, it)| ranks.map(|rank| Life { rank, incarnation: it.incarnation }))
-                .filter(move |life| self.shortages.get(life).is_none_or(|(_, it)| it.recounted < version))
-                .map(move |life| (life.rank, vault))
+                .flat_map(|(ranks, it)| ranks.map(|rank| IncarnationId { rank, incarnation: it.incarnation }))
+                .filter(move |incarnation_id| {
+                    self.shortages.get(incarnation_id).is_none_or(|(_, it)| it.recounted < version)
+                })
+                .map(move |incarnation_id| (incarnation_id.rank, vault))
         })
     }
 
@@ -50,22 +53,25 @@ impl Ledger {
     }
 
     /// Until a restarted rank has stored its checkpoint again, it depends on the copies that its predecessors left.
-    pub(super) fn forget_shortages_before(&mut self, life: Life) {
-        self.shortages.retain(|earlier, _| earlier.rank != life.rank || *earlier >= life);
+    pub(super) fn forget_shortages_before(&mut self, incarnation_id: IncarnationId) {
+        self.shortages.retain(|earlier, _| earlier.rank != incarnation_id.rank || *earlier >= incarnation_id);
     }
 
     /// The shortages that have not been repaired.
-    pub fn shortages(&self) -> impl Iterator<Item = (Life, &Shortage)> {
-        self.shortages.iter().map(|(&life, (_, shortage))| (life, shortage)).filter(|(_, it)| it.lacking > 0)
+    pub fn shortages(&self) -> impl Iterator<Item = (IncarnationId, &Shortage)> {
+        self.shortages
+            .iter()
+            .map(|(&incarnation_id, (_, shortage))| (incarnation_id, shortage))
+            .filter(|(_, it)| it.lacking > 0)
     }
 
     /// How many more machines the ranks that lack copies can do without. Any member that is gone may have had another.
     pub(super) fn margin_of_copies(&self, is_gone: impl Fn(MachineId) -> bool) -> usize {
         let mut lacking = BTreeMap::<Rank, usize>::new();
         let mut counted = BTreeSet::new();
-        for (life, shortage) in self.shortages() {
-            *lacking.entry(life.rank).or_default() += shortage.lacking as usize;
-            counted.extend(shortage.lost_on.iter().map(|&vault| (life.rank, vault)));
+        for (incarnation_id, shortage) in self.shortages() {
+            *lacking.entry(incarnation_id.rank).or_default() += shortage.lacking as usize;
+            counted.extend(shortage.lost_on.iter().map(|&vault| (incarnation_id.rank, vault)));
         }
         for (rank, _) in self.awaited_recounts().filter(|it| !is_gone(it.1) && !counted.contains(it)) {
             *lacking.entry(rank).or_default() += 1;

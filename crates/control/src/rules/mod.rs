@@ -21,7 +21,7 @@ use crate::{Event, JobState, What};
 use links::Links;
 use ranks::RankNotes;
 use regrow_protocol::roster::{End, Machine, Proposal, Roster, Shortage};
-use regrow_protocol::{Life, MachineId, Rank};
+use regrow_protocol::{IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -112,7 +112,7 @@ pub struct Ledger {
     links: Links,
     notes: BTreeMap<Rank, RankNotes>,
     /// The latest report on copies from each incarnation that has made any, and its number.
-    shortages: BTreeMap<Life, (u64, Shortage)>,
+    shortages: BTreeMap<IncarnationId, (u64, Shortage)>,
     /// The machines that have still to do their part of an archive's phase.
     awaited: Arc<BTreeSet<MachineId>>,
     events: Arc<Vec<Event>>,

@@ -6,7 +6,7 @@ use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
 use regrow_protocol::roster::{Placement, Proposal, Stop};
-use regrow_protocol::{Incarnation, Life, MachineId, Rank};
+use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,9 +34,9 @@ const MOST_WARNINGS: usize = 20;
 impl Ledger {
     /// Whether granting `proposal` would change anything.
     pub(super) fn is_open(&self, proposal: &Proposal) -> bool {
-        let holds = |life: &Life, condition: &dyn Fn(&Placement) -> bool| {
-            let placement = self.roster.placement(life.rank);
-            placement.is_some_and(|rank| rank.incarnation == life.incarnation && condition(rank))
+        let holds = |incarnation_id: &IncarnationId, condition: &dyn Fn(&Placement) -> bool| {
+            let placement = self.roster.placement(incarnation_id.rank);
+            placement.is_some_and(|rank| rank.incarnation == incarnation_id.incarnation && condition(rank))
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
@@ -45,58 +45,68 @@ impl Ledger {
             }
             Proposal::Archive(step) => self.is_step_open(step),
             Proposal::Order(order) => order.number == self.roster.orders.next,
-            Proposal::Movable { life, order, set } => holds(life, &|_| {
-                self.awaited_of(life.rank) == Some((*order, *set)) && !self.is_movable(life.rank)
+            Proposal::Movable { incarnation_id, order, set } => holds(incarnation_id, &|_| {
+                self.awaited_of(incarnation_id.rank) == Some((*order, *set))
+                    && !self.is_movable(incarnation_id.rank)
             }),
-            Proposal::Immovable { life, order, .. } => {
-                holds(life, &|rank| self.roster.prepares_for(rank.machine) == Some(*order))
+            Proposal::Immovable { incarnation_id, order, .. } => {
+                holds(incarnation_id, &|rank| self.roster.prepares_for(rank.machine) == Some(*order))
             }
             Proposal::Commit { round } => *round == self.roster.round,
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
-            Proposal::Crashed { life, .. }
-            | Proposal::Unfit { life, .. }
-            | Proposal::Abort { life, .. }
-            | Proposal::Deserted { life }
-            | Proposal::Halt { life, .. } => holds(life, &|_| true),
-            Proposal::Warn { life, text } => holds(life, &|_| {
+            Proposal::Crashed { incarnation_id, .. }
+            | Proposal::Unfit { incarnation_id, .. }
+            | Proposal::Abort { incarnation_id, .. }
+            | Proposal::Deserted { incarnation_id }
+            | Proposal::Halt { incarnation_id, .. } => holds(incarnation_id, &|_| true),
+            Proposal::Warn { incarnation_id, text } => holds(incarnation_id, &|_| {
                 let is_same = |what: &What| matches!(what, What::Warning { text: said, .. } if said == text);
                 let warnings =
                     || self.events.iter().filter(|event| matches!(event.what, What::Warning { .. }));
                 warnings().count() < MOST_WARNINGS && !warnings().any(|event| is_same(&event.what))
             }),
-            Proposal::Restored { life, .. } => holds(life, &|_| {
-                self.notes.get(&life.rank).is_none_or(|notes| notes.restored != Some(life.incarnation))
+            Proposal::Restored { incarnation_id, .. } => holds(incarnation_id, &|_| {
+                self.notes
+                    .get(&incarnation_id.rank)
+                    .is_none_or(|notes| notes.restored != Some(incarnation_id.incarnation))
             }),
-            Proposal::Stopped { life, number, .. } => holds(life, &|_| {
-                self.notes.get(&life.rank).is_none_or(|notes| notes.last_stop < (life.incarnation, *number))
+            Proposal::Stopped { incarnation_id, number, .. } => holds(incarnation_id, &|_| {
+                self.notes
+                    .get(&incarnation_id.rank)
+                    .is_none_or(|notes| notes.last_stop < (incarnation_id.incarnation, *number))
             }),
-            Proposal::CaughtUp { life } => holds(life, &|rank| rank.recovering),
-            Proposal::Exited { life, .. } => holds(life, &|rank| {
-                rank.exit.is_none() || self.notes.get(&life.rank).is_some_and(|notes| notes.is_encore)
+            Proposal::CaughtUp { incarnation_id } => holds(incarnation_id, &|rank| rank.recovering),
+            Proposal::Exited { incarnation_id, .. } => holds(incarnation_id, &|rank| {
+                rank.exit.is_none()
+                    || self.notes.get(&incarnation_id.rank).is_some_and(|notes| notes.is_encore)
             }),
-            Proposal::Copies { life, report, .. } => holds(life, &|_| self.is_shortage_news(*life, *report)),
-            Proposal::Settled { life, set } => holds(life, &|rank| {
-                rank.sets[1..].iter().any(|later| later.version == *set && later.writer == life.incarnation)
+            Proposal::Copies { incarnation_id, report, .. } => {
+                holds(incarnation_id, &|_| self.is_shortage_news(*incarnation_id, *report))
+            }
+            Proposal::Settled { incarnation_id, set } => holds(incarnation_id, &|rank| {
+                rank.sets[1..]
+                    .iter()
+                    .any(|later| later.version == *set && later.writer == incarnation_id.incarnation)
             }),
         }
     }
 
     pub(super) fn grant(&mut self, proposal: &Proposal) {
         match *proposal {
-            Proposal::Crashed { life, signal, progress, circumstance } => {
-                self.crashed(life.rank, signal, progress, circumstance)
+            Proposal::Crashed { incarnation_id, signal, progress, circumstance } => {
+                self.crashed(incarnation_id.rank, signal, progress, circumstance)
             }
-            Proposal::Unfit { life, ref reason } => self.unfit(life.rank, reason),
-            Proposal::Restored { life: Life { rank, incarnation }, checkpoint } => {
+            Proposal::Unfit { incarnation_id, ref reason } => self.unfit(incarnation_id.rank, reason),
+            Proposal::Restored { incarnation_id: IncarnationId { rank, incarnation }, checkpoint } => {
                 self.notes.entry(rank).or_default().restored = Some(incarnation);
                 self.record(What::RankRestored { rank, incarnation, checkpoint });
             }
-            Proposal::CaughtUp { life } => {
+            Proposal::CaughtUp { incarnation_id } => {
                 // Only now is the restore known to have worked.
-                self.notes.entry(life.rank).or_default().unfit.clear();
-                self.caught_up(life);
+                self.notes.entry(incarnation_id.rank).or_default().unfit.clear();
+                self.caught_up(incarnation_id);
             }
-            Proposal::Stopped { life: Life { rank, incarnation }, number, stop } => {
+            Proposal::Stopped { incarnation_id: IncarnationId { rank, incarnation }, number, stop } => {
                 self.notes.entry(rank).or_default().last_stop = (incarnation, number);
                 let machine = self.roster.name(self.home(rank)).into();
                 self.record(match stop {
@@ -104,22 +114,26 @@ impl Ledger {
                     None => What::RankContinued { rank },
                 });
             }
-            Proposal::Warn { life, ref text } => {
-                self.record(What::Warning { rank: life.rank, text: text.clone() })
+            Proposal::Warn { incarnation_id, ref text } => {
+                self.record(What::Warning { rank: incarnation_id.rank, text: text.clone() })
             }
-            Proposal::Copies { life, report, ref shortage } => self.note_shortage(life, report, shortage),
-            Proposal::Settled { life, set } => {
-                self.forget_shortages_before(life);
-                self.revise().ranks.update(life.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
+            Proposal::Copies { incarnation_id, report, ref shortage } => {
+                self.note_shortage(incarnation_id, report, shortage)
+            }
+            Proposal::Settled { incarnation_id, set } => {
+                self.forget_shortages_before(incarnation_id);
+                self.revise()
+                    .ranks
+                    .update(incarnation_id.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
             }
             Proposal::Commit { round } => {
                 let roster = self.revise();
                 (roster.committed, roster.round) = (round, round + 1);
             }
-            Proposal::Exited { life, code } => {
-                self.caught_up(life);
-                self.revise().ranks.update(life.rank, |rank| rank.exit = rank.exit.or(Some(code)));
-                self.notes.entry(life.rank).and_modify(|notes| notes.is_encore = false);
+            Proposal::Exited { incarnation_id, code } => {
+                self.caught_up(incarnation_id);
+                self.revise().ranks.update(incarnation_id.rank, |rank| rank.exit = rank.exit.or(Some(code)));
+                self.notes.entry(incarnation_id.rank).and_modify(|notes| notes.is_encore = false);
                 // Only a finished replay shows that what a rank did first fits what others have done since.
                 if self.roster.ranks.distinct().all(|rank| rank.exit.is_some())
                     && !self.notes.values().any(|notes| notes.is_encore)
@@ -130,28 +144,30 @@ impl Ledger {
                     }
                 }
             }
-            Proposal::Abort { life, code } => {
-                self.end(code, format!("rank {} aborted the job with code {code}.", life.rank));
+            Proposal::Abort { incarnation_id, code } => {
+                self.end(code, format!("rank {} aborted the job with code {code}.", incarnation_id.rank));
             }
-            Proposal::Deserted { life } => self.end(
+            Proposal::Deserted { incarnation_id } => self.end(
                 self.first_failure().map_or(1, |(_, code)| code),
                 format!(
                     "rank {} exited without calling MPI_Finalize, so the others cannot finish.",
-                    life.rank
+                    incarnation_id.rank
                 ),
             ),
-            Proposal::Halt { life, ref reason } => self.halt(format!(
+            Proposal::Halt { incarnation_id, ref reason } => self.halt(format!(
                 "rank {} on {} cannot go on: {}.\n{NOTHING_WRONG}",
-                life.rank,
-                self.roster.name(self.home(life.rank)),
+                incarnation_id.rank,
+                self.roster.name(self.home(incarnation_id.rank)),
                 reason.trim_end_matches('.'),
             )),
             Proposal::Archive(ref step) => self.take_step(step),
             Proposal::Order(ref order) => self.obey(order),
-            Proposal::Movable { life, order, set } => {
-                self.notes.entry(life.rank).or_default().movable = Some((order, set));
+            Proposal::Movable { incarnation_id, order, set } => {
+                self.notes.entry(incarnation_id.rank).or_default().movable = Some((order, set));
             }
-            Proposal::Immovable { life, ref reason, .. } => self.stay_for(life.rank, reason),
+            Proposal::Immovable { incarnation_id, ref reason, .. } => {
+                self.stay_for(incarnation_id.rank, reason)
+            }
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Signalled { machine, signal } => {
                 self.signalled.insert(machine);
@@ -167,7 +183,7 @@ impl Ledger {
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
         if self.is_doomed(rank) {
-            self.orders_mut().doomed_ranks.retain(|life| life.rank != rank);
+            self.orders_mut().doomed_ranks.retain(|incarnation_id| incarnation_id.rank != rank);
         }
         // Its successor would know nothing of the cut, and might start from before it.
         self.give_up_archive(&format!("rank {rank} had to be restarted"), false);
@@ -229,7 +245,7 @@ impl Ledger {
         }
     }
 
-    fn caught_up(&mut self, Life { rank, incarnation }: Life) {
+    fn caught_up(&mut self, IncarnationId { rank, incarnation }: IncarnationId) {
         if self.roster.ranks[rank as usize].recovering {
             self.revise().ranks.update(rank, |placement| placement.recovering = false);
             self.notes.entry(rank).or_default().unfit.clear();
@@ -239,7 +255,7 @@ impl Ledger {
 
     pub(super) fn is_doomed(&self, rank: Rank) -> bool {
         let incarnation = self.roster.ranks[rank as usize].incarnation;
-        self.roster.orders.doomed_ranks.contains(&Life { rank, incarnation })
+        self.roster.orders.doomed_ranks.contains(&IncarnationId { rank, incarnation })
     }
 
     pub(super) fn home(&self, rank: Rank) -> MachineId {

@@ -5,7 +5,7 @@ use super::Ledger;
 use super::safety::list;
 use crate::What;
 use regrow_protocol::roster::{Failure, Victims};
-use regrow_protocol::{Life, MachineId};
+use regrow_protocol::{IncarnationId, MachineId};
 use std::collections::BTreeSet;
 
 const FORCE: &str = "With --force it is done all the same";
@@ -27,14 +27,14 @@ impl Ledger {
         }
         self.record(What::Rehearsal {
             machines: self.names(machines),
-            ranks: ranks.iter().map(|life| life.rank).collect(),
+            ranks: ranks.iter().map(|incarnation_id| incarnation_id.rank).collect(),
             silent: matches!(victims, Victims::Machines(_, Failure::Silence)),
         });
         Ok(())
     }
 
-    fn require_running(&self, ranks: &BTreeSet<Life>) -> Result<(), String> {
-        for &Life { rank, incarnation } in ranks {
+    fn require_running(&self, ranks: &BTreeSet<IncarnationId>) -> Result<(), String> {
+        for &IncarnationId { rank, incarnation } in ranks {
             match self.roster.placement(rank) {
                 None => return Err(format!("the job has no rank {rank}")),
                 Some(it) if it.exit.is_some() => return Err(format!("rank {rank} has exited")),
@@ -47,10 +47,11 @@ impl Ledger {
         if ranks.is_empty() { Err("no rank was named".into()) } else { Ok(()) }
     }
 
-    fn danger(&self, machines: &BTreeSet<MachineId>, ranks: &BTreeSet<Life>) -> Option<String> {
+    fn danger(&self, machines: &BTreeSet<MachineId>, ranks: &BTreeSet<IncarnationId>) -> Option<String> {
         let gone = &self.failing() | machines;
         let is_kept = |id| !self.roster.is_lost(id) && !gone.contains(&id);
-        let mut sets = ranks.iter().flat_map(|life| &self.roster.ranks[life.rank as usize].sets);
+        let mut sets =
+            ranks.iter().flat_map(|incarnation_id| &self.roster.ranks[incarnation_id.rank as usize].sets);
         let without = || list(self.names(&gone).iter());
         if !self.protected {
             Some("protection is off".into())

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, SECOND};
 use crate::for_seeds;
 use regrow_control::Standing;
-use regrow_protocol::Life;
+use regrow_protocol::IncarnationId;
 use regrow_protocol::roster::{End, Proposal};
 
 fn end(cluster: &mut Cluster, seconds: u32) -> End {
@@ -22,7 +22,10 @@ fn all_hear_of_the_finish_despite_loss_and_a_death_that_nobody_has_noticed() {
         cluster.power_off(seed as usize % 10);
         for rank in 0..cluster.ranks {
             let machine = cluster.any();
-            cluster.propose(machine, Proposal::Exited { life: Life { rank, incarnation: 0 }, code: 0 });
+            cluster.propose(
+                machine,
+                Proposal::Exited { incarnation_id: IncarnationId { rank, incarnation: 0 }, code: 0 },
+            );
         }
         cluster.until(3 * SECOND, |cluster| cluster.view().roster.end.is_some());
         assert_eq!(end(&mut cluster, 5).code, 0);

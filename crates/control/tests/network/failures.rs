@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::for_seeds;
 use regrow_control::{JobState, Standing, What};
-use regrow_protocol::Life;
+use regrow_protocol::IncarnationId;
 use regrow_protocol::roster::{Circumstance, Proposal};
 use std::time::Duration;
 
@@ -87,12 +87,12 @@ fn a_bad_link_to_the_leader_loses_nobody_and_blocks_nothing() {
         let leader = cluster.leader();
         cluster.cuts.extend([(leader, victim), (victim, leader)]);
         cluster.run(20 * SECOND);
-        let life = Life { rank: 4 * victim as u32, incarnation: 0 };
+        let incarnation_id = IncarnationId { rank: 4 * victim as u32, incarnation: 0 };
         cluster.propose(
             victim,
-            Proposal::Crashed { life, signal: 9, progress: 0, circumstance: Circumstance::Running },
+            Proposal::Crashed { incarnation_id, signal: 9, progress: 0, circumstance: Circumstance::Running },
         );
-        cluster.until(5 * SECOND, |cluster| cluster.all(|view| view.roster.has_replaced(life)));
+        cluster.until(5 * SECOND, |cluster| cluster.all(|view| view.roster.has_replaced(incarnation_id)));
         cluster.until_whole();
         assert!(cluster.lost().is_empty());
     }

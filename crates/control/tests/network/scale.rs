@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SECOND};
 use crate::large_cluster;
-use regrow_protocol::Life;
+use regrow_protocol::IncarnationId;
 use regrow_protocol::roster::{Circumstance, Proposal};
 
 #[test]
@@ -32,12 +32,13 @@ fn a_large_job_costs_each_machine_little() {
     println!("a commit is known to all after {spread:?}, in which the busiest sends {bytes} bytes");
     assert!(bytes < 10_000);
 
-    let life = Life { rank: cluster.ranks - 1, incarnation: 0 };
+    let incarnation_id = IncarnationId { rank: cluster.ranks - 1, incarnation: 0 };
     cluster.propose(
         machines - 1,
-        Proposal::Crashed { life, signal: 9, progress: 0, circumstance: Circumstance::Running },
+        Proposal::Crashed { incarnation_id, signal: 9, progress: 0, circumstance: Circumstance::Running },
     );
-    let spread = cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.has_replaced(life)));
+    let spread =
+        cluster.until(SECOND / 10, |cluster| cluster.all(|view| view.roster.has_replaced(incarnation_id)));
     println!("a proposal is known to all after {spread:?}");
     cluster.until_whole();
 

@@ -12,14 +12,22 @@ impl Job {
         kept: [u64; M],
     ) -> &mut Job {
         let shortage = Shortage { lacking: N as u32, lost_on: ids(lost), kept_on: ids(kept), recounted: 0 };
-        self.propose(0, |life| Proposal::Copies { life, report, shortage: shortage.clone() })
+        self.propose(0, |incarnation_id| Proposal::Copies {
+            incarnation_id,
+            report,
+            shortage: shortage.clone(),
+        })
     }
 
     /// These ranks have asked their vaults again, and lack nothing.
     fn recount(&mut self, report: u64, ranks: impl IntoIterator<Item = Rank>) -> &mut Job {
         let shortage = Shortage { recounted: self.0.roster().version, ..Shortage::default() };
         for rank in ranks {
-            self.propose(rank, |life| Proposal::Copies { life, report, shortage: shortage.clone() });
+            self.propose(rank, |incarnation_id| Proposal::Copies {
+                incarnation_id,
+                report,
+                shortage: shortage.clone(),
+            });
         }
         self
     }
@@ -62,7 +70,11 @@ fn one_ranks_repair_restores_nothing_while_another_may_still_count_on_the_same_d
     assert_eq!(job.report(1, [1], [0, 2]).recount(2, users).can_lose(), 1);
     assert_eq!(job.last_event(), &lost);
     // This was on its way before the vault was asked again.
-    job.propose(slow, |life| Proposal::Copies { life, report: 1, shortage: Shortage::default() });
+    job.propose(slow, |incarnation_id| Proposal::Copies {
+        incarnation_id,
+        report: 1,
+        shortage: Shortage::default(),
+    });
     assert_eq!((job.can_lose(), job.last_event()), (1, &lost));
     assert_eq!(job.recount(2, [slow]).can_lose(), 2);
     assert_eq!(job.last_event(), &What::RedundancyRestored { can_lose: 2 });

@@ -9,7 +9,7 @@ mod rounds;
 
 use regrow_control::{Berth, Command, Founder, JobState, Ledger, Silence, What, deal_ranks};
 use regrow_protocol::roster::{Circumstance, End, Machine, Placement, Proposal, Urgency};
-use regrow_protocol::{Life, MachineId, Rank};
+use regrow_protocol::{IncarnationId, MachineId, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
 struct Job(Ledger);
@@ -64,8 +64,11 @@ impl Job {
         self.decide(Command::Silence(Silence { expired: true, ..Silence::overdue(overdue) }))
     }
 
-    fn propose(&mut self, rank: Rank, proposal: impl Fn(Life) -> Proposal) -> &mut Job {
-        self.decide(Command::Propose(proposal(Life { rank, incarnation: self.rank(rank).incarnation })))
+    fn propose(&mut self, rank: Rank, proposal: impl Fn(IncarnationId) -> Proposal) -> &mut Job {
+        self.decide(Command::Propose(proposal(IncarnationId {
+            rank,
+            incarnation: self.rank(rank).incarnation,
+        })))
     }
 
     fn bad_link(&mut self, ends: [u64; 2], urgency: Urgency) -> &mut Job {
@@ -87,14 +90,19 @@ impl Job {
         signal: i32,
         progress: u64,
     ) -> &mut Job {
-        self.propose(rank, |life| Proposal::Crashed { life, signal, progress, circumstance })
+        self.propose(rank, |incarnation_id| Proposal::Crashed {
+            incarnation_id,
+            signal,
+            progress,
+            circumstance,
+        })
     }
 
     fn repair(&mut self) -> &mut Job {
         for rank in 0..self.0.roster().ranks.len() as Rank {
             let set = self.rank(rank).sets.last().unwrap().version;
-            self.propose(rank, |life| Proposal::Settled { life, set });
-            self.propose(rank, |life| Proposal::CaughtUp { life });
+            self.propose(rank, |incarnation_id| Proposal::Settled { incarnation_id, set });
+            self.propose(rank, |incarnation_id| Proposal::CaughtUp { incarnation_id });
         }
         self
     }

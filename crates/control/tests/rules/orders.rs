@@ -3,7 +3,7 @@
 use super::{Job, ids, machine};
 use regrow_control::{Command, Ledger, What};
 use regrow_protocol::roster::{Failure, Machine, Order, Proposal, Task, Victims};
-use regrow_protocol::{Life, MachineId, Rank};
+use regrow_protocol::{IncarnationId, MachineId, Rank};
 
 impl Job {
     /// Gives the reason, if it is refused.
@@ -23,7 +23,7 @@ impl Job {
 
     fn kill_rank(&mut self, rank: Rank, incarnation: u32) -> Option<String> {
         self.order(Task::Kill {
-            victims: Victims::Ranks([Life { rank, incarnation }].into()),
+            victims: Victims::Ranks([IncarnationId { rank, incarnation }].into()),
             is_forced: false,
         })
     }
@@ -31,7 +31,7 @@ impl Job {
     fn ready(&mut self, rank: Rank) -> &mut Job {
         let order = self.0.roster().prepares_for(self.rank(rank).machine).unwrap();
         let set = self.rank(rank).sets.last().unwrap().version;
-        self.propose(rank, |life| Proposal::Movable { life, order, set })
+        self.propose(rank, |incarnation_id| Proposal::Movable { incarnation_id, order, set })
     }
 
     fn has_called_off(&self) -> bool {
@@ -95,7 +95,11 @@ fn a_rank_that_cannot_move_keeps_all_where_they_are_and_old_readiness_does_not_c
     let mut job = Job::on(6);
     let before = job.0.roster().ranks.clone();
     job.drain([2]);
-    job.ready(4).propose(5, |life| Proposal::Immovable { life, order: 0, reason: "holds a socket".into() });
+    job.ready(4).propose(5, |incarnation_id| Proposal::Immovable {
+        incarnation_id,
+        order: 0,
+        reason: "holds a socket".into(),
+    });
     assert!(job.has_called_off());
     job.drain([2]);
     assert_eq!(job.ready(5).0.roster().ranks, before);

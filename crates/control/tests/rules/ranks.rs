@@ -49,10 +49,13 @@ fn deaths_are_forgotten_when_the_rank_gets_further() {
 #[test]
 fn a_replaced_incarnation_decides_nothing() {
     let mut job = Job::on(5);
-    let (life, set) = (Life { rank: 0, incarnation: 0 }, job.crash(0, 9, 1).rank(0).sets[1].version);
-    for proposal in
-        [Proposal::Abort { life, code: 3 }, Proposal::CaughtUp { life }, Proposal::Settled { life, set }]
-    {
+    let (incarnation_id, set) =
+        (IncarnationId { rank: 0, incarnation: 0 }, job.crash(0, 9, 1).rank(0).sets[1].version);
+    for proposal in [
+        Proposal::Abort { incarnation_id, code: 3 },
+        Proposal::CaughtUp { incarnation_id },
+        Proposal::Settled { incarnation_id, set },
+    ] {
         assert!(job.0.is_void(&Command::Propose(proposal)));
     }
 }
@@ -61,7 +64,7 @@ fn a_replaced_incarnation_decides_nothing() {
 fn an_unfit_rank_tries_two_other_machines() {
     let mut job = Job::on(5);
     for _ in 0..3 {
-        job.propose(0, |life| Proposal::Unfit { life, reason: "no such file".into() });
+        job.propose(0, |incarnation_id| Proposal::Unfit { incarnation_id, reason: "no such file".into() });
     }
     job.assert_halted(&["rank 0 could not be started on m0, m1, m2: no such file."]);
 }
@@ -69,12 +72,12 @@ fn an_unfit_rank_tries_two_other_machines() {
 #[test]
 fn an_exited_rank_is_restarted_for_its_log_and_keeps_its_code() {
     let mut job = Job::on(5);
-    job.propose(7, |life| Proposal::Exited { life, code: 9 });
-    job.propose(2, |life| Proposal::Exited { life, code: 4 }).silence([1]);
+    job.propose(7, |incarnation_id| Proposal::Exited { incarnation_id, code: 9 });
+    job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 4 }).silence([1]);
     assert_eq!((job.rank(2).incarnation, job.rank(2).exit), (1, Some(4)));
-    job.propose(2, |life| Proposal::Restored { life, checkpoint: 1 });
+    job.propose(2, |incarnation_id| Proposal::Restored { incarnation_id, checkpoint: 1 });
     for rank in 0..10 {
-        job.propose(rank, |life| Proposal::Exited { life, code: 0 });
+        job.propose(rank, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 });
     }
     assert_eq!((job.end().code, job.0.state()), (4, JobState::Finished));
 }
@@ -82,20 +85,20 @@ fn an_exited_rank_is_restarted_for_its_log_and_keeps_its_code() {
 #[test]
 fn a_job_does_not_end_while_an_exited_rank_is_running_again() {
     let mut job = Job::on(5);
-    job.propose(2, |life| Proposal::Exited { life, code: 0 }).silence([1]);
-    job.propose(2, |life| Proposal::CaughtUp { life });
+    job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 }).silence([1]);
+    job.propose(2, |incarnation_id| Proposal::CaughtUp { incarnation_id });
     for rank in (0..10).filter(|&rank| rank != 2) {
-        job.propose(rank, |life| Proposal::Exited { life, code: 0 });
+        job.propose(rank, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 });
     }
     assert_eq!(job.0.roster().end, None);
-    assert_eq!(job.propose(2, |life| Proposal::Exited { life, code: 0 }).end().code, 0);
+    assert_eq!(job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 }).end().code, 0);
 }
 
 #[test]
 fn news_of_a_stop_is_void_once_later_news_has_overtaken_it() {
     let (mut job, stop) = (Job::on(5), Some(Stop { pid: 7, by: StoppedBy::Signal }));
     for (number, stop) in [(2, None), (1, stop), (3, stop), (3, stop), (2, None)] {
-        job.propose(3, |life| Proposal::Stopped { life, number, stop });
+        job.propose(3, |incarnation_id| Proposal::Stopped { incarnation_id, number, stop });
     }
     let told = Vec::from_iter(job.0.events().iter().skip(1).map(|event| &event.what));
     assert!(matches!(told[..], [What::RankContinued { .. }, What::RankStopped { .. }]), "{told:?}");

@@ -16,7 +16,7 @@ fn a_round_is_committed_only_if_no_rank_or_replica_has_changed_since_it_opened()
     assert_eq!(job.0.roster().committed, 1);
 
     let before_a_catching_up = commit(&job);
-    job.propose(0, |life| Proposal::CaughtUp { life });
+    job.propose(0, |incarnation_id| Proposal::CaughtUp { incarnation_id });
     assert_eq!(job.decide(before_a_catching_up).0.roster().committed, 4);
 }
 

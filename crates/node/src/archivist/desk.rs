@@ -7,7 +7,7 @@ use crate::member::Member;
 use regrow_job::{Index, JobDir};
 use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
-use regrow_protocol::{CheckpointId, Destination, Life, ORIGIN, Rank};
+use regrow_protocol::{CheckpointId, Destination, IncarnationId, ORIGIN, Rank};
 use regrow_undo::Undo;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -79,12 +79,12 @@ impl Desk {
         Undo::in_job(self.job.path()).forget_before(oldest).map_err(io::Error::other)
     }
 
-    pub fn load(&self, life: Life, blocking: &Blocking) {
+    pub fn load(&self, incarnation_id: IncarnationId, blocking: &Blocking) {
         let archive = self.job.origin().expect("only a resumed job loads");
         let load_into = |mut file: File| {
-            let label = archive.read_part(life.rank, &mut file)?;
+            let label = archive.read_part(incarnation_id.rank, &mut file)?;
             io::Result::Ok(Done::Loaded {
-                life,
+                incarnation_id,
                 number: label.number,
                 checkpoint: Fetched::open(file, blocking)?,
             })
@@ -93,7 +93,7 @@ impl Desk {
         let loaded =
             tempfile::tempfile_in(&self.store).and_then(load_into).or_else(|cause| match cause.kind() {
                 ErrorKind::InvalidData => Err(cause),
-                _ => crate::tenant::private_memory("regrow-checkpoint").and_then(load_into),
+                _ => crate::rank_process::private_memory("regrow-checkpoint").and_then(load_into),
             });
         let path = archive.path();
         match loaded {
@@ -103,11 +103,11 @@ impl Desk {
                     tracing::warn!("cannot mark {} as damaged: {cause}", path.display());
                 }
                 let reason = format!("the archive {} is damaged: {finding}", path.display());
-                self.member.propose(Proposal::Halt { life, reason });
+                self.member.propose(Proposal::Halt { incarnation_id, reason });
             }
             Err(cause) => {
                 let reason = format!("cannot read the archive {}: {cause}", path.display());
-                self.member.propose(Proposal::Unfit { life, reason });
+                self.member.propose(Proposal::Unfit { incarnation_id, reason });
             }
         }
     }

@@ -14,7 +14,7 @@ use desk::{Chore, Desk};
 use regrow_control::View;
 use regrow_job::{Index, JobDir};
 use regrow_protocol::roster::{Archived, Proposal, Step};
-use regrow_protocol::{CheckpointId, Life, MachineId, Rank};
+use regrow_protocol::{CheckpointId, IncarnationId, MachineId, Rank};
 use scrub::Scrubber;
 use std::collections::BTreeMap;
 use std::io;
@@ -26,7 +26,7 @@ use std::sync::mpsc::{self, Sender};
 /// What has been done in the background. Failures go straight to the consensus group.
 pub enum Done {
     Written { archive: u64, rank: Rank },
-    Loaded { life: Life, number: u64, checkpoint: Fetched },
+    Loaded { incarnation_id: IncarnationId, number: u64, checkpoint: Fetched },
 }
 
 pub struct Archivist {
@@ -102,12 +102,15 @@ impl Archivist {
     }
 
     /// All of a machine's ranks are read at once, since the job is waiting.
-    pub fn load(&self, life: Life) {
+    pub fn load(&self, incarnation_id: IncarnationId) {
         let desk = self.desk.clone();
-        if let Err(cause) = blocking::spawn("archive-load", move |blocking| desk.load(life, blocking)) {
-            self.desk
-                .member
-                .propose(Proposal::Unfit { life, reason: format!("cannot start a thread: {cause}") });
+        if let Err(cause) =
+            blocking::spawn("archive-load", move |blocking| desk.load(incarnation_id, blocking))
+        {
+            self.desk.member.propose(Proposal::Unfit {
+                incarnation_id,
+                reason: format!("cannot start a thread: {cause}"),
+            });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use regrow_job::Route;
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::Mesh;
+use regrow_transport::Mesh;
 use std::time::Duration;
 
 /// A console calls each second. This outlasts its finding a way round a relay that has failed.

@@ -7,13 +7,13 @@ pub use console::Console;
 pub use relay::send;
 
 use crate::counters::{costs, reports};
-use crate::site::{Site, Surroundings};
+use crate::daemon_state::{DaemonIo, DaemonState};
 use regrow_control::View;
 use regrow_job::{Arrival, Headline, Reply, Request, Route};
 use regrow_protocol::machine::{Machine, Peer};
 use regrow_protocol::message::Message;
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::Mesh;
+use regrow_transport::Mesh;
 use relay::Relay;
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -32,17 +32,17 @@ impl Clients {
     pub fn serve(
         &mut self,
         machine: &mut Machine,
-        site: &mut Site,
+        state: &mut DaemonState,
         peers: &mut Mesh,
         view: &View,
         now: Time,
     ) {
         self.mesh.receive(|clients, peer, frame| {
             self.relay.hear(peer, &view.roster, now);
-            let (route, frame) = match Route::follow(frame, peer, site.me) {
+            let (route, frame) = match Route::follow(frame, peer, state.me) {
                 Some(Arrival::Delivered(route, frame)) => (route, frame),
                 Some(Arrival::Passing { sender, next }) => {
-                    if site.console.as_ref().is_some_and(|console| console.id == sender) {
+                    if state.console.as_ref().is_some_and(|console| console.id == sender) {
                         self.relay.note_request(peer, now);
                     }
                     return relay::pass(clients, &view.roster, next, |out| out.extend_from_slice(frame));
@@ -53,7 +53,7 @@ impl Clients {
             if request == Request::Watch {
                 self.watchers.insert(peer);
             }
-            let world = &mut Surroundings { site, peers, clients };
+            let world = &mut DaemonIo { state, peers, clients };
             if let Some(reply) = answer(request, rest, &route, machine, world, view, now) {
                 send(clients, &view.roster, &route.reversed(), |frame| reply.encode(frame));
             }
@@ -64,7 +64,7 @@ impl Clients {
             .drain_failures()
             .filter(|failure| failure.address.is_some() && failure.error.is_refusal());
         for machine in refusals.filter_map(|failure| failure.peer) {
-            self.tell_console(site, &Reply::Refused(machine));
+            self.tell_console(state, &Reply::Refused(machine));
         }
     }
 
@@ -85,9 +85,9 @@ impl Clients {
     }
 
     /// It cannot see for itself what becomes of a machine that is behind a relay.
-    pub fn tell_console(&mut self, site: &Site, reply: &Reply) {
-        if let Some(console) = &site.console {
-            send(&mut self.mesh, &site.roster, &console.route, |frame| reply.encode(frame));
+    pub fn tell_console(&mut self, state: &DaemonState, reply: &Reply) {
+        if let Some(console) = &state.console {
+            send(&mut self.mesh, &state.roster, &console.route, |frame| reply.encode(frame));
             self.mesh.flush();
         }
     }
@@ -102,14 +102,14 @@ fn answer(
     rest: &[u8],
     route: &Route,
     machine: &mut Machine,
-    world: &mut Surroundings,
+    world: &mut DaemonIo,
     view: &View,
     now: Time,
 ) -> Option<Reply> {
-    let (client, site) = (route.sender(), &mut *world.site);
+    let (client, state) = (route.sender(), &mut *world.state);
     match request {
         Request::Status => {
-            let (ranks, costs) = (reports(machine, site), costs(machine, site));
+            let (ranks, costs) = (reports(machine, state), costs(machine, state));
             return Some(Reply::Status { ranks, costs, headline: Headline::of(view) });
         }
         Request::View => return Some(Reply::View(view.clone())),
@@ -117,23 +117,23 @@ fn answer(
         Request::Collect { term, insists } => {
             let calling = Console { id: client, route: route.reversed(), term, heard: now };
             let is_rival = |console: &Console| console.id != client && console.is_present(world.clients, now);
-            if insists || !site.console.as_ref().is_some_and(is_rival) {
-                let is_new = insists || site.console.as_ref().is_none_or(|last| !calling.continues(last));
-                site.console = Some(calling);
+            if insists || !state.console.as_ref().is_some_and(is_rival) {
+                let is_new = insists || state.console.as_ref().is_none_or(|last| !calling.continues(last));
+                state.console = Some(calling);
                 if is_new {
                     machine.handle_new_console(now, world);
                 }
             }
         }
         Request::Propose(proposal) => {
-            site.member.propose(proposal);
+            state.member.propose(proposal);
             return None;
         }
         Request::Output => {
-            let console = site.console.as_mut().filter(|console| console.id == client)?;
+            let console = state.console.as_mut().filter(|console| console.id == client)?;
             console.heard = now;
-            if let Some((want @ Message::Want(_), _)) = Message::decode(rest) {
-                machine.handle_message(Peer::Console, &want, &[], now, world);
+            if let Some((ack @ Message::Ack(_), _)) = Message::decode(rest) {
+                machine.handle_message(Peer::Console, &ack, &[], now, world);
             }
             return None;
         }

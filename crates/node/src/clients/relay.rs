@@ -7,7 +7,7 @@ use regrow_control::View;
 use regrow_job::{Request, Route, Tree};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Time};
-use regrow_wire::Mesh;
+use regrow_transport::Mesh;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -12,7 +12,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use regrow_control::{Config, Control, Output, View};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Proposal;
-use regrow_wire::{Connection, Credentials, Lane, Mesh};
+use regrow_transport::{Channel, Connection, Credentials, Mesh};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -77,7 +77,7 @@ impl Member {
             // The id is random, so it serves as the seed.
             control: Control::new(config, credentials.me.0, Duration::ZERO, unix_ms),
             started: Instant::now(),
-            mesh: Mesh::new(credentials.clone(), Lane::Control, poll.registry().try_clone()?, MESH),
+            mesh: Mesh::new(credentials.clone(), Channel::Control, poll.registry().try_clone()?, MESH),
             last_used: HashMap::new(),
             knocks: KNOCKS.map(|_| None).collect(),
             next_knock: 0,
@@ -186,11 +186,11 @@ impl Driver {
             self.last_used.insert(peer, Instant::now());
             self.control.handle_message(now, frame);
         });
-        let mut packet = [0; regrow_control::MAX_DATAGRAM + regrow_wire::DATAGRAM_OVERHEAD];
+        let mut packet = [0; regrow_control::MAX_DATAGRAM + regrow_transport::DATAGRAM_OVERHEAD];
         for _ in 0..DATAGRAMS_PER_TURN {
             match self.udp.recv(&mut packet) {
                 Ok(length) => {
-                    if let Some(message) = regrow_wire::open(&self.credentials, &packet[..length]) {
+                    if let Some(message) = regrow_transport::open(&self.credentials, &packet[..length]) {
                         self.control.handle_message(now, &message);
                     }
                 }
@@ -224,7 +224,7 @@ impl Driver {
             match output {
                 Output::Datagram { address, bytes } => {
                     if let Err(error) =
-                        self.udp.send_to(&regrow_wire::protect(&self.credentials, &bytes), address)
+                        self.udp.send_to(&regrow_transport::protect(&self.credentials, &bytes), address)
                     {
                         tracing::debug!("could not send a datagram to {address}: {error}");
                     }

@@ -2,9 +2,9 @@
 
 use super::*;
 use regrow_control::{Founder, Standing};
-use regrow_protocol::Life;
+use regrow_protocol::IncarnationId;
 use regrow_protocol::roster::Machine;
-use regrow_wire::{Key, Listener, Serving};
+use regrow_transport::{Key, Listener, Serving};
 
 struct Daemon {
     id: MachineId,
@@ -67,9 +67,9 @@ fn daemons_start_replace_the_killed_and_the_silent_and_leave() {
         until(what, &daemons, |view| view.roster.is_lost(id));
         let roster = daemons[0].member.view().roster;
         for (rank, placement) in (0..).zip(roster.ranks.iter()) {
-            let life = Life { rank, incarnation: placement.incarnation };
+            let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
             let set = placement.sets.last().unwrap().version;
-            daemons[5].member.propose(Proposal::Settled { life, set });
+            daemons[5].member.propose(Proposal::Settled { incarnation_id, set });
         }
         until("redundancy was back", &daemons, |view| view.can_lose == 2);
     }

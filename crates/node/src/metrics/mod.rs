@@ -8,7 +8,7 @@ mod families;
 mod server;
 
 use crate::counters::{costs, reports};
-use crate::site::Site;
+use crate::daemon_state::DaemonState;
 use families::Reading;
 use regrow_control::View;
 use regrow_job::JobDir;
@@ -44,18 +44,18 @@ impl Metrics {
         serving.ok().map(|_| Metrics { shelf, next_reading: Time::ZERO })
     }
 
-    pub fn tick(&mut self, machine: &Machine, site: &Site, view: &View, now: Time) {
+    pub fn tick(&mut self, machine: &Machine, state: &DaemonState, view: &View, now: Time) {
         if now >= self.next_reading
             && let Ok(mut shelf) = self.shelf.try_lock()
         {
             self.next_reading = now + READ_EVERY;
             *shelf = Some(Reading {
-                me: site.me,
-                name: site.name.clone(),
+                me: state.me,
+                name: state.name.clone(),
                 // The ledger would have to copy its events to add one, while they are shared.
                 view: View { events: Arc::default(), ..view.clone() },
-                costs: costs(machine, site),
-                ranks: reports(machine, site),
+                costs: costs(machine, state),
+                ranks: reports(machine, state),
             });
         }
     }

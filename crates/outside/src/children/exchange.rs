@@ -119,7 +119,7 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     // The order of an epoll's events depends on those that replay has left out, so it is not asked again.
     let is_skipped = is_replayed
         || kind == Kind::Epoll
-            && threads::enter(Patience::Endless, |session| session.recorder.is_replaying())?;
+            && threads::enter(Patience::Endless, |session| session.recorder.is_replaying_receipts())?;
     // This may wait for long, and another thread may need a session before the child can go on.
     let made = (!is_skipped).then(|| make(&mut bytes));
     let recorded = threads::enter(Patience::Endless, |session| {

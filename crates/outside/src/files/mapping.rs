@@ -518,7 +518,7 @@ impl Session<'_> {
             let followed = self.outside.files.mappings.iter().filter(|(_, mapping)| mapping.pages.is_some());
             Vec::from_iter(followed.map(|(&slot, _)| slot)).into_iter().for_each(|slot| self.follow(slot));
         }
-        if !self.recorder.is_replaying() {
+        if !self.recorder.is_replaying_receipts() {
             self.attach_mappings();
             self.check_retraced_mappings();
         }
@@ -532,7 +532,7 @@ impl Session<'_> {
             if !mapping.file.at.is_on_another_host() && !self.is_unchanged(&mapping, file.as_ref()) {
                 self.halt_for_mapping(&mapping);
             }
-            mapping.is_retraced = self.recorder.is_retracing();
+            mapping.is_retraced = self.recorder.is_in_replay();
             self.outside.files.mappings.insert(slot, mapping);
         }
     }
@@ -543,7 +543,7 @@ impl Session<'_> {
         for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed && mapping.pages.is_none())
         {
             self.map_real_file(mapping);
-            (mapping.is_replayed, mapping.is_retraced) = (false, self.recorder.is_retracing());
+            (mapping.is_replayed, mapping.is_retraced) = (false, self.recorder.is_in_replay());
         }
         self.outside.files.mappings = mappings;
     }

@@ -108,7 +108,7 @@ impl Session<'_> {
     pub fn prepare_to_communicate(&mut self) {
         self.outside.files.unannounced.clear();
         self.settle();
-        if !self.recorder.is_replaying() {
+        if !self.recorder.is_replaying_receipts() {
             self.attach();
         }
     }

@@ -8,9 +8,9 @@
 //! The consensus group counts the reports, so an archive costs a machine three proposals in a job of any
 //! size. The root of the tree of rounds also decides when one is due, and clears up afterwards.
 
-use super::{Context, Tenant, World};
+use super::{Context, RankSlot, World};
 use crate::roster::{Attempt, Phase, Proposal, Step};
-use crate::{CheckpointId, Life, MachineId, Rank, Time};
+use crate::{CheckpointId, IncarnationId, MachineId, Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ pub enum Task {
     Prune,
     /// Reads a rank's checkpoint from the archive that the job went on from. Answered by
     /// `Machine::handle_loaded`, or by a proposal about that life.
-    Load(Life),
+    Load(IncarnationId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -104,25 +104,25 @@ impl Archiving {
 
     pub(super) fn advance(
         &mut self,
-        tenants: &mut BTreeMap<Rank, (Life, Tenant)>,
+        slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
         cx: &mut Context<impl World>,
     ) {
         let Some(attempt @ Attempt { number, phase, is_last }) = self.attempt else { return };
-        if self.has_given_up || tenants.is_empty() || cx.roster.end.is_some() {
+        if self.has_given_up || slots.is_empty() || cx.roster.end.is_some() {
             return;
         }
         let mut laggard = None;
-        for (&rank, (_, tenant)) in tenants {
-            let excuse = match tenant {
-                Tenant::Hosted(host) => {
-                    let is_done = host.advance_archive(phase, cx);
-                    if let Some(hindrance) = host.hindrance(cx) {
+        for (&rank, (_, slot)) in slots {
+            let excuse = match slot {
+                RankSlot::Hosted(hosted_rank) => {
+                    let is_done = hosted_rank.advance_archive(phase, cx);
+                    if let Some(hindrance) = hosted_rank.hindrance(cx) {
                         self.has_given_up = true;
                         return give_up(number, format!("rank {rank} {hindrance}"), false, cx);
                     }
-                    (!is_done).then(|| host.excuse())
+                    (!is_done).then(|| hosted_rank.excuse())
                 }
-                Tenant::Recovering(_) | Tenant::Abandoned => Some("is still being restored"),
+                RankSlot::Recovering(_) | RankSlot::Abandoned => Some("is still being restored"),
             };
             laggard = laggard.or(excuse.map(|excuse| (rank, excuse)));
         }

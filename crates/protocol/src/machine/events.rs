@@ -4,7 +4,7 @@ use super::Exit;
 use crate::message::Pressure;
 use crate::rank::{Capture, Report};
 use crate::receipt::Deliveries;
-use crate::{CheckpointId, Destination, Life, MachineId};
+use crate::{CheckpointId, Destination, IncarnationId, MachineId};
 
 /// What a hosted rank did, or what happened to it. These must be passed on in the order they happened.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,7 +57,7 @@ pub enum VaultEvent {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RankStatus {
-    pub life: Life,
+    pub incarnation_id: IncarnationId,
     pub checkpoints: u64,
     pub deliveries: u64,
     pub receipts_saved: u64,

@@ -1,10 +1,10 @@
 //! The streams that arrive for one rank: drops what is repeated, notices what is lost, and sets the pace.
 
-use super::storing::DurableCheckpoint;
+use super::checkpoint_replicator::DurableCheckpoint;
 use super::window::{self, Window};
 use super::{Context, Peer, World};
-use crate::message::{Message, Offer, Pressure, Want};
-use crate::{Destination, Incarnation, Life, Mark, Rank, Time};
+use crate::message::{Ack, Message, Pressure, StreamStatus};
+use crate::{Destination, Incarnation, IncarnationId, Mark, Rank, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ struct Stream {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Incoming {
-    life: Life,
+    incarnation_id: IncarnationId,
     streams: BTreeMap<Rank, Stream>,
     /// Pieces for which the inbox had no room. The windows bound it.
     waiting: VecDeque<(Rank, Vec<u8>, Mark)>,
@@ -49,9 +49,13 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(life: Life, taken: &[(Rank, Mark)], cx: &mut Context<impl World>) -> Incoming {
+    pub fn new(
+        incarnation_id: IncarnationId,
+        taken: &[(Rank, Mark)],
+        cx: &mut Context<impl World>,
+    ) -> Incoming {
         let mut incoming = Incoming {
-            life,
+            incarnation_id,
             streams: BTreeMap::new(),
             waiting: VecDeque::new(),
             busy: Vec::new(),
@@ -72,7 +76,7 @@ impl Incoming {
             let Some(placement) = cx.roster.placement(source) else { continue };
             if stream.sender.is_none() || placement.incarnation > stream.incarnation {
                 stream.admit(placement.incarnation, Peer::Machine(placement.machine));
-                stream.want(self.life, source, false, cx);
+                stream.ack(self.incarnation_id, source, false, cx);
             }
         }
     }
@@ -80,7 +84,7 @@ impl Incoming {
     pub fn handle_payload(
         &mut self,
         peer: Peer,
-        from: Life,
+        from: IncarnationId,
         at: u64,
         body: &[u8],
         cx: &mut Context<impl World>,
@@ -92,7 +96,7 @@ impl Incoming {
         let Some(repeated) = stream.received.position.checked_sub(at) else {
             if stream.gap != stream.received.position {
                 stream.gap = stream.received.position;
-                stream.want(self.life, from.rank, true, cx);
+                stream.ack(self.incarnation_id, from.rank, true, cx);
             }
             return;
         };
@@ -100,7 +104,7 @@ impl Incoming {
         stream.received = stream.received.after(fresh);
         let end = stream.received;
         let is_next = self.waiting.is_empty() && !self.is_withheld;
-        if self.closed || is_next && cx.world.deliver(self.life.rank, from.rank, fresh, end) {
+        if self.closed || is_next && cx.world.deliver(self.incarnation_id.rank, from.rank, fresh, end) {
             self.delivered(from.rank, end, cx);
         } else {
             self.waiting.push_back((from.rank, fresh.to_vec(), end));
@@ -108,30 +112,38 @@ impl Incoming {
     }
 
     /// Answers an offer. Says whether the sender needs a checkpoint that would do it good.
-    pub fn handle_offer(&mut self, peer: Peer, offer: &Offer, cx: &mut Context<impl World>) -> bool {
-        let source = offer.from.rank;
+    pub fn handle_stream_status(
+        &mut self,
+        peer: Peer,
+        stream_status: &StreamStatus,
+        cx: &mut Context<impl World>,
+    ) -> bool {
+        let source = stream_status.from.rank;
         let stream = self.streams.entry(source).or_insert_with(|| Stream::new(Mark::START, cx));
-        if !stream.admit(offer.from.incarnation, peer) {
+        if !stream.admit(stream_status.from.incarnation, peer) {
             return false;
         }
-        if offer.released > stream.limit
+        if stream_status.released > stream.limit
             && stream.limit > stream.covered.position
             && stream.throttled.is_none()
-            && stream.window.grow(offer.released.saturating_sub(stream.delivered), cx)
+            && stream.window.grow(stream_status.released.saturating_sub(stream.delivered), cx)
         {
             self.busy.push(source);
         }
-        let stalemate =
-            offer.pressure == Pressure::Full && stream.throttled.is_some_and(|t| cx.now >= t + STALEMATE);
+        let stalemate = stream_status.pressure == Pressure::Full
+            && stream.throttled.is_some_and(|t| cx.now >= t + STALEMATE);
         if stream.throttled.is_none() || stalemate {
             stream.limit = stream.limit.max(stream.delivered + stream.allowance(self.busy.len(), cx));
         }
-        stream.want(self.life, source, offer.sent > stream.received.position, cx);
+        stream.ack(self.incarnation_id, source, stream_status.sent > stream.received.position, cx);
 
         let covered = stream.covered.position;
-        let (coverable, kept) = (stream.delivered - covered, offer.released.saturating_sub(covered));
-        let has_heard = offer.base.position >= covered;
-        offer.pressure > Pressure::None && has_heard && coverable > 0 && coverable >= kept / WORTHWHILE
+        let (coverable, kept) = (stream.delivered - covered, stream_status.released.saturating_sub(covered));
+        let has_heard = stream_status.base.position >= covered;
+        stream_status.pressure > Pressure::None
+            && has_heard
+            && coverable > 0
+            && coverable >= kept / WORTHWHILE
     }
 
     /// Takes back the shares of sources that have fallen quiet.
@@ -155,7 +167,9 @@ impl Incoming {
 
     pub fn handle_inbox_room(&mut self, cx: &mut Context<impl World>) {
         while let Some(&(source, ref bytes, end)) = self.waiting.front() {
-            if !self.closed && (self.is_withheld || !cx.world.deliver(self.life.rank, source, bytes, end)) {
+            if !self.closed
+                && (self.is_withheld || !cx.world.deliver(self.incarnation_id.rank, source, bytes, end))
+            {
                 break;
             }
             self.waiting.pop_front();
@@ -172,14 +186,14 @@ impl Incoming {
     pub fn throttle(&mut self, source: Rank, throttled: bool, cx: &mut Context<impl World>) {
         if let Some(stream) = self.streams.get_mut(&source) {
             stream.throttled = throttled.then_some(cx.now);
-            stream.widen(self.life, source, self.busy.len(), cx);
+            stream.widen(self.incarnation_id, source, self.busy.len(), cx);
         }
     }
 
     pub fn handle_need(&mut self, source: Rank, end: u64, cx: &mut Context<impl World>) {
         if let Some(stream) = self.streams.get_mut(&source).filter(|stream| end > stream.limit) {
             stream.needed = end;
-            stream.widen(self.life, source, self.busy.len(), cx);
+            stream.widen(self.incarnation_id, source, self.busy.len(), cx);
         }
     }
 
@@ -223,7 +237,7 @@ impl Incoming {
             let stream = self.streams.get_mut(&source).expect("what a rank took came through here");
             if mark.position > stream.covered.position {
                 stream.covered = mark;
-                stream.want(self.life, source, false, cx);
+                stream.ack(self.incarnation_id, source, false, cx);
             }
         }
     }
@@ -235,7 +249,7 @@ impl Incoming {
             stream.covered = end;
         }
         stream.window.note_use(cx.now);
-        stream.widen(self.life, source, self.busy.len(), cx);
+        stream.widen(self.incarnation_id, source, self.busy.len(), cx);
     }
 }
 
@@ -269,25 +283,31 @@ impl Stream {
     }
 
     /// Raises the limit, once that is worth a message.
-    fn widen(&mut self, life: Life, source: Rank, busy: usize, cx: &mut Context<impl World>) {
+    fn widen(
+        &mut self,
+        incarnation_id: IncarnationId,
+        source: Rank,
+        busy: usize,
+        cx: &mut Context<impl World>,
+    ) {
         let allowance = self.allowance(busy, cx);
         if self.throttled.is_none() && self.delivered + allowance / 2 >= self.limit {
             self.limit = self.delivered + allowance;
-            self.want(life, source, false, cx);
+            self.ack(incarnation_id, source, false, cx);
         }
     }
 
-    fn want(&self, life: Life, source: Rank, rewind: bool, cx: &mut Context<impl World>) {
+    fn ack(&self, incarnation_id: IncarnationId, source: Rank, rewind: bool, cx: &mut Context<impl World>) {
         let Some(sender) = self.sender else { return };
-        let want = Want {
-            of: Life { rank: source, incarnation: self.incarnation },
-            by: Destination::Rank(life.rank),
-            incarnation: life.incarnation,
+        let ack = Ack {
+            of: IncarnationId { rank: source, incarnation: self.incarnation },
+            by: Destination::Rank(incarnation_id.rank),
+            incarnation: incarnation_id.incarnation,
             received: self.received,
             limit: self.limit,
             covered: self.covered,
             rewind,
         };
-        cx.world.send(sender, &Message::Want(want), &[]);
+        cx.world.send(sender, &Message::Ack(ack), &[]);
     }
 }

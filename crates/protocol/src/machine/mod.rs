@@ -5,21 +5,21 @@
 //! time passes. It acts through a [`World`].
 
 mod archiving;
+mod checkpoint_replicator;
 mod events;
-mod host;
+mod hosted_rank;
 mod incoming;
-mod inquest;
 mod manifest;
 mod misses;
 mod outgoing;
+mod receipt_buffer;
+mod receipt_replicator;
 mod recovery;
 mod replica;
 mod rounds;
 mod routing;
-mod saving;
 mod sender_log;
-mod storing;
-mod tape;
+mod wait_for_probe;
 mod window;
 mod world;
 
@@ -30,9 +30,9 @@ pub use misses::Misses;
 pub use world::{Config, Limits, Peer, World};
 
 use crate::roster::{Proposal, Roster};
-use crate::{CheckpointId, Life, ORIGIN, Rank, Time};
+use crate::{CheckpointId, IncarnationId, ORIGIN, Rank, Time};
 use archiving::Archiving;
-use host::Host;
+use hosted_rank::HostedRank;
 use recovery::{Inheritance, Progress, Recovery};
 use replica::Replica;
 use rounds::{Opening, Rounds};
@@ -57,16 +57,21 @@ struct Context<'a, W> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Tenant {
+enum RankSlot {
     Recovering(Box<Recovery>),
-    Hosted(Box<Host>),
+    Hosted(Box<HostedRank>),
     /// It could not be recovered or started, and the consensus group has been told.
     Abandoned,
 }
 
-impl Tenant {
-    fn start(life: Life, inheritance: Inheritance, cx: &mut Context<impl World>) -> Tenant {
-        Host::start(life, inheritance, cx).map_or(Tenant::Abandoned, |host| Tenant::Hosted(Box::new(host)))
+impl RankSlot {
+    fn start(
+        incarnation_id: IncarnationId,
+        inheritance: Inheritance,
+        cx: &mut Context<impl World>,
+    ) -> RankSlot {
+        HostedRank::start(incarnation_id, inheritance, cx)
+            .map_or(RankSlot::Abandoned, |hosted_rank| RankSlot::Hosted(Box::new(hosted_rank)))
     }
 }
 
@@ -74,7 +79,7 @@ impl Tenant {
 pub struct Machine {
     config: Config,
     roster: Arc<Roster>,
-    tenants: BTreeMap<Rank, (Life, Tenant)>,
+    slots: BTreeMap<Rank, (IncarnationId, RankSlot)>,
     replicas: BTreeMap<Rank, Replica>,
     rounds: Rounds,
     archiving: Archiving,
@@ -95,7 +100,7 @@ impl Machine {
         Machine {
             config,
             roster: Arc::default(),
-            tenants: BTreeMap::new(),
+            slots: BTreeMap::new(),
             replicas: BTreeMap::new(),
             rounds: Rounds::default(),
             archiving: Archiving::default(),
@@ -108,23 +113,23 @@ impl Machine {
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = RankStatus> {
-        self.hosts().map(Host::status)
+        self.hosted_ranks().map(HostedRank::status)
     }
 
     /// Whether the driver should leave the rank's events where they are, until its loggers or vaults catch up,
     /// or until it is decided whether the rank moves.
     pub fn is_congested(&self, rank: Rank) -> bool {
-        self.host(rank).is_some_and(|host| host.is_congested(&self.config.limits))
+        self.hosted_rank(rank).is_some_and(|hosted_rank| hosted_rank.is_congested(&self.config.limits))
     }
 
     /// The bytes of a rank's sender log that have been received, and only await receivers' checkpoints.
     pub fn received_backlog(&self, rank: Rank) -> u64 {
-        self.host(rank).map_or(0, Host::received_backlog)
+        self.hosted_rank(rank).map_or(0, HostedRank::received_backlog)
     }
 
     /// The positions of a rank's receipts that are not saved yet.
     pub fn unsaved(&self, rank: Rank) -> Option<Range<u64>> {
-        self.host(rank).map(Host::unsaved)
+        self.hosted_rank(rank).map(HostedRank::unsaved)
     }
 
     /// The receipts that this machine keeps as a logger.
@@ -134,17 +139,17 @@ impl Machine {
 
     /// Whether anything waits for a logger. `flush` should then be called every few milliseconds.
     pub fn is_waiting(&self) -> bool {
-        self.hosts().any(Host::is_waiting)
+        self.hosted_ranks().any(HostedRank::is_waiting)
     }
 
     /// Whether a rank has output that no console has taken over.
     pub fn has_output(&self) -> bool {
-        self.hosts().any(Host::has_output)
+        self.hosted_ranks().any(HostedRank::has_output)
     }
 
     /// Leaves such output with the job, as the daemon's last act.
     pub fn leave_output(&self, now: Time, world: &mut impl World) {
-        self.hosts().for_each(|host| host.leave_output(context!(self, now, world)));
+        self.hosted_ranks().for_each(|hosted_rank| hosted_rank.leave_output(context!(self, now, world)));
     }
 
     pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Time, world: &mut impl World) {
@@ -153,7 +158,9 @@ impl Machine {
         }
         self.roster = roster;
         let cx = context!(self, now, world);
-        for (rank, _) in self.tenants.extract_if(.., |_, (life, _)| cx.roster.has_replaced(*life)) {
+        for (rank, _) in
+            self.slots.extract_if(.., |_, (incarnation_id, _)| cx.roster.has_replaced(*incarnation_id))
+        {
             cx.world.stop(rank);
         }
         self.rounds.handle_roster(cx);
@@ -163,19 +170,19 @@ impl Machine {
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
         for rank in cx.roster.ranks.on(cx.config.me) {
             let placement = &cx.roster.ranks[rank as usize];
-            let life = Life { rank, incarnation: placement.incarnation };
-            match self.tenants.get_mut(&rank) {
-                Some((_, Tenant::Hosted(host))) => host.handle_roster(cx),
+            let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
+            match self.slots.get_mut(&rank) {
+                Some((_, RankSlot::Hosted(hosted_rank))) => hosted_rank.handle_roster(cx),
                 Some(_) => {}
                 None if cx.roster.end.is_some() => {}
-                None if life.incarnation == 0 => {
+                None if incarnation_id.incarnation == 0 => {
                     let nothing =
                         Inheritance { checkpoint: None, durable: 0, base: ORIGIN, receipts: Vec::new() };
-                    self.tenants.insert(rank, (life, Tenant::start(life, nothing, cx)));
+                    self.slots.insert(rank, (incarnation_id, RankSlot::start(incarnation_id, nothing, cx)));
                 }
                 None => {
-                    let recovery = Recovery::new(life, &placement.sets);
-                    self.tenants.insert(rank, (life, Tenant::Recovering(Box::new(recovery))));
+                    let recovery = Recovery::new(incarnation_id, &placement.sets);
+                    self.slots.insert(rank, (incarnation_id, RankSlot::Recovering(Box::new(recovery))));
                 }
             }
         }
@@ -184,13 +191,13 @@ impl Machine {
     /// A console has connected, and knows nothing of what was offered to earlier ones.
     pub fn handle_new_console(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
-        hosts_mut(&mut self.tenants).for_each(|host| host.handle_new_console(cx));
+        hosted_ranks_mut(&mut self.slots).for_each(|hosted_rank| hosted_rank.handle_new_console(cx));
     }
 
     pub fn handle_rank(&mut self, rank: Rank, event: RankEvent, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
-        let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&rank) else { return };
-        host.handle_rank(event, cx);
+        let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get_mut(&rank) else { return };
+        hosted_rank.handle_rank(event, cx);
     }
 
     pub fn handle_vault(&mut self, event: VaultEvent, now: Time, world: &mut impl World) {
@@ -199,12 +206,12 @@ impl Machine {
             VaultEvent::Arrived(id) => self.replicas.entry(id.rank).or_default().handle_arrival(id, cx),
             VaultEvent::Damaged(id) => self.replicas.entry(id.rank).or_default().handle_damage(id, cx),
             VaultEvent::DepositFailed { id, to, reason } => {
-                if let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&id.rank) {
-                    host.handle_deposit_failure(id, to, &reason, cx);
+                if let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get_mut(&id.rank) {
+                    hosted_rank.handle_deposit_failure(id, to, &reason, cx);
                 }
             }
             VaultEvent::FetchFailed { id, from, reason } => {
-                if let Some((_, Tenant::Recovering(recovery))) = self.tenants.get_mut(&id.rank) {
+                if let Some((_, RankSlot::Recovering(recovery))) = self.slots.get_mut(&id.rank) {
                     recovery.handle_fetch_failure(id, from, &reason, now);
                 }
             }
@@ -213,16 +220,16 @@ impl Machine {
 
     /// A checkpoint has been fetched. Says whether the driver must keep it for [`World::start`].
     pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
-        match self.tenants.get_mut(&id.rank) {
-            Some((_, Tenant::Recovering(recovery))) => recovery.handle_fetched(id, manifest),
+        match self.slots.get_mut(&id.rank) {
+            Some((_, RankSlot::Recovering(recovery))) => recovery.handle_fetched(id, manifest),
             _ => false,
         }
     }
 
     /// The same for the checkpoint of this number in the archive that the job went on from.
-    pub fn handle_loaded(&mut self, life: Life, number: u64, manifest: &Manifest) -> bool {
-        match self.tenants.get_mut(&life.rank) {
-            Some((own, Tenant::Recovering(recovery))) if *own == life => {
+    pub fn handle_loaded(&mut self, incarnation_id: IncarnationId, number: u64, manifest: &Manifest) -> bool {
+        match self.slots.get_mut(&incarnation_id.rank) {
+            Some((own, RankSlot::Recovering(recovery))) if *own == incarnation_id => {
                 recovery.handle_loaded(number, manifest)
             }
             _ => false,
@@ -231,8 +238,8 @@ impl Machine {
 
     /// The driver has fetched the rank's checkpoint for an archive. Call again once it `is_written` and synced.
     pub fn handle_copy(&mut self, archive: u64, rank: Rank, is_written: bool) {
-        if let Some((_, Tenant::Hosted(host))) = self.tenants.get_mut(&rank) {
-            host.handle_copy(archive, is_written);
+        if let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get_mut(&rank) {
+            hosted_rank.handle_copy(archive, is_written);
         }
     }
 
@@ -240,25 +247,28 @@ impl Machine {
         let cx = context!(self, now, world);
         // Whichever rank goes first takes the room on a full link, so that must not always be the same.
         if std::mem::take(&mut self.is_stalled) {
-            let first = now.subsec_micros() as usize % self.tenants.len().max(1);
-            hosts_mut(&mut self.tenants).nth(first).into_iter().for_each(|host| host.flush(cx));
+            let first = now.subsec_micros() as usize % self.slots.len().max(1);
+            hosted_ranks_mut(&mut self.slots)
+                .nth(first)
+                .into_iter()
+                .for_each(|hosted_rank| hosted_rank.flush(cx));
         }
-        for &mut (life, ref mut tenant) in self.tenants.values_mut() {
-            if let Tenant::Recovering(recovery) = tenant
+        for &mut (incarnation_id, ref mut slot) in self.slots.values_mut() {
+            if let RankSlot::Recovering(recovery) = slot
                 && cx.roster.end.is_none()
             {
                 match recovery.advance(cx) {
                     Progress::Working => {}
-                    Progress::Done(inheritance) => *tenant = Tenant::start(life, inheritance, cx),
+                    Progress::Done(inheritance) => *slot = RankSlot::start(incarnation_id, inheritance, cx),
                     Progress::Hopeless(reason) => {
-                        cx.world.propose(Proposal::Halt { life, reason });
-                        *tenant = Tenant::Abandoned;
+                        cx.world.propose(Proposal::Halt { incarnation_id, reason });
+                        *slot = RankSlot::Abandoned;
                     }
                 }
             }
-            if let Tenant::Hosted(host) = tenant {
-                host.flush(cx);
-                self.is_stalled |= host.is_stalled();
+            if let RankSlot::Hosted(hosted_rank) = slot {
+                hosted_rank.flush(cx);
+                self.is_stalled |= hosted_rank.is_stalled();
             }
         }
         self.advance_round(now, world);
@@ -267,7 +277,7 @@ impl Machine {
     /// Does what time alone brings on: reminders, retries and checkpoints.
     pub fn tick(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
-        hosts_mut(&mut self.tenants).for_each(|host| host.tick(cx));
+        hosted_ranks_mut(&mut self.slots).for_each(|hosted_rank| hosted_rank.tick(cx));
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         self.rounds.remind(cx);
         self.archiving.tick(cx);
@@ -278,51 +288,58 @@ impl Machine {
     fn advance_round(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         if cx.roster.prepares_for(cx.config.me).is_some() {
-            let is_any_away = hosts_mut(&mut self.tenants).any(|host| host.is_away(cx));
-            hosts_mut(&mut self.tenants).for_each(|host| host.begin_moving(is_any_away, cx));
+            let is_any_away = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_away(cx));
+            hosted_ranks_mut(&mut self.slots)
+                .for_each(|hosted_rank| hosted_rank.begin_moving(is_any_away, cx));
         }
-        let is_needed = hosts_mut(&mut self.tenants).any(|host| host.is_in_need(cx));
+        let is_needed = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_in_need(cx));
         if is_needed && self.rounds.opening(cx) == Opening::Uncalled {
             self.rounds.hear_call(cx.roster.round);
         }
-        begin_round(&mut self.rounds, &mut self.tenants, cx);
-        for host in hosts_mut(&mut self.tenants).filter(|_| is_needed) {
-            if host.is_in_need(cx) {
-                host.meet_need(self.rounds.opening(cx), cx);
+        begin_round(&mut self.rounds, &mut self.slots, cx);
+        for hosted_rank in hosted_ranks_mut(&mut self.slots).filter(|_| is_needed) {
+            if hosted_rank.is_in_need(cx) {
+                hosted_rank.meet_need(self.rounds.opening(cx), cx);
             }
         }
-        let is_ready = |(_, tenant): &(Life, Tenant)| match tenant {
-            Tenant::Hosted(host) => host.is_ready(&self.roster),
-            Tenant::Recovering(_) | Tenant::Abandoned => false,
+        let is_ready = |(_, slot): &(IncarnationId, RankSlot)| match slot {
+            RankSlot::Hosted(hosted_rank) => hosted_rank.is_ready(&self.roster),
+            RankSlot::Recovering(_) | RankSlot::Abandoned => false,
         };
-        self.rounds.report(|| self.tenants.values().all(is_ready), cx);
-        self.archiving.advance(&mut self.tenants, cx);
+        self.rounds.report(|| self.slots.values().all(is_ready), cx);
+        self.archiving.advance(&mut self.slots, cx);
     }
 
-    fn host(&self, rank: Rank) -> Option<&Host> {
-        if let Some((_, Tenant::Hosted(host))) = self.tenants.get(&rank) { Some(host) } else { None }
+    fn hosted_rank(&self, rank: Rank) -> Option<&HostedRank> {
+        if let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get(&rank) {
+            Some(hosted_rank)
+        } else {
+            None
+        }
     }
 
-    fn hosts(&self) -> impl Iterator<Item = &Host> {
-        self.tenants
-            .values()
-            .filter_map(|(_, tenant)| if let Tenant::Hosted(host) = tenant { Some(&**host) } else { None })
+    fn hosted_ranks(&self) -> impl Iterator<Item = &HostedRank> {
+        self.slots.values().filter_map(|(_, slot)| {
+            if let RankSlot::Hosted(hosted_rank) = slot { Some(&**hosted_rank) } else { None }
+        })
     }
 }
 
 /// Begins the round on this machine, if it has been called.
 fn begin_round(
     rounds: &mut Rounds,
-    tenants: &mut BTreeMap<Rank, (Life, Tenant)>,
+    slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
     cx: &mut Context<impl World>,
 ) {
     if rounds.begin(cx) {
-        hosts_mut(tenants).for_each(|host| host.handle_call(cx));
+        hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.handle_call(cx));
     }
 }
 
-fn hosts_mut(tenants: &mut BTreeMap<Rank, (Life, Tenant)>) -> impl Iterator<Item = &mut Host> {
-    tenants
-        .values_mut()
-        .filter_map(|(_, tenant)| if let Tenant::Hosted(host) = tenant { Some(&mut **host) } else { None })
+fn hosted_ranks_mut(
+    slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
+) -> impl Iterator<Item = &mut HostedRank> {
+    slots.values_mut().filter_map(|(_, slot)| {
+        if let RankSlot::Hosted(hosted_rank) = slot { Some(&mut **hosted_rank) } else { None }
+    })
 }

@@ -10,8 +10,8 @@
 
 use super::window;
 use super::{Context, Peer, Tail, World};
-use crate::message::{Message, Offer, Pressure, Want};
-use crate::{Destination, Incarnation, Life, Mark, Time};
+use crate::message::{Ack, Message, Pressure, StreamStatus};
+use crate::{Destination, Incarnation, IncarnationId, Mark, Time};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ pub enum Stall {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Outgoing {
-    from: Life,
+    from: IncarnationId,
     to: Destination,
     base: Mark,
     confirmed: u64,
@@ -61,7 +61,7 @@ pub struct Outgoing {
     landmark: Mark,
     /// The limit that the receiver has been told is too low.
     starved_at: u64,
-    offered: Option<Time>,
+    status_sent: Option<Time>,
     reminder: Duration,
     /// Whether its log has it listed for reminders.
     pub is_watched: bool,
@@ -70,7 +70,7 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn new(from: Life, tail: Tail) -> Outgoing {
+    pub fn new(from: IncarnationId, tail: Tail) -> Outgoing {
         let base = tail.base.position;
         Outgoing {
             from,
@@ -91,7 +91,7 @@ impl Outgoing {
             checked: tail.base,
             landmark: tail.base,
             starved_at: 0,
-            offered: None,
+            status_sent: None,
             reminder: FIRST_REMINDER,
             is_watched: false,
             is_stalled: false,
@@ -147,7 +147,7 @@ impl Outgoing {
 
     /// Lets the next reminder go at once.
     pub fn hurry(&mut self) {
-        (self.offered, self.reminder) = (None, FIRST_REMINDER);
+        (self.status_sent, self.reminder) = (None, FIRST_REMINDER);
     }
 
     /// Whether the receiver has more than replay has produced so far.
@@ -158,8 +158,8 @@ impl Outgoing {
     /// Returns the stream's new end.
     pub fn append(&mut self, len: u64, cx: &mut Context<impl World>) -> Result<u64, Diverged> {
         self.written += len;
-        if self.receiver.is_none() && self.offered.is_none() {
-            self.offer(Pressure::None, cx);
+        if self.receiver.is_none() && self.status_sent.is_none() {
+            self.stream_status(Pressure::None, cx);
         }
         match self.check_and_trim(cx) {
             Ok(()) => Ok(self.written),
@@ -190,52 +190,52 @@ impl Outgoing {
     }
 
     /// Nothing may be released on the strength of a want that has not been checked, so it counts wholly or not at all.
-    pub fn handle_want(
+    pub fn handle_ack(
         &mut self,
         peer: Peer,
-        want: &Want,
+        ack: &Ack,
         cx: &mut Context<impl World>,
     ) -> Result<(), Unchecked> {
         let before = self.clone();
-        let outcome = self.apply_want(peer, want, cx);
+        let outcome = self.apply_ack(peer, ack, cx);
         if let Err(Unchecked::OnDisk) = outcome {
             *self = before;
         }
         outcome
     }
 
-    fn apply_want(&mut self, peer: Peer, want: &Want, cx: &mut Context<impl World>) -> Result<(), Unchecked> {
+    fn apply_ack(&mut self, peer: Peer, ack: &Ack, cx: &mut Context<impl World>) -> Result<(), Unchecked> {
         // A stream that is newer than the roster has not been told who its receiver is.
-        let is_replaced = |rank| cx.roster.has_replaced(Life { rank, incarnation: want.incarnation });
-        if want.incarnation < self.receiver_incarnation
+        let is_replaced = |rank| cx.roster.has_replaced(IncarnationId { rank, incarnation: ack.incarnation });
+        if ack.incarnation < self.receiver_incarnation
             || matches!(self.to, Destination::Rank(rank) if is_replaced(rank))
         {
             return Ok(());
         }
         self.answered = true;
-        let received = want.received.position;
-        if self.receiver.is_none() || want.incarnation > self.receiver_incarnation {
+        let received = ack.received.position;
+        if self.receiver.is_none() || ack.incarnation > self.receiver_incarnation {
             // What is before `base` is in a durable checkpoint, and a receiver never starts earlier.
             let start = received.max(self.base.position);
             (self.confirmed, self.sent, self.limit) = (start, start, start);
-            (self.receiver, self.receiver_incarnation) = (Some(peer), want.incarnation);
+            (self.receiver, self.receiver_incarnation) = (Some(peer), ack.incarnation);
             self.reminder = FIRST_REMINDER;
         }
-        if received > self.confirmed || want.limit > self.limit {
+        if received > self.confirmed || ack.limit > self.limit {
             self.reminder = FIRST_REMINDER;
         }
         self.confirmed = self.confirmed.max(received);
-        self.sent = if want.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
-        if want.limit > self.limit {
-            (self.limit, self.limit_used) = (want.limit, cx.now);
+        self.sent = if ack.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
+        if ack.limit > self.limit {
+            (self.limit, self.limit_used) = (ack.limit, cx.now);
         }
-        self.expect(want.received);
-        if want.covered.position > self.covered.position {
-            self.covered = want.covered;
+        self.expect(ack.received);
+        if ack.covered.position > self.covered.position {
+            self.covered = ack.covered;
         }
         self.check_and_trim(cx)?;
         if !self.is_behind() && received <= self.written {
-            self.landmark = later(self.landmark, want.received);
+            self.landmark = later(self.landmark, ack.received);
         }
         Ok(())
     }
@@ -251,7 +251,7 @@ impl Outgoing {
     pub fn start_afresh(&mut self, cx: &mut Context<impl World>) {
         self.receiver = None;
         self.reminder = FIRST_REMINDER;
-        self.offer(Pressure::None, cx);
+        self.stream_status(Pressure::None, cx);
     }
 
     /// Transmits what has been released, as far as the receiver allows.
@@ -282,7 +282,7 @@ impl Outgoing {
         }
         if self.released > self.limit && self.starved_at != self.limit {
             self.starved_at = self.limit;
-            self.offer(Pressure::None, cx);
+            self.stream_status(Pressure::None, cx);
         }
         None
     }
@@ -296,24 +296,31 @@ impl Outgoing {
 
     /// Repeats the offer while anything is unsettled. This repairs every kind of lost message.
     pub fn remind(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
-        if self.is_unsettled(pressure) && self.offered.is_none_or(|offered| cx.now >= offered + self.reminder)
+        if self.is_unsettled(pressure)
+            && self.status_sent.is_none_or(|status_sent| cx.now >= status_sent + self.reminder)
         {
             self.reminder = LAST_REMINDER.min(self.reminder * 2);
-            self.offer(pressure, cx);
+            self.stream_status(pressure, cx);
         }
     }
 
-    pub fn offer(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
-        self.offered = Some(cx.now);
+    pub fn stream_status(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
+        self.status_sent = Some(cx.now);
         let peer = self.receiver.or_else(|| match self.to {
             Destination::Rank(rank) => Some(Peer::Machine(cx.roster.placement(rank)?.machine)),
             Destination::Stdout | Destination::Stderr => Some(Peer::Console),
         });
         let sent = if self.receiver.is_some() { self.sent } else { self.base.position };
-        let offer =
-            Offer { from: self.from, to: self.to, base: self.base, sent, released: self.released, pressure };
+        let stream_status = StreamStatus {
+            from: self.from,
+            to: self.to,
+            base: self.base,
+            sent,
+            released: self.released,
+            pressure,
+        };
         if let Some(peer) = peer {
-            cx.world.send(peer, &Message::Offer(offer), &[]);
+            cx.world.send(peer, &Message::StreamStatus(stream_status), &[]);
         }
     }
 

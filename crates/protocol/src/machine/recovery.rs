@@ -11,7 +11,7 @@ use super::{Context, Manifest, Peer, Task, World};
 use crate::message::{Message, ReceiptLog};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
-use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, ORIGIN, Time};
+use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ struct Reading {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
-    life: Life,
+    incarnation_id: IncarnationId,
     sets: Vec<ReplicaSet>,
     answers: BTreeMap<MachineId, Answer>,
     asked: Option<Time>,
@@ -75,10 +75,10 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(life: Life, sets: &[ReplicaSet]) -> Recovery {
+    pub fn new(incarnation_id: IncarnationId, sets: &[ReplicaSet]) -> Recovery {
         Recovery {
-            life,
-            sets: sets.iter().filter(|set| set.writer < life.incarnation).cloned().collect(),
+            incarnation_id,
+            sets: sets.iter().filter(|set| set.writer < incarnation_id.incarnation).cloned().collect(),
             answers: BTreeMap::new(),
             asked: None,
             failed: BTreeMap::new(),
@@ -109,8 +109,12 @@ impl Recovery {
     pub fn handle_loaded(&mut self, number: u64, manifest: &Manifest) -> bool {
         let wanted = self.is_loading && self.checkpoint.is_none();
         if wanted {
-            let id =
-                CheckpointId { rank: self.life.rank, incarnation: 0, number, basis: Basis::SelfContained };
+            let id = CheckpointId {
+                rank: self.incarnation_id.rank,
+                incarnation: 0,
+                number,
+                basis: Basis::SelfContained,
+            };
             self.checkpoint = Some(Some((id, manifest.clone())));
         }
         wanted
@@ -136,7 +140,7 @@ impl Recovery {
         {
             reading.bytes.extend_from_slice(body);
             (reading.heard, self.troubled) = (cx.now, None);
-            reading.ask(self.life, cx);
+            reading.ask(self.incarnation_id, cx);
         }
     }
 
@@ -175,7 +179,10 @@ impl Recovery {
             self.sets.iter().flat_map(|set| set.members.iter().copied()).collect();
         members.sort();
         members.dedup();
-        let seal = Message::Seal { by: self.life, committed: cx.roster.committed_for(self.life.rank) };
+        let seal = Message::Seal {
+            by: self.incarnation_id,
+            committed: cx.roster.committed_for(self.incarnation_id.rank),
+        };
         for member in members {
             if !self.answers.contains_key(&member) && !cx.roster.is_lost(member) {
                 cx.world.send(Peer::Machine(member), &seal, &[]);
@@ -193,7 +200,7 @@ impl Recovery {
             Some((None, _)) if cx.roster.archives.is_resumed => {
                 (self.is_loading, self.troubled) = (true, None);
                 self.fetching.clear();
-                cx.world.archive(Task::Load(self.life));
+                cx.world.archive(Task::Load(self.incarnation_id));
             }
             Some((None, _)) => self.checkpoint = Some(None),
             Some((Some(id), holders)) => {
@@ -212,7 +219,7 @@ impl Recovery {
             self.interrupted = Some(silent);
         }
         match &self.reading {
-            Some(reading) if retry => reading.ask(self.life, cx),
+            Some(reading) if retry => reading.ask(self.incarnation_id, cx),
             Some(_) => {}
             None => {
                 let (best, holders) =
@@ -238,7 +245,7 @@ impl Recovery {
                         bytes,
                         heard: cx.now,
                     })
-                    .ask(self.life, cx);
+                    .ask(self.incarnation_id, cx);
             }
         }
         self.reading
@@ -296,7 +303,7 @@ impl Recovery {
         let mut holders: Vec<_> =
             usable().filter(|(_, answer)| claim(answer) == best).map(|(&m, _)| m).collect();
         // Each rank starts with another holder, so that the ranks of one machine share the reading out.
-        let turn = self.life.rank as usize % holders.len().max(1);
+        let turn = self.incarnation_id.rank as usize % holders.len().max(1);
         holders.rotate_left(turn);
         holders.sort_by_key(|&holder| (self.failed.contains_key(&holder), holder != cx.config.me));
         Some((best, holders))
@@ -313,7 +320,7 @@ impl Reading {
         self.log.base + self.bytes.len() as u64
     }
 
-    fn ask(&self, by: Life, cx: &mut Context<impl World>) {
+    fn ask(&self, by: IncarnationId, cx: &mut Context<impl World>) {
         if self.position() < self.log.end {
             let read = Message::Read { by, writer: self.log.writer, at: self.position() };
             cx.world.send(Peer::Machine(self.from), &read, &[]);

@@ -3,16 +3,16 @@
 //! The two share one seal. Once it has answered a later incarnation, it acknowledges nothing more
 //! from an earlier one, so what recovery has read includes all that can ever count.
 
-use super::tape::Tape;
+use super::receipt_buffer::ReceiptBuffer;
 use super::{Context, Peer, World};
 use crate::message::{Message, ReceiptLog, ReceiptSpan, Writer};
 use crate::roster::Committed;
-use crate::{CheckpointId, Incarnation, Life, Rank, Time};
+use crate::{CheckpointId, Incarnation, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Log {
-    tape: Tape,
+    receipt_buffer: ReceiptBuffer,
     /// Where the receipts that its writer inherited end.
     inherited: u64,
 }
@@ -45,7 +45,7 @@ impl Copy {
 
 impl Log {
     fn end(&self) -> u64 {
-        self.tape.end()
+        self.receipt_buffer.end()
     }
 
     /// Whether it has all that its writer inherited, and so all that any earlier writer had saved.
@@ -74,12 +74,15 @@ impl Replica {
         if !self.listen(peer, writer, cx) {
             return;
         }
-        let incarnation = writer.life.incarnation;
+        let incarnation = writer.incarnation_id.incarnation;
         let ReceiptSpan { base, inherited } = batch.span;
-        let log = self.logs.entry(incarnation).or_insert(Log { tape: Tape::starting_at(base), inherited });
-        log.tape.trim(base);
+        let log = self
+            .logs
+            .entry(incarnation)
+            .or_insert(Log { receipt_buffer: ReceiptBuffer::starting_at(base), inherited });
+        log.receipt_buffer.trim(base);
         let repeated = log.end().checked_sub(batch.at);
-        log.tape
+        log.receipt_buffer
             .append(repeated.and_then(|repeated| batch.body.get(repeated as usize..)).unwrap_or_default());
         let Batch { sent, urgent, .. } = batch;
         let saved = Message::Saved { writer, end: log.end(), sent, gap: repeated.is_none(), urgent };
@@ -105,8 +108,8 @@ impl Replica {
 
     /// A copy has been written and synced here.
     pub fn handle_arrival(&mut self, id: CheckpointId, cx: &mut Context<impl World>) {
-        let life = Life { rank: id.rank, incarnation: id.incarnation };
-        if self.checkpoints.contains_key(&id) || self.admits(life, cx) && Some(id) >= self.durable {
+        let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
+        if self.checkpoints.contains_key(&id) || self.admits(incarnation_id, cx) && Some(id) >= self.durable {
             self.checkpoints.insert(id, Copy::of_stored(id, cx));
             self.tell_writer(cx);
         } else {
@@ -123,7 +126,7 @@ impl Replica {
 
     /// A disk that hangs takes all its copies at once, and their writers need not wait until they next ask.
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
-        self.logs.values_mut().for_each(|log| log.tape.tick());
+        self.logs.values_mut().for_each(|log| log.receipt_buffer.tick());
         let mut has_news = false;
         for (&id, copy) in self.checkpoints.iter_mut().filter(|(_, copy)| **copy != Copy::Damaged) {
             let was = std::mem::replace(copy, Copy::of_stored(id, cx));
@@ -135,20 +138,26 @@ impl Replica {
     }
 
     pub fn logger_bytes(&self) -> u64 {
-        self.logs.values().map(|log| log.tape.size()).sum()
+        self.logs.values().map(|log| log.receipt_buffer.size()).sum()
     }
 
     pub fn has(&self, id: CheckpointId) -> bool {
         matches!(self.checkpoints.get(&id), Some(Copy::Intact | Copy::InDoubt))
     }
 
-    pub fn handle_seal(&mut self, peer: Peer, by: Life, committed: Committed, cx: &mut Context<impl World>) {
+    pub fn handle_seal(
+        &mut self,
+        peer: Peer,
+        by: IncarnationId,
+        committed: Committed,
+        cx: &mut Context<impl World>,
+    ) {
         if !self.admits(by, cx) {
             return;
         }
         let best = self.logs.iter().rfind(|(_, log)| log.supersedes());
         let receipts =
-            best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.tape.base() });
+            best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.receipt_buffer.base() });
         let checkpoint = self.checkpoints.keys().copied().rfind(|&id| committed.admits(id));
         cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint, durable: self.durable }, &[]);
     }
@@ -156,13 +165,13 @@ impl Replica {
     pub fn handle_read(
         &mut self,
         peer: Peer,
-        by: Life,
+        by: IncarnationId,
         writer: Incarnation,
         at: u64,
         cx: &mut Context<impl World>,
     ) {
         if let Some(body @ [_, ..]) =
-            self.logs.get(&writer).map(|log| log.tape.run(at, cx.config.limits.batch))
+            self.logs.get(&writer).map(|log| log.receipt_buffer.run(at, cx.config.limits.batch))
         {
             cx.world.send(peer, &Message::Excerpt { by, writer, at }, body);
         }
@@ -188,13 +197,13 @@ impl Replica {
     }
 
     /// Whether to listen to this incarnation. Hearing from one seals out all before it.
-    fn admits(&mut self, life: Life, cx: &Context<impl World>) -> bool {
-        self.sealed = self.sealed.max(life.incarnation);
-        self.sealed == life.incarnation && !cx.roster.has_replaced(life)
+    fn admits(&mut self, incarnation_id: IncarnationId, cx: &Context<impl World>) -> bool {
+        self.sealed = self.sealed.max(incarnation_id.incarnation);
+        self.sealed == incarnation_id.incarnation && !cx.roster.has_replaced(incarnation_id)
     }
 
     fn listen(&mut self, peer: Peer, writer: Writer, cx: &Context<impl World>) -> bool {
-        let admitted = self.admits(writer.life, cx);
+        let admitted = self.admits(writer.incarnation_id, cx);
         if admitted && self.writer.is_none_or(|(known, _)| known.set <= writer.set) {
             self.writer = Some((writer, peer));
         }
@@ -203,7 +212,7 @@ impl Replica {
 
     fn tell_writer(&mut self, cx: &mut Context<impl World>) {
         if let Some((writer, peer)) = self.writer
-            && self.admits(writer.life, cx)
+            && self.admits(writer.incarnation_id, cx)
         {
             let intact = self.checkpoints.iter().filter(|&(_, &copy)| copy == Copy::Intact);
             let checkpoints = intact.map(|(&id, _)| id).collect();

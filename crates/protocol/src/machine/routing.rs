@@ -2,7 +2,7 @@
 
 use super::recovery::Answer;
 use super::replica::{Batch, Replica};
-use super::{Context, Machine, Peer, Tenant, World, begin_round, context};
+use super::{Context, Machine, Peer, RankSlot, World, begin_round, context};
 use crate::message::Message;
 use crate::{Destination, Rank, Time};
 use std::collections::BTreeMap;
@@ -20,11 +20,11 @@ impl Machine {
         let rank = match *message {
             Message::Receipts { writer, span, at, sent, urgent } => {
                 let batch = Batch { span, at, sent, urgent, body };
-                return replica(&mut self.replicas, writer.life.rank)
+                return replica(&mut self.replicas, writer.incarnation_id.rank)
                     .handle_receipts(peer, writer, batch, cx);
             }
             Message::Inquire { writer, durable } => {
-                return replica(&mut self.replicas, writer.life.rank)
+                return replica(&mut self.replicas, writer.incarnation_id.rank)
                     .handle_inquiry(peer, writer, durable, cx);
             }
             Message::Seal { by, committed } => {
@@ -49,33 +49,37 @@ impl Machine {
             // These may overtake the call, and the rank must have decided whether to join before it answers.
             Message::Taken { of, round, .. } | Message::AskTaken { of, round, .. } => {
                 self.rounds.hear_call(round);
-                begin_round(&mut self.rounds, &mut self.tenants, cx);
+                begin_round(&mut self.rounds, &mut self.slots, cx);
                 of
             }
             Message::Payload { to: Destination::Rank(rank), .. } => rank,
-            Message::Offer(ref offer) => match offer.to {
-                Destination::Rank(rank) if cx.roster.placement(offer.from.rank).is_some() => rank,
+            Message::StreamStatus(ref stream_status) => match stream_status.to {
+                Destination::Rank(rank) if cx.roster.placement(stream_status.from.rank).is_some() => rank,
                 _ => return,
             },
             Message::Payload { .. } => return,
-            Message::Want(ref want) => want.of.rank,
+            Message::Ack(ref ack) => ack.of.rank,
             Message::Awaited { last, .. } if cx.roster.placement(last.by.rank).is_some() => last.source,
             Message::Awaited { .. } => return,
             Message::InVain(wait) => wait.by.rank,
-            Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.life.rank,
+            Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.incarnation_id.rank,
             Message::Sealed { by, .. } | Message::Excerpt { by, .. } => by.rank,
         };
-        match (self.tenants.get_mut(&rank), message, peer) {
-            (Some((_, Tenant::Hosted(host))), ..) => host.handle_message(peer, message, body, cx),
-            (Some((life, Tenant::Recovering(recovery))), message, Peer::Machine(from)) => match *message {
-                Message::Sealed { by, receipts, checkpoint, durable } if by == *life => {
-                    recovery.handle_sealed(from, Answer { receipts, checkpoint, durable });
+        match (self.slots.get_mut(&rank), message, peer) {
+            (Some((_, RankSlot::Hosted(hosted_rank))), ..) => {
+                hosted_rank.handle_message(peer, message, body, cx)
+            }
+            (Some((incarnation_id, RankSlot::Recovering(recovery))), message, Peer::Machine(from)) => {
+                match *message {
+                    Message::Sealed { by, receipts, checkpoint, durable } if by == *incarnation_id => {
+                        recovery.handle_sealed(from, Answer { receipts, checkpoint, durable });
+                    }
+                    Message::Excerpt { by, writer, at } if by == *incarnation_id => {
+                        recovery.handle_excerpt(from, writer, at, body, cx)
+                    }
+                    _ => {}
                 }
-                Message::Excerpt { by, writer, at } if by == *life => {
-                    recovery.handle_excerpt(from, writer, at, body, cx)
-                }
-                _ => {}
-            },
+            }
             _ => {}
         }
     }

@@ -4,8 +4,8 @@
 
 use super::outgoing::{Diverged, Outgoing, Stall, Unchecked};
 use super::{Context, Peer, Tail, World};
-use crate::message::{Pressure, Want};
-use crate::{Destination, Life, Mark, ORIGIN};
+use crate::message::{Ack, Pressure};
+use crate::{Destination, IncarnationId, Mark, ORIGIN};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many streams get their turn for a reminder at once. When thousands are unanswered the network is
@@ -17,7 +17,7 @@ pub struct DivergedAt(pub Destination);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SenderLog {
-    life: Life,
+    incarnation_id: IncarnationId,
     streams: BTreeMap<Destination, Outgoing>,
     /// Streams that may have something to ship.
     stirred: Vec<Destination>,
@@ -26,7 +26,7 @@ pub struct SenderLog {
     /// Streams whose next bytes are being read from a disk.
     on_disk: BTreeSet<Destination>,
     /// Wants whose check waits for the disk likewise. A later one replaces an earlier, as if that had been lost.
-    unchecked: BTreeMap<Destination, (Peer, Want)>,
+    unchecked: BTreeMap<Destination, (Peer, Ack)>,
     /// Streams that may need a reminder, in the order of their turns.
     watched: VecDeque<Destination>,
     totals: Totals,
@@ -62,10 +62,10 @@ impl Totals {
 }
 
 impl SenderLog {
-    pub fn new(life: Life, tails: &[Tail], cx: &mut Context<impl World>) -> SenderLog {
+    pub fn new(incarnation_id: IncarnationId, tails: &[Tail], cx: &mut Context<impl World>) -> SenderLog {
         let mut log = SenderLog {
-            life,
-            streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(life, tail))).collect(),
+            incarnation_id,
+            streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(incarnation_id, tail))).collect(),
             stirred: Vec::new(),
             stalled: BTreeMap::new(),
             on_disk: BTreeSet::new(),
@@ -119,7 +119,7 @@ impl SenderLog {
     /// A restarted rank has to hear first what the receiver got the first time. Otherwise a replay
     /// that went wrong here could reach other ranks before anyone had compared the two.
     pub fn release(&mut self, to: Destination, end: u64) -> bool {
-        let must_hear = self.life.incarnation > 0 && matches!(to, Destination::Rank(_));
+        let must_hear = self.incarnation_id.incarnation > 0 && matches!(to, Destination::Rank(_));
         let stream = self.streams.get_mut(&to).expect("what is released was appended");
         if must_hear && !stream.has_been_answered() {
             return false;
@@ -131,7 +131,7 @@ impl SenderLog {
     }
 
     /// Ships no more to the predecessors of `receiver`, and says where its stream ends.
-    pub fn fence(&mut self, receiver: Life, cx: &mut Context<impl World>) -> u64 {
+    pub fn fence(&mut self, receiver: IncarnationId, cx: &mut Context<impl World>) -> u64 {
         self.change(Destination::Rank(receiver.rank), |stream| {
             stream.receiver_is(receiver.incarnation, cx);
             stream.tail().end
@@ -175,29 +175,29 @@ impl SenderLog {
         });
     }
 
-    pub fn handle_want(
+    pub fn handle_ack(
         &mut self,
         peer: Peer,
-        want: &Want,
+        ack: &Ack,
         cx: &mut Context<impl World>,
     ) -> Result<(), DivergedAt> {
-        self.stir(want.by);
-        match self.change(want.by, |stream| stream.handle_want(peer, want, cx)) {
+        self.stir(ack.by);
+        match self.change(ack.by, |stream| stream.handle_ack(peer, ack, cx)) {
             Ok(()) => {}
-            Err(Unchecked::OnDisk) => _ = self.unchecked.insert(want.by, (peer, want.clone())),
-            Err(Unchecked::Diverged) => return Err(DivergedAt(want.by)),
+            Err(Unchecked::OnDisk) => _ = self.unchecked.insert(ack.by, (peer, ack.clone())),
+            Err(Unchecked::Diverged) => return Err(DivergedAt(ack.by)),
         }
         Ok(())
     }
 
     /// Tries the wants again that have had to wait for the disk.
-    pub fn retry_wants(&mut self, cx: &mut Context<impl World>) -> Result<(), DivergedAt> {
+    pub fn retry_acks(&mut self, cx: &mut Context<impl World>) -> Result<(), DivergedAt> {
         if self.unchecked.is_empty() {
             return Ok(());
         }
         std::mem::take(&mut self.unchecked)
             .into_values()
-            .try_for_each(|(peer, want)| self.handle_want(peer, &want, cx))
+            .try_for_each(|(peer, ack)| self.handle_ack(peer, &ack, cx))
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
@@ -273,7 +273,7 @@ impl SenderLog {
         let mut is_done = true;
         for (&to, stream) in self.streams.range(Destination::Stdout..) {
             let range = stream.released_range();
-            is_done &= range.is_empty() || cx.world.leave_output(self.life.rank, to, range);
+            is_done &= range.is_empty() || cx.world.leave_output(self.incarnation_id.rank, to, range);
         }
         is_done
     }
@@ -287,7 +287,8 @@ impl SenderLog {
 
     /// Whatever may alter the totals goes through here.
     fn change<T>(&mut self, to: Destination, change: impl FnOnce(&mut Outgoing) -> T) -> T {
-        let unused = || Outgoing::new(self.life, Tail { stream: to, base: Mark::START, end: ORIGIN });
+        let unused =
+            || Outgoing::new(self.incarnation_id, Tail { stream: to, base: Mark::START, end: ORIGIN });
         let stream = self.streams.entry(to).or_insert_with(unused);
         let before = Totals::of(to, stream);
         let outcome = change(stream);

@@ -3,7 +3,7 @@
 use super::{Manifest, Task};
 use crate::message::Message;
 use crate::roster::Proposal;
-use crate::{CheckpointId, Destination, Life, MachineId, Mark, Rank, Time};
+use crate::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub trait World {
     }
 
     /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
-    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>);
+    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>);
 
     /// The mark at `end` of a stream in the sender log, given an earlier one. If that needs the disk, the driver works
     /// it out in the background, calls [`flush`](super::Machine::flush), and has it when it is asked again.
@@ -55,7 +55,12 @@ pub trait World {
     /// fetched, its tail becomes the sender log, and it is pinned under the new id. If that
     /// checkpoint was taken after the rank's exit, there is no process to start.
     /// A driver that cannot do this proposes [`Proposal::Unfit`] itself, and returns false.
-    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool;
+    fn start(
+        &mut self,
+        incarnation_id: IncarnationId,
+        checkpoint: Option<CheckpointId>,
+        receipts: &[u8],
+    ) -> bool;
 
     /// Kills a rank, if it runs, and drops its sender log and whatever is pinned or fetched for it.
     fn stop(&mut self, rank: Rank);

@@ -6,13 +6,13 @@
 
 mod engine;
 mod envelope;
-mod foresight;
 mod mailbox;
+mod predictor;
+mod replay_log;
 mod requests;
-mod script;
 
 pub use engine::{Engine, Sending};
-pub use foresight::Timing;
+pub use predictor::Timing;
 
 use crate::receipt::{Call, Outcome, Receipt};
 use crate::{Mark, Rank};

@@ -1,6 +1,6 @@
 //! The receives and synchronous sends that are in progress.
 
-use super::foresight::Serial;
+use super::predictor::Serial;
 use super::{Pattern, Request, Status};
 use crate::Rank;
 

@@ -11,7 +11,7 @@ pub use archives::{Archived, Archives, Attempt, Phase, Step};
 pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
 
-use crate::{Basis, CheckpointId, Incarnation, Life, MachineId, Rank, Round};
+use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, Rank, Round};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -116,38 +116,38 @@ pub struct End {
     pub report: String,
 }
 
-/// A change that a daemon asks for. Each is idempotent, and void if its `life` has been replaced.
+/// A change that a daemon asks for. Each is idempotent, and void if its `incarnation_id` has been replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proposal {
     /// A signal killed the rank after `progress` sends and receives. Restart it where it is.
-    Crashed { life: Life, signal: i32, progress: u64, circumstance: Circumstance },
+    Crashed { incarnation_id: IncarnationId, signal: i32, progress: u64, circumstance: Circumstance },
     /// The rank cannot be started or restored on its machine, or the store there has lost part of its sender log.
     /// Try another, or halt.
-    Unfit { life: Life, reason: String },
+    Unfit { incarnation_id: IncarnationId, reason: String },
     /// The rank has been restored from this checkpoint (0 for the program's start), and is replaying.
-    Restored { life: Life, checkpoint: u64 },
+    Restored { incarnation_id: IncarnationId, checkpoint: u64 },
     /// The rank has replayed all of its receipts.
-    CaughtUp { life: Life },
+    CaughtUp { incarnation_id: IncarnationId },
     /// All that the rank needs is on k members of the set with this version. Forget older sets.
-    Settled { life: Life, set: u64 },
+    Settled { incarnation_id: IncarnationId, set: u64 },
     /// Vaults have lost copies of the rank's checkpoints, or those have been made again. Each incarnation numbers its
     /// reports, and the greatest counts.
-    Copies { life: Life, report: u64, shortage: Shortage },
+    Copies { incarnation_id: IncarnationId, report: u64, shortage: Shortage },
     /// Every capture that was announced in this round is on k vaults. Void once the round has ended.
     Commit { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
-    Exited { life: Life, code: i32 },
+    Exited { incarnation_id: IncarnationId, code: i32 },
     /// The rank called `MPI_Abort`. End the job with `code`.
-    Abort { life: Life, code: i32 },
+    Abort { incarnation_id: IncarnationId, code: i32 },
     /// The rank exited without `MPI_Finalize`, and the others have not followed. End the job with
     /// the code of the lowest rank that failed, or 1.
-    Deserted { life: Life },
+    Deserted { incarnation_id: IncarnationId },
     /// The rank cannot go on to a right answer. End the job with code 70.
-    Halt { life: Life, reason: String },
+    Halt { incarnation_id: IncarnationId, reason: String },
     /// The user should know this about the rank. `text` completes a sentence that starts with its name.
-    Warn { life: Life, text: String },
+    Warn { incarnation_id: IncarnationId, text: String },
     /// The rank is kept from running, or runs again. Void if one with a greater `number` has overtaken it.
-    Stopped { life: Life, number: u64, stop: Option<Stop> },
+    Stopped { incarnation_id: IncarnationId, number: u64, stop: Option<Stop> },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
     Interrupt { signal: i32 },
     /// This machine's daemon has been sent `signal`, and is about to exit. It only goes into the history.
@@ -159,9 +159,9 @@ pub enum Proposal {
     /// From the user, through `regrow drain` or `regrow kill`.
     Order(Order),
     /// The rank is held at a checkpoint that is on k members of this set, for the drain with this number.
-    Movable { life: Life, order: u64, set: u64 },
+    Movable { incarnation_id: IncarnationId, order: u64, set: u64 },
     /// Call that drain off. `reason` completes a sentence that starts with the rank's name.
-    Immovable { life: Life, order: u64, reason: String },
+    Immovable { incarnation_id: IncarnationId, order: u64, reason: String },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.
@@ -222,8 +222,9 @@ impl Roster {
     }
 
     /// Whether a later incarnation has been decided.
-    pub fn has_replaced(&self, life: Life) -> bool {
-        self.placement(life.rank).is_some_and(|placement| placement.incarnation > life.incarnation)
+    pub fn has_replaced(&self, incarnation_id: IncarnationId) -> bool {
+        self.placement(incarnation_id.rank)
+            .is_some_and(|placement| placement.incarnation > incarnation_id.incarnation)
     }
 
     pub fn committed_for(&self, rank: Rank) -> Committed {

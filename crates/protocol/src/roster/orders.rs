@@ -4,7 +4,7 @@
 //! and can never hit what has taken its target's place.
 
 use super::Roster;
-use crate::{Life, MachineId};
+use crate::{IncarnationId, MachineId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ pub enum Task {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Victims {
-    Ranks(BTreeSet<Life>),
+    Ranks(BTreeSet<IncarnationId>),
     Machines(BTreeSet<MachineId>, Failure),
 }
 
@@ -62,7 +62,7 @@ pub struct Orders {
     pub may_give_up_racks: bool,
     /// These are to fail in a rehearsal, and have not been replaced yet.
     pub doomed_machines: BTreeMap<MachineId, Failure>,
-    pub doomed_ranks: BTreeSet<Life>,
+    pub doomed_ranks: BTreeSet<IncarnationId>,
 }
 
 impl Roster {

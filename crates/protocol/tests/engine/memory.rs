@@ -1,6 +1,6 @@
 //! What a rank keeps is bounded, and what it takes or needs is told to its daemon.
 
-use crate::solo::{ANY, Solo, UNMATCHED_LIMIT, from, message, probe};
+use crate::solo::{ANY, Solo, UNEXPECTED_LIMIT, from, message, probe};
 use regrow_protocol::rank::{Report, Stall};
 
 #[test]
@@ -21,7 +21,7 @@ fn a_request_that_is_freed_gives_up_its_buffer_once_it_is_complete() {
 fn a_source_stays_throttled_until_half_of_its_backlog_has_been_received() {
     let mut rank = Solo::plain();
     for _ in 0..10 {
-        rank.hear(1, &message(UNMATCHED_LIMIT / 10));
+        rank.hear(1, &message(UNEXPECTED_LIMIT / 10));
     }
     rank.ask(probe(from(2))).unwrap();
     assert_eq!(rank.times_reported(Report::Throttle(1)), 1);

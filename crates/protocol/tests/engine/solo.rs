@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 const RANKS: usize = 4;
-pub const UNMATCHED_LIMIT: usize = 100_000;
+pub const UNEXPECTED_LIMIT: usize = 100_000;
 
 pub const ANY: Pattern = Pattern { source: None, context: 0, tag: None };
 
@@ -85,7 +85,7 @@ pub struct Solo {
 impl Solo {
     pub fn new(timing: Timing) -> Solo {
         Solo {
-            engine: Engine::new(RANKS as u32, UNMATCHED_LIMIT).with_timing(timing),
+            engine: Engine::new(RANKS as u32, UNEXPECTED_LIMIT).with_timing(timing),
             link: Link::default(),
             streams: [Mark::START; RANKS],
             buffer: Counted::default(),

@@ -3,7 +3,7 @@
 use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::machine::{Config, Limits, RankEvent};
-use regrow_protocol::{Destination, Life};
+use regrow_protocol::{Destination, IncarnationId};
 use std::time::Duration;
 
 #[test]
@@ -18,7 +18,7 @@ fn sends_that_are_held_stop_the_rank_even_if_all_its_receipts_are_saved() {
         append(&mut lone, NEIGHBOUR, 1);
     }
     assert!(lone.machine.is_congested(0));
-    lone.hear(B, want(life(1), NEIGHBOUR, 0, 0), &[]);
+    lone.hear(B, ack(incarnation_id(1), NEIGHBOUR, 0, 0), &[]);
     assert!(!lone.machine.is_congested(0));
 }
 
@@ -26,8 +26,8 @@ fn sends_that_are_held_stop_the_rank_even_if_all_its_receipts_are_saved() {
 fn the_backlog_that_limits_spilling_is_what_only_awaits_a_checkpoint() {
     let mut lone = running(config());
     append(&mut lone, NEIGHBOUR, 100);
-    lone.hear(B, want(life(0), NEIGHBOUR, 0, 0), &[]);
-    lone.hear(B, want(life(0), NEIGHBOUR, 70, 20), &[]);
+    lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
+    lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 70, 20), &[]);
     assert_eq!(lone.machine.received_backlog(0), 50);
 }
 
@@ -51,7 +51,7 @@ fn a_rank_that_keeps_a_link_full_does_not_starve_another() {
     lone.room = 0;
     for (rank, to) in [(0, NEIGHBOUR), (2, Destination::Rank(3))] {
         lone.rank(rank, RankEvent::Appended { to, len: 1 << 20 });
-        lone.hear(B, want(Life { rank, incarnation: 0 }, to, 0, 0), &[]);
+        lone.hear(B, ack(IncarnationId { rank, incarnation: 0 }, to, 0, 0), &[]);
     }
     let mut acts = Vec::new();
     for _ in 0..8 {

@@ -32,9 +32,9 @@ fn a_capture_that_claims_what_the_rank_never_had_counts_as_a_crash() {
 fn so_does_one_that_could_not_be_stored_now() {
     assert_disowned(&capture(&mut running(Config { protected: false, ..config() }), 0));
 
-    let mut storing = running(config());
-    capture(&mut storing, 0);
-    assert_disowned(&capture(&mut storing, 0));
+    let mut checkpoint_replicator = running(config());
+    capture(&mut checkpoint_replicator, 0);
+    assert_disowned(&capture(&mut checkpoint_replicator, 0));
 
     let mut exited = running(config());
     exited.rank(0, RankEvent::Exited(Exit::Orderly(0)));

@@ -80,8 +80,8 @@ fn a_prepared_rank_checkpoints_only_for_a_sender_that_has_had_to_stop() {
     let mut lone = running(config());
     receive(&mut lone, 10);
     enter(&mut lone, 1, Phase::Preparing);
-    assert!(!lone.hear(B, Message::Offer(offer(10, Pressure::Filling)), &[]).contains(&ASKED));
-    assert!(lone.hear(B, Message::Offer(offer(10, Pressure::Full)), &[]).contains(&ASKED));
+    assert!(!lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Filling)), &[]).contains(&ASKED));
+    assert!(lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]).contains(&ASKED));
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn isolated() -> Lone {
     let mut lone = running(config());
     lone.is_computing = true;
     append(&mut lone, NEIGHBOUR, 10);
-    lone.hear(B, want(life(0), NEIGHBOUR, 0, 0), &[]);
+    lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
     enter(&mut lone, 1, Phase::Preparing);
     enter(&mut lone, 1, Phase::Cutting);
     assert_eq!(proposed(&lone.wait(Duration::from_millis(100))), [done(1, Phase::Cutting)]);
@@ -119,7 +119,8 @@ fn gives_up(acts: &[Act]) -> bool {
 fn an_isolated_rank_is_given_nothing_and_frees_nothing_until_it_captures() {
     let mut lone = isolated();
     receive(&mut lone, 10);
-    let acts = [lone.hear(B, want(life(0), NEIGHBOUR, 10, 10), &[]), lone.wait(60 * SECOND)].concat();
+    let acts =
+        [lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 10, 10), &[]), lone.wait(60 * SECOND)].concat();
     assert!(!delivers(&acts) && proposed(&acts).is_empty());
 
     let acts = capture(&mut lone, 0);
@@ -150,14 +151,14 @@ fn a_capture_from_after_the_cut_is_not_announced_in_the_round_of_the_cut() {
     enter(&mut lone, 1, Phase::Preparing);
     // Its capture for the cut answers a request from before that round.
     receive(&mut lone, 10);
-    lone.hear(B, Message::Offer(offer(10, Pressure::Full)), &[]);
+    lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]);
     enter(&mut lone, 1, Phase::Cutting);
     capture(&mut lone, 0);
     enter(&mut lone, 1, Phase::Writing);
     store(&mut lone, 1);
     copied(&mut lone, 1, false);
 
-    assert!(lone.hear(B, Message::Offer(offer(10, Pressure::Full)), &[]).contains(&ASKED));
+    assert!(lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]).contains(&ASKED));
     let acts = capture(&mut lone, 10);
     assert!(!sent_to(B, &acts).iter().any(|message| matches!(message, Message::Taken { .. })));
 }

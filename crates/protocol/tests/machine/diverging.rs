@@ -20,8 +20,12 @@ fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
     script.iter().for_each(|receipt| receipt.encode(&mut log));
     let receipts = Some(ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + log.len() as u64 });
     for replica in [B, C] {
-        let sealed =
-            Message::Sealed { by: life(1), receipts, checkpoint: Some(checkpoint(0, 1)), durable: None };
+        let sealed = Message::Sealed {
+            by: incarnation_id(1),
+            receipts,
+            checkpoint: Some(checkpoint(0, 1)),
+            durable: None,
+        };
         lone.hear(replica, sealed, &[]);
     }
     let (taken, tails) = (Vec::new(), tails.to_vec());
@@ -30,7 +34,7 @@ fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
     let manifest =
         Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, printed, image_len: 1, exit: None };
     lone.step(|machine, _, _| assert!(machine.handle_fetched(checkpoint(0, 1), &manifest)));
-    lone.hear(B, Message::Excerpt { by: life(1), writer: 0, at: ORIGIN }, &log);
+    lone.hear(B, Message::Excerpt { by: incarnation_id(1), writer: 0, at: ORIGIN }, &log);
     assert_eq!(lone.machine.statuses().count(), 1, "it runs");
     lone
 }

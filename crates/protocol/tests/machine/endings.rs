@@ -22,8 +22,8 @@ fn last_act(lone: &mut Lone) -> Vec<Act> {
 }
 
 fn collect(lone: &mut Lone) {
-    let want = want(life(0), Stdout, 10, 10);
-    lone.step(|machine, now, world| machine.handle_message(Peer::Console, &want, &[], now, world));
+    let ack = ack(incarnation_id(0), Stdout, 10, 10);
+    lone.step(|machine, now, world| machine.handle_message(Peer::Console, &ack, &[], now, world));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn an_exit_waits_a_little_for_a_console_and_then_leaves_the_output() {
     assert!(!acts.contains(&LEFT) && proposed(&acts).is_empty());
     let acts = lone.wait(2 * SECOND);
     assert!(acts.contains(&LEFT));
-    assert_eq!(proposed(&acts), [Proposal::Exited { life: life(0), code: 0 }]);
+    assert_eq!(proposed(&acts), [Proposal::Exited { incarnation_id: incarnation_id(0), code: 0 }]);
 }
 
 #[test]
@@ -85,7 +85,10 @@ fn the_others_get_time_to_follow_a_rank_that_did_not_finalize_and_more_if_it_suc
         let mut acts = lone.decide(|roster| roster.ranks.update(0, |rank| rank.exit = Some(code)));
         acts.extend(lone.wait(grace * 9 / 10));
         assert_eq!(proposed(&acts), []);
-        assert_eq!(proposed(&lone.wait(grace / 5)), [Proposal::Deserted { life: life(0) }]);
+        assert_eq!(
+            proposed(&lone.wait(grace / 5)),
+            [Proposal::Deserted { incarnation_id: incarnation_id(0) }]
+        );
     }
 }
 

@@ -2,11 +2,11 @@
 
 use crate::lone::*;
 use regrow_protocol::machine::{Config, RankEvent};
-use regrow_protocol::message::{Message, Offer, Pressure, ReceiptLog, Want, Writer};
+use regrow_protocol::message::{Ack, Message, Pressure, ReceiptLog, StreamStatus, Writer};
 use regrow_protocol::rank::Capture;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{Attempt, End, Phase, Proposal};
-use regrow_protocol::{Destination, Life, Mark, ORIGIN};
+use regrow_protocol::{Destination, IncarnationId, Mark, ORIGIN};
 use std::time::Duration;
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -35,10 +35,11 @@ pub fn restarted(config: Config, receipts: &[Receipt]) -> Lone {
     receipts.iter().for_each(|receipt| receipt.encode(&mut bytes));
     let log = ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + bytes.len() as u64 };
     for logger in [B, C] {
-        let sealed = Message::Sealed { by: life(1), receipts: Some(log), checkpoint: None, durable: None };
+        let sealed =
+            Message::Sealed { by: incarnation_id(1), receipts: Some(log), checkpoint: None, durable: None };
         lone.hear(logger, sealed, &[]);
     }
-    lone.hear(B, Message::Excerpt { by: life(1), writer: 0, at: ORIGIN }, &bytes);
+    lone.hear(B, Message::Excerpt { by: incarnation_id(1), writer: 0, at: ORIGIN }, &bytes);
     assert_eq!(lone.machine.statuses().count(), 1, "it has started");
     lone
 }
@@ -53,21 +54,21 @@ pub fn append(lone: &mut Lone, to: Destination, len: u64) -> Vec<Act> {
 }
 
 /// A receiver that has `received` bytes of what `of` sent, can free `covered`, and would take many more.
-pub fn want(of: Life, by: Destination, received: usize, covered: usize) -> Message {
+pub fn ack(of: IncarnationId, by: Destination, received: usize, covered: usize) -> Message {
     let (received, covered, limit) = (mark(received), mark(covered), ORIGIN + (1 << 20));
-    Message::Want(Want { of, by, incarnation: 0, received, limit, covered, rewind: false })
+    Message::Ack(Ack { of, by, incarnation: 0, received, limit, covered, rewind: false })
 }
 
 /// Rank 1 has sent `len` bytes so far.
-pub fn offer(len: u64, pressure: Pressure) -> Offer {
-    let (from, end) = (Life { rank: 1, incarnation: 0 }, ORIGIN + len);
-    Offer { from, to: Destination::Rank(0), base: Mark::START, sent: end, released: end, pressure }
+pub fn stream_status(len: u64, pressure: Pressure) -> StreamStatus {
+    let (from, end) = (IncarnationId { rank: 1, incarnation: 0 }, ORIGIN + len);
+    StreamStatus { from, to: Destination::Rank(0), base: Mark::START, sent: end, released: end, pressure }
 }
 
 /// The first `len` bytes from rank 1 reach the inbox.
 pub fn receive(lone: &mut Lone, len: usize) {
-    let Offer { from, to, .. } = offer(0, Pressure::None);
-    lone.hear(B, Message::Offer(offer(0, Pressure::None)), &[]);
+    let StreamStatus { from, to, .. } = stream_status(0, Pressure::None);
+    lone.hear(B, Message::StreamStatus(stream_status(0, Pressure::None)), &[]);
     lone.hear(B, Message::Payload { from, to, at: ORIGIN }, &vec![0; len]);
 }
 
@@ -91,14 +92,14 @@ pub fn store(lone: &mut Lone, number: u64) -> Vec<Act> {
     let holding = Message::Holding {
         recount: 0,
         writer,
-        checkpoints: vec![checkpoint(writer.life.incarnation, number)],
+        checkpoints: vec![checkpoint(writer.incarnation_id.incarnation, number)],
     };
     [ME, B].into_iter().flat_map(|vault| lone.hear(vault, holding.clone(), &[])).collect()
 }
 
 pub fn writer(lone: &Lone) -> Writer {
     let set = lone.machine.roster().ranks[0].sets.last().expect("a rank has a set");
-    Writer { life: life(set.writer), set: set.version }
+    Writer { incarnation_id: incarnation_id(set.writer), set: set.version }
 }
 
 /// The consensus group begins a phase of this archive, which is the last if the job is stopping.

@@ -5,7 +5,9 @@ use regrow_protocol::machine::{
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
-use regrow_protocol::{Basis, CheckpointId, Destination, Incarnation, Life, MachineId, Mark, Rank, Time};
+use regrow_protocol::{
+    Basis, CheckpointId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Time,
+};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +29,7 @@ pub enum Act {
     Free(Rank, Destination, u64),
     LeaveOutput(Rank, Destination, Range<u64>),
     Deliver { rank: Rank, source: Rank, bytes: Vec<u8> },
-    Start { life: Life, checkpoint: Option<CheckpointId>, receipts: Vec<u8> },
+    Start { incarnation_id: IncarnationId, checkpoint: Option<CheckpointId>, receipts: Vec<u8> },
     Stop(Rank),
     PermitEffect(Rank, Time),
     RequestCapture(Rank),
@@ -79,8 +81,8 @@ pub fn placed(sets: &[ReplicaSet]) -> Placement {
 }
 
 /// An incarnation of rank 0, which most stories are about.
-pub fn life(incarnation: Incarnation) -> Life {
-    Life { rank: 0, incarnation }
+pub fn incarnation_id(incarnation: Incarnation) -> IncarnationId {
+    IncarnationId { rank: 0, incarnation }
 }
 
 pub fn checkpoint(incarnation: Incarnation, number: u64) -> CheckpointId {
@@ -190,7 +192,7 @@ impl World for Acts {
         self.room > 0
     }
 
-    fn ship(&mut self, to: Peer, _from: Life, stream: Destination, range: Range<u64>) {
+    fn ship(&mut self, to: Peer, _from: IncarnationId, stream: Destination, range: Range<u64>) {
         self.room -= 1;
         self.done.push(Act::Ship(to, stream, range));
     }
@@ -213,8 +215,13 @@ impl World for Acts {
         true
     }
 
-    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
-        self.done.push(Act::Start { life, checkpoint, receipts: receipts.to_vec() });
+    fn start(
+        &mut self,
+        incarnation_id: IncarnationId,
+        checkpoint: Option<CheckpointId>,
+        receipts: &[u8],
+    ) -> bool {
+        self.done.push(Act::Start { incarnation_id, checkpoint, receipts: receipts.to_vec() });
         true
     }
 

@@ -16,7 +16,7 @@ fn drain(lone: &mut Lone) {
 }
 
 fn movable(set: u64) -> Proposal {
-    Proposal::Movable { life: life(0), order: ORDER, set }
+    Proposal::Movable { incarnation_id: incarnation_id(0), order: ORDER, set }
 }
 
 /// It waits at checkpoint 1, and has said once that it may be moved.
@@ -72,7 +72,7 @@ fn a_rank_that_could_not_be_restored_elsewhere_refuses_and_runs_on() {
     let reason = "could not be restored elsewhere, because it has a socket open".into();
     assert_eq!(
         proposed(&capture(&mut lone, 0)),
-        [Proposal::Immovable { life: life(0), order: ORDER, reason }]
+        [Proposal::Immovable { incarnation_id: incarnation_id(0), order: ORDER, reason }]
     );
     store(&mut lone, 1);
     assert!(!lone.wait(SECOND).contains(&Act::RequestCapture(0)));

@@ -4,10 +4,10 @@ use crate::hosting::{SECOND, mark};
 use crate::lone::*;
 use crate::sending::FIRST_WINDOW;
 use regrow_protocol::machine::RankEvent;
-use regrow_protocol::message::{Message, Offer, Pressure, Want};
+use regrow_protocol::message::{Ack, Message, Pressure, StreamStatus};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Destination, Life, MachineId, Mark, ORIGIN, Rank};
+use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank};
 
 const WIDEST_WINDOW: u64 = 4 << 20;
 const HERE: Destination = Destination::Rank(0);
@@ -18,32 +18,35 @@ fn running() -> Lone {
     lone.place(0, &[set(1, 0, &[ME, C, D])]);
     for source in 1..=3 {
         lone.place(source, &[set(1, 0, &[B, C, D])]);
-        offer(&mut lone, source, 0, Pressure::None);
+        stream_status(&mut lone, source, 0, Pressure::None);
     }
     lone
 }
 
 /// `source` has released `len` bytes in all, and freed none.
-fn offer(lone: &mut Lone, source: Rank, len: u64, pressure: Pressure) -> Vec<Act> {
-    let (from, released) = (Life { rank: source, incarnation: 0 }, ORIGIN + len);
-    let offer = Offer { from, to: HERE, base: Mark::START, sent: ORIGIN, released, pressure };
-    lone.hear(B, Message::Offer(offer), &[])
+fn stream_status(lone: &mut Lone, source: Rank, len: u64, pressure: Pressure) -> Vec<Act> {
+    let (from, released) = (IncarnationId { rank: source, incarnation: 0 }, ORIGIN + len);
+    let stream_status = StreamStatus { from, to: HERE, base: Mark::START, sent: ORIGIN, released, pressure };
+    lone.hear(B, Message::StreamStatus(stream_status), &[])
 }
 
 fn arrive(lone: &mut Lone, source: Rank, offset: u64, len: u64) -> Vec<Act> {
-    let payload =
-        Message::Payload { from: Life { rank: source, incarnation: 0 }, to: HERE, at: ORIGIN + offset };
+    let payload = Message::Payload {
+        from: IncarnationId { rank: source, incarnation: 0 },
+        to: HERE,
+        at: ORIGIN + offset,
+    };
     lone.hear(B, payload, &vec![0; len as usize])
 }
 
-fn wants(to: MachineId, acts: &[Act]) -> Vec<Want> {
-    let want = |message| if let Message::Want(want) = message { Some(want) } else { None };
-    sent_to(to, acts).into_iter().filter_map(want).collect()
+fn acks(to: MachineId, acts: &[Act]) -> Vec<Ack> {
+    let ack = |message| if let Message::Ack(ack) = message { Some(ack) } else { None };
+    sent_to(to, acts).into_iter().filter_map(ack).collect()
 }
 
 /// How much of its stream a source is told that it may send, when it has far more.
 fn ask_for_more(lone: &mut Lone, source: Rank, pressure: Pressure) -> u64 {
-    wants(B, &offer(lone, source, 1 << 30, pressure))[0].limit - ORIGIN
+    acks(B, &stream_status(lone, source, 1 << 30, pressure))[0].limit - ORIGIN
 }
 
 #[test]
@@ -72,9 +75,9 @@ fn a_restarted_sender_is_told_what_has_arrived_without_asking() {
     let mut lone = running();
     arrive(&mut lone, 1, 0, 100);
     let acts = lone.place(1, &[set(1, 0, &[B, C, D]), set(20, 1, &[E, C, D])]);
-    let told: Vec<_> = wants(E, &acts).iter().map(|want| (want.of, want.received)).collect();
-    assert_eq!(told, [(Life { rank: 1, incarnation: 1 }, mark(100))]);
-    assert_eq!(wants(B, &acts), [], "the others have no news");
+    let told: Vec<_> = acks(E, &acts).iter().map(|ack| (ack.of, ack.received)).collect();
+    assert_eq!(told, [(IncarnationId { rank: 1, incarnation: 1 }, mark(100))]);
+    assert_eq!(acks(B, &acts), [], "the others have no news");
 }
 
 #[test]
@@ -101,7 +104,7 @@ fn a_rank_checkpoints_for_a_sender_only_if_that_would_free_enough() {
     ] {
         let mut lone = running();
         arrive(&mut lone, 1, 0, delivered);
-        let captures = offer(&mut lone, 1, released, pressure).contains(&Act::RequestCapture(0));
+        let captures = stream_status(&mut lone, 1, released, pressure).contains(&Act::RequestCapture(0));
         assert_eq!(captures, is_worthwhile, "{delivered} of {released} under {pressure:?}");
     }
 }
@@ -109,16 +112,16 @@ fn a_rank_checkpoints_for_a_sender_only_if_that_would_free_enough() {
 #[test]
 fn a_lost_payload_is_asked_for_at_once_and_only_once() {
     let mut lone = running();
-    assert!(matches!(wants(B, &arrive(&mut lone, 1, 100, 100))[..], [Want { rewind: true, .. }]));
+    assert!(matches!(acks(B, &arrive(&mut lone, 1, 100, 100))[..], [Ack { rewind: true, .. }]));
     assert_eq!(arrive(&mut lone, 1, 200, 100), []);
 }
 
 #[test]
 fn a_source_gets_more_room_unasked_once_it_has_used_half() {
     let mut lone = running();
-    assert_eq!(wants(B, &arrive(&mut lone, 1, 0, 100)), []);
-    let wants = wants(B, &arrive(&mut lone, 1, 100, FIRST_WINDOW / 2));
-    assert!(matches!(wants[..], [Want { limit, rewind: false, .. }] if limit > ORIGIN + FIRST_WINDOW));
+    assert_eq!(acks(B, &arrive(&mut lone, 1, 0, 100)), []);
+    let acks = acks(B, &arrive(&mut lone, 1, 100, FIRST_WINDOW / 2));
+    assert!(matches!(acks[..], [Ack { limit, rewind: false, .. }] if limit > ORIGIN + FIRST_WINDOW));
 }
 
 #[test]

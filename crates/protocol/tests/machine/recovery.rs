@@ -23,11 +23,15 @@ fn answer(
     receipts: Option<ReceiptLog>,
     checkpoint: Option<CheckpointId>,
 ) -> Vec<Act> {
-    lone.hear(from, Message::Sealed { by: life(RESTARTED), receipts, checkpoint, durable: None }, &[])
+    lone.hear(
+        from,
+        Message::Sealed { by: incarnation_id(RESTARTED), receipts, checkpoint, durable: None },
+        &[],
+    )
 }
 
 fn excerpt(lone: &mut Lone, from: MachineId, writer: Incarnation, at: u64, body: &[u8]) -> Vec<Act> {
-    lone.hear(from, Message::Excerpt { by: life(RESTARTED), writer, at }, body)
+    lone.hear(from, Message::Excerpt { by: incarnation_id(RESTARTED), writer, at }, body)
 }
 
 /// Four bytes for each.
@@ -89,14 +93,14 @@ fn the_archive_is_read_only_if_no_vault_has_a_checkpoint_and_then_once() {
     lone.decide(|roster| roster.archives.is_resumed = true);
     answer(&mut lone, B, None, None);
     assert!(
-        !lone.machine.handle_loaded(life(RESTARTED), 3, &manifest(ORIGIN)),
+        !lone.machine.handle_loaded(incarnation_id(RESTARTED), 3, &manifest(ORIGIN)),
         "C and D may have a later one"
     );
 
-    let load = Act::Archive(Task::Load(life(RESTARTED)));
+    let load = Act::Archive(Task::Load(incarnation_id(RESTARTED)));
     assert!(answer(&mut lone, C, None, None).contains(&load));
     assert!(!lone.wait(SECOND).contains(&load));
-    assert!(lone.machine.handle_loaded(life(RESTARTED), 3, &manifest(ORIGIN)));
+    assert!(lone.machine.handle_loaded(incarnation_id(RESTARTED), 3, &manifest(ORIGIN)));
 }
 
 #[test]
@@ -130,7 +134,7 @@ fn the_receipts_of_two_incarnations_are_never_spliced() {
     // Only B has what incarnation 1 wrote, so none of that was saved. B falls silent halfway through it.
     excerpt(&mut lone, B, 1, ORIGIN, &deliveries(&[7]));
 
-    let from_the_start = Message::Read { by: life(RESTARTED), writer: 0, at: ORIGIN };
+    let from_the_start = Message::Read { by: incarnation_id(RESTARTED), writer: 0, at: ORIGIN };
     assert!(sent_to(C, &lone.wait(SECOND)).contains(&from_the_start));
     let saved = deliveries(&[1, 2]);
     assert_eq!(replays(&excerpt(&mut lone, C, 0, ORIGIN, &saved)), Some(&saved[..]));

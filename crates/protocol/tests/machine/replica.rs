@@ -4,9 +4,9 @@ use crate::lone::*;
 use regrow_protocol::machine::{TICK, VaultEvent};
 use regrow_protocol::message::{Message, ReceiptSpan, Writer};
 use regrow_protocol::roster::Committed;
-use regrow_protocol::{CheckpointId, Life, ORIGIN};
+use regrow_protocol::{CheckpointId, IncarnationId, ORIGIN};
 
-const FIRST: Writer = Writer { life: Life { rank: 0, incarnation: 0 }, set: 2 };
+const FIRST: Writer = Writer { incarnation_id: IncarnationId { rank: 0, incarnation: 0 }, set: 2 };
 
 fn replica() -> Lone {
     let mut lone = Lone::new(config());
@@ -21,11 +21,11 @@ fn inquire(lone: &mut Lone, writer: Writer) -> Vec<Act> {
 
 fn seal(lone: &mut Lone) -> Vec<Message> {
     let committed = Committed { round: 0, since: 0 };
-    sent_to(D, &lone.hear(D, Message::Seal { by: life(1), committed }, &[]))
+    sent_to(D, &lone.hear(D, Message::Seal { by: incarnation_id(1), committed }, &[]))
 }
 
 fn sealed_with(checkpoint: Option<CheckpointId>) -> [Message; 1] {
-    [Message::Sealed { by: life(1), receipts: None, checkpoint, durable: None }]
+    [Message::Sealed { by: incarnation_id(1), receipts: None, checkpoint, durable: None }]
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn a_predecessors_receipts_are_freed_once_its_successor_has_saved_them_again() {
         );
         lone.machine.logger_bytes()
     };
-    let second = Writer { life: life(1), set: 3 };
+    let second = Writer { incarnation_id: incarnation_id(1), set: 3 };
     assert_eq!(save(FIRST, 0, 0, 100), 100);
     assert_eq!(save(second, 100, 0, 60), 160);
     assert_eq!(save(second, 100, 60, 40), 100);
@@ -67,7 +67,7 @@ fn a_damaged_copy_no_longer_counts_for_its_writer_but_is_owned_up_to_in_recovery
 #[test]
 fn every_writer_is_told_unasked_when_the_disk_hangs_and_when_it_returns() {
     let mut lone = replica();
-    let other = Writer { life: Life { rank: 1, incarnation: 0 }, set: 3 };
+    let other = Writer { incarnation_id: IncarnationId { rank: 1, incarnation: 0 }, set: 3 };
     lone.place(1, &[set(other.set, 0, &[B, ME, C])]);
     inquire(&mut lone, other);
     let copies = [(FIRST, checkpoint(0, 1)), (other, CheckpointId { rank: 1, ..checkpoint(0, 1) })];

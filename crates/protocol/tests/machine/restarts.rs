@@ -3,13 +3,13 @@
 use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::machine::{Manifest, RankEvent, Task};
-use regrow_protocol::message::{Message, Offer, Pressure, Wait};
+use regrow_protocol::message::{Message, Pressure, StreamStatus, Wait};
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Destination, Life, ORIGIN};
+use regrow_protocol::{Destination, IncarnationId, ORIGIN};
 
-fn nothing_for(by: Life) -> Message {
+fn nothing_for(by: IncarnationId) -> Message {
     Message::Sealed { by, receipts: None, checkpoint: None, durable: None }
 }
 
@@ -23,10 +23,12 @@ fn a_seal_that_answered_an_earlier_recovery_does_not_count() {
     let mut lone = recovering(config());
     lone.place(0, &[set(2, 0, &[D, B, C]), set(9, 1, &[ME, B, C]), set(10, 2, &[ME, B, C])]);
     let mut answer = |by| [B, C].map(|logger| lone.hear(logger, nothing_for(by), &[])).concat();
-    assert!(!starts(&answer(life(1))));
-    let acts = answer(life(2));
+    assert!(!starts(&answer(incarnation_id(1))));
+    let acts = answer(incarnation_id(2));
     assert!(starts(&acts));
-    assert!(proposed(&acts).contains(&Proposal::Restored { life: life(2), checkpoint: 0 }));
+    assert!(
+        proposed(&acts).contains(&Proposal::Restored { incarnation_id: incarnation_id(2), checkpoint: 0 })
+    );
 }
 
 #[test]
@@ -34,8 +36,8 @@ fn a_checkpoint_that_was_loaded_for_an_earlier_incarnation_does_not_count() {
     let mut lone = recovering(config());
     lone.decide(|roster| roster.archives.is_resumed = true);
     lone.place(0, &[set(2, 0, &[D, B, C]), set(9, 1, &[ME, B, C]), set(20, 2, &[ME, B, C])]);
-    let acts = [B, C].map(|logger| lone.hear(logger, nothing_for(life(2)), &[])).concat();
-    assert!(acts.contains(&Act::Archive(Task::Load(life(2)))));
+    let acts = [B, C].map(|logger| lone.hear(logger, nothing_for(incarnation_id(2)), &[])).concat();
+    assert!(acts.contains(&Act::Archive(Task::Load(incarnation_id(2)))));
     let (taken, tails) = (Vec::new(), Vec::new());
     let manifest = Manifest {
         receipts: ORIGIN,
@@ -46,8 +48,8 @@ fn a_checkpoint_that_was_loaded_for_an_earlier_incarnation_does_not_count() {
         image_len: 1000,
         exit: None,
     };
-    assert!(!lone.machine.handle_loaded(life(1), 1, &manifest));
-    assert!(lone.machine.handle_loaded(life(2), 1, &manifest));
+    assert!(!lone.machine.handle_loaded(incarnation_id(1), 1, &manifest));
+    assert!(lone.machine.handle_loaded(incarnation_id(2), 1, &manifest));
 }
 
 #[test]
@@ -56,8 +58,8 @@ fn nothing_is_sent_until_the_receiver_has_shut_out_the_predecessor() {
     append(&mut lone, NEIGHBOUR, 10);
     save(&mut lone);
     // More from incarnation 0 may have arrived after this, and would never be compared with the replay.
-    assert!(!ships(&lone.hear(B, want(life(0), NEIGHBOUR, 0, 0), &[])));
-    assert!(ships(&lone.hear(B, want(life(1), NEIGHBOUR, 0, 0), &[])));
+    assert!(!ships(&lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[])));
+    assert!(ships(&lone.hear(B, ack(incarnation_id(1), NEIGHBOUR, 0, 0), &[])));
 }
 
 #[test]
@@ -68,8 +70,8 @@ fn forecasts_are_given_up_only_on_the_answer_to_this_very_wait() {
         let acts = lone.hear(B, Message::InVain(Wait { by, source: 1, taken: ORIGIN }), &[]);
         acts.contains(&Act::Deliver { rank: 0, source: 1, bytes: Vec::new() })
     };
-    assert!(!is_told(life(0)));
-    assert!(is_told(life(1)));
+    assert!(!is_told(incarnation_id(0)));
+    assert!(is_told(incarnation_id(1)));
 }
 
 #[test]
@@ -86,13 +88,13 @@ fn a_replay_that_prints_otherwise_halts_the_job_with_no_console_to_ask() {
 
 #[test]
 fn no_stream_is_kept_for_a_rank_that_the_job_does_not_have() {
-    let (mut lone, stranger) = (running(config()), Life { rank: 7, incarnation: 0 });
-    let (offer, wait) = (
-        Offer { from: stranger, ..offer(0, Pressure::None) },
+    let (mut lone, stranger) = (running(config()), IncarnationId { rank: 7, incarnation: 0 });
+    let (stream_status, wait) = (
+        StreamStatus { from: stranger, ..stream_status(0, Pressure::None) },
         Wait { by: stranger, source: 0, taken: ORIGIN },
     );
     let before = lone.machine.clone();
-    lone.hear(B, Message::Offer(offer), &[]);
+    lone.hear(B, Message::StreamStatus(stream_status), &[]);
     lone.hear(B, Message::Awaited { first: wait, last: wait, of: 0, hops: 0 }, &[]);
     assert!(lone.machine == before);
 }

@@ -3,7 +3,7 @@
 use crate::hosting::{SECOND, append, capture, mark, save};
 use crate::lone::*;
 use regrow_protocol::machine::{Config, Peer, RankEvent};
-use regrow_protocol::message::{Message, Pressure, Want};
+use regrow_protocol::message::{Ack, Message, Pressure};
 use regrow_protocol::{Destination, MachineId, Mark, ORIGIN};
 
 pub const ONE: Destination = Destination::Rank(1);
@@ -38,9 +38,9 @@ pub fn answer(lone: &mut Lone, by: Destination, received: Mark, covered: Mark) -
         }
         Destination::Stdout | Destination::Stderr => (Peer::Console, 0),
     };
-    let (of, limit) = (life(roster.ranks[0].incarnation), received.position + (1 << 20));
-    let want = Message::Want(Want { of, by, incarnation, received, limit, covered, rewind: false });
-    lone.step(|machine, now, world| machine.handle_message(peer, &want, &[], now, world))
+    let (of, limit) = (incarnation_id(roster.ranks[0].incarnation), received.position + (1 << 20));
+    let ack = Message::Ack(Ack { of, by, incarnation, received, limit, covered, rewind: false });
+    lone.step(|machine, now, world| machine.handle_message(peer, &ack, &[], now, world))
 }
 
 /// The receiver gets `len` bytes, and has no checkpoint of them.
@@ -51,9 +51,11 @@ fn transfer(lone: &mut Lone, to: Destination, len: usize) {
 }
 
 /// The pressure in each offer to `to`.
-fn offers(to: Destination, acts: &[Act]) -> Vec<Pressure> {
+fn stream_statuses(to: Destination, acts: &[Act]) -> Vec<Pressure> {
     let pressure = |act: &Act| match act {
-        Act::Send(_, Message::Offer(offer), _) if offer.to == to => Some(offer.pressure),
+        Act::Send(_, Message::StreamStatus(stream_status), _) if stream_status.to == to => {
+            Some(stream_status.pressure)
+        }
         _ => None,
     };
     acts.iter().filter_map(pressure).collect()
@@ -67,11 +69,11 @@ pub fn shipment(machine: MachineId, to: Destination, len: u64) -> Act {
 fn a_log_that_fills_asks_a_receiver_that_it_had_stopped_talking_to() {
     let mut lone = running();
     transfer(&mut lone, ONE, 1000);
-    assert_eq!(offers(ONE, &lone.wait(5 * SECOND)), []);
-    assert_eq!(offers(ONE, &lone.rank(0, RankEvent::Pressure(Pressure::Full))), [Pressure::Full]);
+    assert_eq!(stream_statuses(ONE, &lone.wait(5 * SECOND)), []);
+    assert_eq!(stream_statuses(ONE, &lone.rank(0, RankEvent::Pressure(Pressure::Full))), [Pressure::Full]);
 
     answer(&mut lone, ONE, mark(1000), mark(1000));
-    assert_eq!(offers(ONE, &lone.wait(5 * SECOND)), [], "it holds up nothing any more");
+    assert_eq!(stream_statuses(ONE, &lone.wait(5 * SECOND)), [], "it holds up nothing any more");
 }
 
 #[test]
@@ -80,16 +82,16 @@ fn a_receiver_that_holds_up_little_is_spared_only_until_the_log_is_full() {
     transfer(&mut lone, ONE, 100_000);
     transfer(&mut lone, TWO, 100);
     let filling = lone.rank(0, RankEvent::Pressure(Pressure::Filling));
-    assert_eq!(offers(ONE, &filling), [Pressure::Filling]);
-    assert!(!offers(TWO, &filling).contains(&Pressure::Filling));
-    assert_eq!(offers(TWO, &lone.rank(0, RankEvent::Pressure(Pressure::Full))), [Pressure::Full]);
+    assert_eq!(stream_statuses(ONE, &filling), [Pressure::Filling]);
+    assert!(!stream_statuses(TWO, &filling).contains(&Pressure::Filling));
+    assert_eq!(stream_statuses(TWO, &lone.rank(0, RankEvent::Pressure(Pressure::Full))), [Pressure::Full]);
 }
 
 #[test]
 fn a_console_is_asked_again_if_the_news_of_its_sync_is_lost() {
     let mut lone = running();
     transfer(&mut lone, Destination::Stdout, 80);
-    assert!(!offers(Destination::Stdout, &lone.wait(SECOND)).is_empty());
+    assert!(!stream_statuses(Destination::Stdout, &lone.wait(SECOND)).is_empty());
     answer(&mut lone, Destination::Stdout, mark(80), mark(80));
     assert!(!lone.machine.has_output());
 }
@@ -110,7 +112,7 @@ fn a_silent_receiver_is_reminded_ever_less_often_but_never_forgotten() {
     let mut lone = running();
     write(&mut lone, ONE, 1000);
     lone.wait(60 * SECOND);
-    assert!((1..=10).contains(&offers(ONE, &lone.wait(10 * SECOND)).len()));
+    assert!((1..=10).contains(&stream_statuses(ONE, &lone.wait(10 * SECOND)).len()));
 }
 
 #[test]
@@ -118,8 +120,8 @@ fn a_receivers_successor_is_served_before_the_roster_names_it() {
     let mut lone = running();
     transfer(&mut lone, ONE, 1000);
     let (received, covered, limit) = (Mark::START, Mark::START, ORIGIN + 1000);
-    let want = Want { of: life(0), by: ONE, incarnation: 1, received, limit, covered, rewind: false };
-    assert!(lone.hear(D, Message::Want(want), &[]).contains(&shipment(D, ONE, 1000)));
+    let ack = Ack { of: incarnation_id(0), by: ONE, incarnation: 1, received, limit, covered, rewind: false };
+    assert!(lone.hear(D, Message::Ack(ack), &[]).contains(&shipment(D, ONE, 1000)));
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn await_news(daemon: &mut DaemonEnd, has_news: fn(&mut DaemonEnd) -> bool) {
     while !has_news(daemon) {
         daemon.doze();
         if !has_news(daemon) {
-            sync::await_bell();
+            sync::await_doorbell();
         }
         daemon.rise();
     }

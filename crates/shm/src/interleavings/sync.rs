@@ -46,8 +46,8 @@ loom::lazy_static! {
             setup: [0; _],
             from_daemon: Default::default(),
             from_rank: Default::default(),
-            waits: Default::default(), rank_bell: Default::default(),
-            daemon_bell: Default::default(),
+            waits: Default::default(), rank_doorbell: Default::default(),
+            daemon_doorbell: Default::default(),
             rings: Default::default(),
         },
         futex: Default::default(),
@@ -80,7 +80,7 @@ pub fn wake_daemon() {
 }
 
 /// The daemon's `epoll_wait`.
-pub fn await_bell() {
+pub fn await_doorbell() {
     let mut has_rung = KERNEL.eventfd.0.lock().unwrap();
     while !std::mem::take(&mut *has_rung) {
         has_rung = KERNEL.eventfd.1.wait(has_rung).unwrap();

@@ -21,10 +21,13 @@ impl Answer {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         let workload = &common.scenario.workload;
         match *fact {
-            Fact::Exited { life, record } => {
-                let known = self.records.entry(life.rank).or_insert_with(|| record.clone());
-                ensure!(common.diverges || known == record, "{life:?} ended otherwise than its predecessor");
-                if common.is_current(life) {
+            Fact::Exited { incarnation_id, record } => {
+                let known = self.records.entry(incarnation_id.rank).or_insert_with(|| record.clone());
+                ensure!(
+                    common.diverges || known == record,
+                    "{incarnation_id:?} ended otherwise than its predecessor"
+                );
+                if common.is_current(incarnation_id) {
                     known.clone_from(record);
                 }
             }

@@ -4,7 +4,7 @@
 
 use super::{Common, Fact, Verdict, ensure};
 use regrow_protocol::machine::Manifest;
-use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, ORIGIN, Rank, Time};
+use regrow_protocol::{CheckpointId, Destination, Incarnation, IncarnationId, ORIGIN, Rank, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -13,12 +13,12 @@ pub struct Cut {
     order: u64,
     captures: BTreeMap<(Rank, Incarnation, u64), u64>,
     /// Who made each change, when, and which cut it was told had been passed.
-    changes: Vec<(Life, u64, u64)>,
+    changes: Vec<(IncarnationId, u64, u64)>,
     latest: u64,
     /// When each rank was isolated for each archive.
-    isolations: BTreeMap<(Life, u64), u64>,
+    isolations: BTreeMap<(IncarnationId, u64), u64>,
     /// Until when each rank's latest child runs.
-    children: BTreeMap<Life, Time>,
+    children: BTreeMap<IncarnationId, Time>,
 }
 
 impl Cut {
@@ -29,22 +29,22 @@ impl Cut {
             Fact::Pinned { id, .. } => {
                 self.captures.insert((id.rank, id.incarnation, id.number), self.order);
             }
-            Fact::RanChild { life, until } => drop(self.children.insert(life, until)),
-            Fact::Isolated { life, archive } => {
-                let has_child = self.children.get(&life).is_some_and(|&until| common.now < until);
+            Fact::RanChild { incarnation_id, until } => drop(self.children.insert(incarnation_id, until)),
+            Fact::Isolated { incarnation_id, archive } => {
+                let has_child = self.children.get(&incarnation_id).is_some_and(|&until| common.now < until);
                 ensure!(
                     !has_child,
-                    "a child of {life:?} goes on changing files as if archive {archive} were to come"
+                    "a child of {incarnation_id:?} goes on changing files as if archive {archive} were to come"
                 );
-                self.isolations.insert((life, archive), self.order);
+                self.isolations.insert((incarnation_id, archive), self.order);
             }
-            Fact::Leased { life, cut, .. } if common.is_current(life) => {
+            Fact::Leased { incarnation_id, cut, .. } if common.is_current(incarnation_id) => {
                 ensure!(
                     cut >= self.latest,
-                    "{life:?} changed a file as if archive {} were to come",
+                    "{incarnation_id:?} changed a file as if archive {} were to come",
                     self.latest
                 );
-                self.changes.push((life, self.order, cut));
+                self.changes.push((incarnation_id, self.order, cut));
             }
             Fact::Archived { number, parts } => {
                 self.latest = self.latest.max(number);
@@ -59,15 +59,15 @@ impl Cut {
     fn check_changes(&self, number: u64, parts: &[(CheckpointId, &Manifest)]) -> Verdict {
         let captured = |id: CheckpointId| self.captures[&(id.rank, id.incarnation, id.number)];
         let reached = |id: CheckpointId| {
-            let life = Life { rank: id.rank, incarnation: id.incarnation };
-            self.isolations.get(&(life, number)).copied().unwrap_or(u64::MAX).min(captured(id))
+            let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
+            self.isolations.get(&(incarnation_id, number)).copied().unwrap_or(u64::MAX).min(captured(id))
         };
         let last = parts.iter().map(|&(id, _)| reached(id)).max().unwrap_or(0);
-        for &(life, at, cut) in &self.changes {
-            let own = parts[life.rank as usize].0;
+        for &(incarnation_id, at, cut) in &self.changes {
+            let own = parts[incarnation_id.rank as usize].0;
             ensure!(
                 if cut < number { at < reached(own) } else { at > last.max(captured(own)) },
-                "{life:?} changed a file, marked with cut {cut}, in the midst of the captures for archive {number}"
+                "{incarnation_id:?} changed a file, marked with cut {cut}, in the midst of the captures for archive {number}"
             );
         }
         Ok(())

@@ -51,14 +51,18 @@ impl Durable {
                 *self.covered.entry((rank, to)).or_insert(ORIGIN) += bytes.len() as u64;
             }
             Fact::Freed { rank, to, end } => self.free(rank, to, end)?,
-            Fact::Started { life, taken, tails, .. } => {
-                tails.iter().try_for_each(|tail| self.free(life.rank, tail.stream, tail.base.position))?;
-                let Some(taken) = taken.filter(|_| common.is_current(life)) else { return Ok(()) };
-                for (source, &freed) in self.freed.get(&Destination::Rank(life.rank)).into_iter().flatten() {
+            Fact::Started { incarnation_id, taken, tails, .. } => {
+                tails
+                    .iter()
+                    .try_for_each(|tail| self.free(incarnation_id.rank, tail.stream, tail.base.position))?;
+                let Some(taken) = taken.filter(|_| common.is_current(incarnation_id)) else { return Ok(()) };
+                for (source, &freed) in
+                    self.freed.get(&Destination::Rank(incarnation_id.rank)).into_iter().flatten()
+                {
                     let has = taken.get(source).map_or(ORIGIN, |&end| end);
                     ensure!(
                         has >= freed,
-                        "{life:?} needs rank {source}'s bytes from {has}, freed up to {freed}"
+                        "{incarnation_id:?} needs rank {source}'s bytes from {has}, freed up to {freed}"
                     );
                 }
             }

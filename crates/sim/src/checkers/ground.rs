@@ -4,12 +4,12 @@
 //! Otherwise the history would be one only by luck, if the rank happened to choose as its predecessor did.
 
 use super::{Common, Fact, Verdict, ensure};
-use regrow_protocol::{Destination, Life, ORIGIN, Rank};
+use regrow_protocol::{Destination, IncarnationId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Ground {
-    lives: BTreeMap<Life, Streams>,
+    lives: BTreeMap<IncarnationId, Streams>,
 }
 
 #[derive(Default)]
@@ -24,44 +24,49 @@ impl Ground {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             _ if common.diverges => {}
-            Fact::Started { life, tails, .. } => {
-                self.of(life).retraced = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
+            Fact::Started { incarnation_id, tails, .. } => {
+                self.of(incarnation_id).retraced = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
             }
-            Fact::Appended { life, to, at, bytes }
-                if life.incarnation > 0 && !self.of(life).is_on_new_ground =>
+            Fact::Appended { incarnation_id, to, at, bytes }
+                if incarnation_id.incarnation > 0 && !self.of(incarnation_id).is_on_new_ground =>
             {
-                self.of(life).retraced.insert(to, at + bytes.len() as u64);
+                self.of(incarnation_id).retraced.insert(to, at + bytes.len() as u64);
             }
-            Fact::NewGround(life) => {
-                self.of(life).is_on_new_ground = true;
-                let earlier = self.lives.range(Life { incarnation: 0, ..life }..life);
+            Fact::NewGround(incarnation_id) => {
+                self.of(incarnation_id).is_on_new_ground = true;
+                let earlier =
+                    self.lives.range(IncarnationId { incarnation: 0, ..incarnation_id }..incarnation_id);
                 for (&earlier, streams) in earlier {
                     streams.shipped.iter().try_for_each(|(&to, &end)| self.check(earlier, to, end))?;
                 }
             }
-            Fact::Shipped { life, to: Destination::Rank(to), at, bytes } => {
-                let shipped = self.of(life).shipped.entry(to).or_default();
+            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes } => {
+                let shipped = self.of(incarnation_id).shipped.entry(to).or_default();
                 *shipped = (at + bytes.len() as u64).max(*shipped);
-                self.check(life, to, at + bytes.len() as u64)?;
+                self.check(incarnation_id, to, at + bytes.len() as u64)?;
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn check(&self, life: Life, to: Rank, shipped: u64) -> Verdict {
-        let later = self.lives.range(life..).skip(1).take_while(|(later, _)| later.rank == life.rank);
+    fn check(&self, incarnation_id: IncarnationId, to: Rank, shipped: u64) -> Verdict {
+        let later = self
+            .lives
+            .range(incarnation_id..)
+            .skip(1)
+            .take_while(|(later, _)| later.rank == incarnation_id.rank);
         for (later, streams) in later.filter(|(_, streams)| streams.is_on_new_ground) {
             let retraced = *streams.retraced.get(&Destination::Rank(to)).unwrap_or(&ORIGIN);
             ensure!(
                 shipped <= retraced,
-                "{life:?} shipped up to {shipped} to rank {to}, and {later:?} broke new ground at {retraced}"
+                "{incarnation_id:?} shipped up to {shipped} to rank {to}, and {later:?} broke new ground at {retraced}"
             );
         }
         Ok(())
     }
 
-    fn of(&mut self, life: Life) -> &mut Streams {
-        self.lives.entry(life).or_default()
+    fn of(&mut self, incarnation_id: IncarnationId) -> &mut Streams {
+        self.lives.entry(incarnation_id).or_default()
     }
 }

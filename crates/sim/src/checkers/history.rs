@@ -16,27 +16,29 @@ impl History {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             _ if common.diverges => {}
-            Fact::Appended { life, to, at, bytes } if life.incarnation > 0 && common.is_current(life) => {
-                let known = self.streams.entry((life.rank, to)).or_default();
+            Fact::Appended { incarnation_id, to, at, bytes }
+                if incarnation_id.incarnation > 0 && common.is_current(incarnation_id) =>
+            {
+                let known = self.streams.entry((incarnation_id.rank, to)).or_default();
                 ensure!(
                     agrees(known, at, bytes),
-                    "{life:?} wrote other bytes for {to:?} at {at} than had left"
+                    "{incarnation_id:?} wrote other bytes for {to:?} at {at} than had left"
                 );
             }
-            Fact::Shipped { life, to, at, bytes } => {
-                let known = self.streams.entry((life.rank, to)).or_default();
-                ensure!(offset(at) <= known.len(), "{life:?} skipped bytes for {to:?} before {at}");
+            Fact::Shipped { incarnation_id, to, at, bytes } => {
+                let known = self.streams.entry((incarnation_id.rank, to)).or_default();
+                ensure!(offset(at) <= known.len(), "{incarnation_id:?} skipped bytes for {to:?} before {at}");
                 ensure!(
                     agrees(known, at, bytes),
-                    "{life:?} shipped other bytes to {to:?} at {at} than had left"
+                    "{incarnation_id:?} shipped other bytes to {to:?} at {at} than had left"
                 );
                 known.extend(bytes.get(known.len() - offset(at)..).unwrap_or_default());
             }
-            Fact::Delivered { life, source, bytes, end } => {
-                let known = self.streams.entry((source, Destination::Rank(life.rank))).or_default();
+            Fact::Delivered { incarnation_id, source, bytes, end } => {
+                let known = self.streams.entry((source, Destination::Rank(incarnation_id.rank))).or_default();
                 ensure!(
                     known.get(..offset(end)).is_some_and(|sent| sent.ends_with(bytes)),
-                    "{life:?} got bytes up to {end} that rank {source} never sent"
+                    "{incarnation_id:?} got bytes up to {end} that rank {source} never sent"
                 );
             }
             _ => {}

@@ -4,12 +4,12 @@
 //! release by a predecessor that does not know that it has been replaced.
 
 use super::{Common, Fact, Verdict, agrees, ensure, offset};
-use regrow_protocol::{Life, Rank};
+use regrow_protocol::{IncarnationId, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Inherited {
-    lives: BTreeMap<Life, Receipts>,
+    lives: BTreeMap<IncarnationId, Receipts>,
     /// Each rank's receipts, as far as anything has depended on them.
     binding: BTreeMap<Rank, Vec<u8>>,
 }
@@ -21,40 +21,44 @@ struct Receipts {
 }
 
 impl Inherited {
-    pub fn observe(&mut self, fact: &Fact, relied: Option<(Life, u64)>, common: &Common) -> Verdict {
+    pub fn observe(&mut self, fact: &Fact, relied: Option<(IncarnationId, u64)>, common: &Common) -> Verdict {
         match *fact {
-            Fact::Started { life, at, receipts, .. } => {
+            Fact::Started { incarnation_id, at, receipts, .. } => {
                 let (binding, inherited) =
-                    (self.binding.entry(life.rank).or_default(), at + receipts.len() as u64);
+                    (self.binding.entry(incarnation_id.rank).or_default(), at + receipts.len() as u64);
                 ensure!(
-                    !common.is_current(life)
+                    !common.is_current(incarnation_id)
                         || offset(inherited) >= binding.len() && agrees(binding, at, receipts),
-                    "{life:?} inherited {} bytes of receipts, which lack some of the {} that were relied on",
+                    "{incarnation_id:?} inherited {} bytes of receipts, which lack some of the {} that were relied on",
                     offset(inherited),
                     binding.len()
                 );
-                self.lives.insert(life, Receipts { at, bytes: receipts.to_vec(), inherited });
+                self.lives.insert(incarnation_id, Receipts { at, bytes: receipts.to_vec(), inherited });
             }
-            Fact::Receipt { life, receipt } => {
-                receipt.encode(&mut self.lives.get_mut(&life).expect("it has started").bytes);
+            Fact::Receipt { incarnation_id, receipt } => {
+                receipt.encode(&mut self.lives.get_mut(&incarnation_id).expect("it has started").bytes);
             }
             _ => {}
         }
-        let Some((life, end)) = relied else { return Ok(()) };
-        let (binding, own) = (self.binding.entry(life.rank).or_default(), &self.lives[&life]);
+        let Some((incarnation_id, end)) = relied else { return Ok(()) };
+        let (binding, own) =
+            (self.binding.entry(incarnation_id.rank).or_default(), &self.lives[&incarnation_id]);
         if offset(end) > binding.len() {
             ensure!(
                 offset(own.at) <= binding.len(),
-                "{life:?} came from a checkpoint that was never released"
+                "{incarnation_id:?} came from a checkpoint that was never released"
             );
             binding.extend(&own.bytes[binding.len() - offset(own.at)..(end - own.at) as usize]);
         }
-        for (later, theirs) in
-            self.lives.range(life..).skip(1).take_while(|(later, _)| later.rank == life.rank)
+        for (later, theirs) in self
+            .lives
+            .range(incarnation_id..)
+            .skip(1)
+            .take_while(|(later, _)| later.rank == incarnation_id.rank)
         {
             ensure!(
                 theirs.inherited >= end,
-                "{life:?} relied on receipts up to {end}, and {later:?} has inherited only up to {}",
+                "{incarnation_id:?} relied on receipts up to {end}, and {later:?} has inherited only up to {}",
                 theirs.inherited
             );
         }

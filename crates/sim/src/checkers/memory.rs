@@ -23,17 +23,19 @@ pub struct Memory {
 impl Memory {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
-            Fact::Delivered { life, source, end, .. } => {
-                let delivered = self.delivered.entry((source, life.rank)).or_default();
+            Fact::Delivered { incarnation_id, source, end, .. } => {
+                let delivered = self.delivered.entry((source, incarnation_id.rank)).or_default();
                 *delivered = end.max(*delivered);
             }
             Fact::Closed(rank) => drop(self.closed.insert(rank)),
-            Fact::Shipped { life, to: Destination::Rank(to), at, bytes } if !self.closed.contains(&to) => {
-                let delivered = self.delivered.get(&(life.rank, to)).map_or(ORIGIN, |&end| end);
+            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes }
+                if !self.closed.contains(&to) =>
+            {
+                let delivered = self.delivered.get(&(incarnation_id.rank, to)).map_or(ORIGIN, |&end| end);
                 let ahead = (at + bytes.len() as u64).saturating_sub(delivered);
                 ensure!(
                     ahead <= common.scenario.limits.window.end,
-                    "{life:?} has sent {ahead} bytes that rank {to} has no room for"
+                    "{incarnation_id:?} has sent {ahead} bytes that rank {to} has no room for"
                 );
             }
             _ => {}

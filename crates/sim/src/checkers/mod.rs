@@ -27,7 +27,7 @@ use crate::workload::{Entry, Record};
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{End, Roster};
-use regrow_protocol::{CheckpointId, Destination, Incarnation, Life, MachineId, Rank, Time};
+use regrow_protocol::{CheckpointId, Destination, Incarnation, IncarnationId, MachineId, Rank, Time};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -78,7 +78,7 @@ pub enum Fact<'a> {
     /// The machine died, or was paused or cut off.
     Failed(MachineId),
     DrainOrdered(MachineId),
-    Crashed(Life),
+    Crashed(IncarnationId),
     BeyondLimits,
     /// More machines than the job can lose have been cut off, and will come back.
     Partitioned,
@@ -86,49 +86,49 @@ pub enum Fact<'a> {
     Healed(Time),
     /// With the receipts to replay, which start `at` this position.
     Started {
-        life: Life,
+        incarnation_id: IncarnationId,
         at: u64,
         receipts: &'a [u8],
         taken: Option<&'a Taken>,
         tails: &'a [Tail],
     },
-    NewGround(Life),
-    Stopped(Life),
+    NewGround(IncarnationId),
+    Stopped(IncarnationId),
     /// Its daemon has seen the process exit.
     Closed(Rank),
     /// Some program has finished an op.
     Advanced,
-    Noted(Life, &'a Entry),
+    Noted(IncarnationId, &'a Entry),
     Receipt {
-        life: Life,
+        incarnation_id: IncarnationId,
         receipt: &'a Receipt,
     },
     /// A logger was given these receipts, and told that a checkpoint covers all before `base`.
     Handed {
         logger: MachineId,
-        life: Life,
+        incarnation_id: IncarnationId,
         base: u64,
         range: Range<u64>,
     },
     Acknowledged {
         logger: MachineId,
-        life: Life,
+        incarnation_id: IncarnationId,
         end: u64,
     },
     Appended {
-        life: Life,
+        incarnation_id: IncarnationId,
         to: Destination,
         at: u64,
         bytes: &'a [u8],
     },
     Shipped {
-        life: Life,
+        incarnation_id: IncarnationId,
         to: Destination,
         at: u64,
         bytes: &'a [u8],
     },
     Delivered {
-        life: Life,
+        incarnation_id: IncarnationId,
         source: Rank,
         bytes: &'a [u8],
         end: u64,
@@ -154,24 +154,24 @@ pub enum Fact<'a> {
     },
     /// Its daemon has asked for all replica sets to be forgotten but the one of these machines.
     Settled {
-        life: Life,
+        incarnation_id: IncarnationId,
         members: &'a [MachineId],
     },
     /// `until` is by the simulator's clock.
     Leased {
-        life: Life,
+        incarnation_id: IncarnationId,
         until: Time,
         /// The cut that its changes are marked with.
         cut: u64,
     },
     /// Its daemon has ended its lease, and lets the cut of this archive pass before it has captured.
     Isolated {
-        life: Life,
+        incarnation_id: IncarnationId,
         archive: u64,
     },
     /// It has started a program that uses files until then.
     RanChild {
-        life: Life,
+        incarnation_id: IncarnationId,
         until: Time,
     },
     /// It has been made valid, with these checkpoints in order of rank.
@@ -187,7 +187,7 @@ pub enum Fact<'a> {
     },
     /// Its daemon has told the others of its exit.
     Exited {
-        life: Life,
+        incarnation_id: IncarnationId,
         record: &'a Record,
     },
     /// Some rank's checkpoints are intact on only this many machines, and the job has been told.
@@ -331,8 +331,8 @@ impl Checkers {
         self.output.observe(fact, common).map_err(Promise::OutputOnce.broken())
     }
 
-    pub fn is_replaced(&self, life: Life) -> bool {
-        !self.common.is_current(life)
+    pub fn is_replaced(&self, incarnation_id: IncarnationId) -> bool {
+        !self.common.is_current(incarnation_id)
     }
 
     /// How often each kind of outcome was foreseen or corrected, before something that left a rank.
@@ -366,8 +366,8 @@ impl Common {
         self.scenario.replicas
     }
 
-    fn is_current(&self, life: Life) -> bool {
-        self.incarnations[life.rank as usize] == life.incarnation
+    fn is_current(&self, incarnation_id: IncarnationId) -> bool {
+        self.incarnations[incarnation_id.rank as usize] == incarnation_id.incarnation
     }
 }
 

@@ -16,13 +16,15 @@ impl Output {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             Fact::Printed { rank, to, bytes } => self.shown.entry((rank, to)).or_default().extend(bytes),
-            Fact::Exited { life, record } => {
-                if common.is_current(life) || !self.printed.contains_key(&(life.rank, Destination::Stdout)) {
-                    self.printed.insert((life.rank, Destination::Stdout), record.stdout.clone());
+            Fact::Exited { incarnation_id, record } => {
+                if common.is_current(incarnation_id)
+                    || !self.printed.contains_key(&(incarnation_id.rank, Destination::Stdout))
+                {
+                    self.printed.insert((incarnation_id.rank, Destination::Stdout), record.stdout.clone());
                 }
                 // Replay is not held to what was said on stderr.
                 if !common.diverges {
-                    self.printed.insert((life.rank, Destination::Stderr), record.stderr.clone());
+                    self.printed.insert((incarnation_id.rank, Destination::Stderr), record.stderr.clone());
                 }
             }
             Fact::Ended(end) => {

@@ -6,35 +6,35 @@
 //! While copies are known to be lacking, it must claim fewer losses than there are copies.
 
 use super::{Common, Fact, Survey, Verdict, ensure};
-use regrow_protocol::{Basis, CheckpointId, Life, MachineId, ORIGIN, Rank, Round};
+use regrow_protocol::{Basis, CheckpointId, IncarnationId, MachineId, ORIGIN, Rank, Round};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Redundancy {
-    checkpoints: BTreeMap<Life, CheckpointId>,
+    checkpoints: BTreeMap<IncarnationId, CheckpointId>,
     stored: BTreeMap<(Rank, MachineId), BTreeSet<CheckpointId>>,
     committed: BTreeSet<Round>,
-    relied: BTreeMap<Life, u64>,
-    acknowledged: BTreeMap<Life, BTreeMap<MachineId, u64>>,
+    relied: BTreeMap<IncarnationId, u64>,
+    acknowledged: BTreeMap<IncarnationId, BTreeMap<MachineId, u64>>,
 }
 
 impl Redundancy {
-    pub fn observe(&mut self, fact: &Fact, relied: Option<(Life, u64)>, common: &Common) -> Verdict {
-        if let Some((life, end)) = relied.filter(|&(_, end)| end > ORIGIN) {
-            let furthest = self.relied.entry(life).or_default();
+    pub fn observe(&mut self, fact: &Fact, relied: Option<(IncarnationId, u64)>, common: &Common) -> Verdict {
+        if let Some((incarnation_id, end)) = relied.filter(|&(_, end)| end > ORIGIN) {
+            let furthest = self.relied.entry(incarnation_id).or_default();
             *furthest = end.max(*furthest);
         }
         match *fact {
             Fact::Pinned { id, .. } => {
                 // The one before is the latest that has to be durable by now.
-                let life = Life { rank: id.rank, incarnation: id.incarnation };
+                let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
                 // A provisional checkpoint of that number will do, and is the lesser.
                 let id = CheckpointId { basis: Basis::Provisional(0), ..id };
                 let before = CheckpointId { number: id.number - 1, ..id };
-                self.checkpoints.entry(life).and_modify(|least| *least = before).or_insert(id);
+                self.checkpoints.entry(incarnation_id).and_modify(|least| *least = before).or_insert(id);
             }
-            Fact::Acknowledged { logger, life, end } => {
-                let said = self.acknowledged.entry(life).or_default().entry(logger).or_default();
+            Fact::Acknowledged { logger, incarnation_id, end } => {
+                let said = self.acknowledged.entry(incarnation_id).or_default().entry(logger).or_default();
                 *said = end.max(*said);
             }
             Fact::Stored { vault, id } => {
@@ -49,14 +49,14 @@ impl Redundancy {
             Fact::Decided(roster) => {
                 self.committed.insert(roster.committed);
             }
-            Fact::Settled { life, members } => {
+            Fact::Settled { incarnation_id, members } => {
                 let has_receipts = |member: &&MachineId| {
-                    self.acknowledged.get(&life).and_then(|loggers| loggers.get(member))
-                        >= self.relied.get(&life)
+                    self.acknowledged.get(&incarnation_id).and_then(|loggers| loggers.get(member))
+                        >= self.relied.get(&incarnation_id)
                 };
                 let has_checkpoint = |&&member: &&MachineId| {
-                    let stored = self.stored.get(&(life.rank, member)).into_iter().flatten();
-                    stored.filter(|id| self.counts(id)).max() >= self.checkpoints.get(&life)
+                    let stored = self.stored.get(&(incarnation_id.rank, member)).into_iter().flatten();
+                    stored.filter(|id| self.counts(id)).max() >= self.checkpoints.get(&incarnation_id)
                 };
                 let (loggers, vaults) = (
                     members.iter().filter(has_receipts).count(),
@@ -64,7 +64,7 @@ impl Redundancy {
                 );
                 ensure!(
                     loggers.min(vaults) >= common.k(),
-                    "{life:?} let go of its old replicas with {loggers} new loggers and {vaults} new vaults"
+                    "{incarnation_id:?} let go of its old replicas with {loggers} new loggers and {vaults} new vaults"
                 );
             }
             _ => {}
@@ -81,12 +81,12 @@ impl Redundancy {
         let Survey { can_lose, should_lose, .. } = *survey;
         ensure!(can_lose >= should_lose, "the job can lose {can_lose} machines, rather than {should_lose}");
         for (rank, placement) in (0..).zip(survey.roster.ranks.iter()) {
-            let life = Life { rank, incarnation: placement.incarnation };
+            let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
             ensure!(
                 !placement.recovering && placement.sets.len() == 1,
-                "{life:?} is not repaired: {placement:?}"
+                "{incarnation_id:?} is not repaired: {placement:?}"
             );
-            if let Some(least) = self.checkpoints.get(&life) {
+            if let Some(least) = self.checkpoints.get(&incarnation_id) {
                 let holds = |ids: &[CheckpointId]| {
                     let later = ids[ids.partition_point(|id| id < least)..].iter();
                     later.take_while(|id| id.rank == rank).any(|id| self.counts(id))
@@ -94,12 +94,12 @@ impl Redundancy {
                 let copies = survey.machines.iter().filter(|(_, _, ids)| holds(ids)).count();
                 ensure!(copies >= common.k(), "{least:?} is on {copies} machines");
             }
-            let Some(loggers) = self.acknowledged.get(&life) else {
-                return Err(format!("{life:?} has no logger"));
+            let Some(loggers) = self.acknowledged.get(&incarnation_id) else {
+                return Err(format!("{incarnation_id:?} has no logger"));
             };
             let copies =
                 survey.machines.iter().filter(|(id, ..)| loggers.get(id) == loggers.values().max()).count();
-            ensure!(copies >= common.k(), "the receipts of {life:?} are on {copies} machines");
+            ensure!(copies >= common.k(), "the receipts of {incarnation_id:?} are on {copies} machines");
         }
         Ok(())
     }

@@ -10,12 +10,12 @@ use super::stated::Statements;
 use super::{Common, Fact, ensure, offset};
 use crate::workload::{Entry, Letter, Sight};
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::{Destination, Life, MachineId, ORIGIN, Rank};
+use regrow_protocol::{Destination, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Saved {
-    lives: BTreeMap<Life, Dependencies>,
+    lives: BTreeMap<IncarnationId, Dependencies>,
     /// Each rank's receipts, as far as any checkpoint that has left it.
     checkpointed: BTreeMap<Rank, Vec<u8>>,
     /// By sender, receiver and sequence number: what any incarnation has sent, as its receiver would see it.
@@ -45,44 +45,56 @@ struct Dependencies {
 
 impl Saved {
     /// Returns the position up to which an incarnation's receipts have just been relied on, if any have.
-    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Result<Option<(Life, u64)>, String> {
-        let (life, (needed, sights), what) = match *fact {
-            Fact::Shipped { life, to, at, bytes } => {
-                let (known, end) = (self.of(life), at + bytes.len() as u64);
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Result<Option<(IncarnationId, u64)>, String> {
+        let (incarnation_id, (needed, sights), what) = match *fact {
+            Fact::Shipped { incarnation_id, to, at, bytes } => {
+                let (known, end) = (self.of(incarnation_id), at + bytes.len() as u64);
                 if known.tails.get(&to).is_some_and(|&tail| end <= tail) {
                     return Ok(None);
                 }
-                (life, (reaching(&known.appends[&to], end), reaching(&known.writes[&to], end)), "bytes")
+                (
+                    incarnation_id,
+                    (reaching(&known.appends[&to], end), reaching(&known.writes[&to], end)),
+                    "bytes",
+                )
             }
             Fact::Deposited(id) => {
-                let life = Life { rank: id.rank, incarnation: id.incarnation };
-                let (known, kept) = (&self.lives[&life], self.checkpointed.entry(life.rank).or_default());
+                let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
+                let (known, kept) =
+                    (&self.lives[&incarnation_id], self.checkpointed.entry(incarnation_id.rank).or_default());
                 kept.extend(known.receipts.bytes.get(kept.len()..offset(known.pinned.0)).unwrap_or_default());
-                (life, known.pinned, "a checkpoint")
+                (incarnation_id, known.pinned, "a checkpoint")
             }
-            Fact::Leased { life, .. } => (life, self.of(life).so_far(), "an effect"),
-            Fact::Exited { life, .. } => (life, self.of(life).so_far(), "its exit"),
+            Fact::Leased { incarnation_id, .. } => {
+                (incarnation_id, self.of(incarnation_id).so_far(), "an effect")
+            }
+            Fact::Exited { incarnation_id, .. } => {
+                (incarnation_id, self.of(incarnation_id).so_far(), "its exit")
+            }
             _ => return self.note(fact).map(|()| None),
         };
         // A replay that has diverged asks other questions than its receipts answer.
-        let sights = if common.diverges && life.incarnation > 0 { 0 } else { sights };
-        let needed = needed.max(self.stated(life, sights)?);
-        let saved_on = self.of(life).loggers.values().filter(|&&(_, said)| said >= needed).count();
+        let sights = if common.diverges && incarnation_id.incarnation > 0 { 0 } else { sights };
+        let needed = needed.max(self.stated(incarnation_id, sights)?);
+        let saved_on = self.of(incarnation_id).loggers.values().filter(|&&(_, said)| said >= needed).count();
         ensure!(
             needed == ORIGIN || saved_on >= common.k(),
-            "{life:?} released {what} after receipts up to {needed}, which {saved_on} loggers had acknowledged"
+            "{incarnation_id:?} released {what} after receipts up to {needed}, which {saved_on} loggers had acknowledged"
         );
-        Ok(Some((life, needed)))
+        Ok(Some((incarnation_id, needed)))
     }
 
     /// Where the statements of an incarnation's first `count` sights end.
-    fn stated(&mut self, life: Life, count: usize) -> Result<u64, String> {
-        let known = self.lives.get_mut(&life).expect("it has started");
-        let letters =
-            |source, sequence| self.letters.get(&(source, life.rank, sequence)).map_or(&[][..], |it| it);
+    fn stated(&mut self, incarnation_id: IncarnationId, count: usize) -> Result<u64, String> {
+        let known = self.lives.get_mut(&incarnation_id).expect("it has started");
+        let letters = |source, sequence| {
+            self.letters.get(&(source, incarnation_id.rank, sequence)).map_or(&[][..], |it| it)
+        };
         for sight in known.sights.get(known.stated.len()..count).unwrap_or_default() {
             let Some(end) = known.receipts.of(sight, letters) else {
-                return Err(format!("{life:?} released something after {sight:?}, which no receipt states"));
+                return Err(format!(
+                    "{incarnation_id:?} released something after {sight:?}, which no receipt states"
+                ));
             };
             known.stated.push(known.stated.last().map_or(end, |&earlier| end.max(earlier)));
             if let Some(what) = known.receipts.part_of_forecast(sight) {
@@ -94,58 +106,60 @@ impl Saved {
 
     fn note(&mut self, fact: &Fact) -> Result<(), String> {
         match *fact {
-            Fact::Started { life, at, receipts, tails, .. } => {
-                let known = self.lives.entry(life).or_default();
+            Fact::Started { incarnation_id, at, receipts, tails, .. } => {
+                let known = self.lives.entry(incarnation_id).or_default();
                 // A bug that forges digests changes the length of a `Printed` receipt.
-                let mut covered = self.checkpointed.get(&life.rank).cloned().unwrap_or_default();
+                let mut covered = self.checkpointed.get(&incarnation_id.rank).cloned().unwrap_or_default();
                 covered.resize(offset(at), 0);
                 known.receipts.extend(&covered);
                 known.receipts.extend(receipts);
                 known.outcomes_end = known.receipts.end();
                 known.tails = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
             }
-            Fact::Noted(life, &Entry::Sent(sequence, letter)) => {
-                let sent = self.letters.entry((life.rank, letter.peer, sequence)).or_default();
-                sent.push(Letter { peer: life.rank, ..letter });
+            Fact::Noted(incarnation_id, &Entry::Sent(sequence, letter)) => {
+                let sent = self.letters.entry((incarnation_id.rank, letter.peer, sequence)).or_default();
+                sent.push(Letter { peer: incarnation_id.rank, ..letter });
             }
-            Fact::Noted(life, &Entry::Wrote(to, len)) => {
-                let known = self.of(life);
+            Fact::Noted(incarnation_id, &Entry::Wrote(to, len)) => {
+                let known = self.of(incarnation_id);
                 let writes = known.writes.entry(to).or_default();
                 let start = writes.last().map(|(end, _)| end).or(known.tails.get(&to)).unwrap_or(&ORIGIN);
                 writes.push((start + len, known.sights.len()));
             }
-            Fact::Noted(life, Entry::Saw(sight)) => self.of(life).sights.push(sight.clone()),
-            Fact::Receipt { life, receipt } => {
+            Fact::Noted(incarnation_id, Entry::Saw(sight)) => {
+                self.of(incarnation_id).sights.push(sight.clone())
+            }
+            Fact::Receipt { incarnation_id, receipt } => {
                 self.scratch.clear();
                 receipt.encode(&mut self.scratch);
-                let known = self.lives.entry(life).or_default();
+                let known = self.lives.entry(incarnation_id).or_default();
                 known.receipts.extend(&self.scratch);
                 if !matches!(receipt, Receipt::Forecast(_) | Receipt::Sent(_)) {
                     known.outcomes_end = known.receipts.end();
                 }
             }
-            Fact::Appended { life, to, at, bytes } => {
-                let known = self.of(life);
+            Fact::Appended { incarnation_id, to, at, bytes } => {
+                let known = self.of(incarnation_id);
                 let needed =
                     if let Destination::Rank(_) = to { known.outcomes_end } else { known.receipts.end() };
                 known.appends.entry(to).or_default().push((at + bytes.len() as u64, needed));
             }
             Fact::Pinned { id, .. } => {
-                let known = self.of(Life { rank: id.rank, incarnation: id.incarnation });
+                let known = self.of(IncarnationId { rank: id.rank, incarnation: id.incarnation });
                 known.pinned = known.so_far();
             }
-            Fact::Handed { logger, life, base, ref range } => {
-                let (has, _) = self.of(life).loggers.entry(logger).or_default();
+            Fact::Handed { logger, incarnation_id, base, ref range } => {
+                let (has, _) = self.of(incarnation_id).loggers.entry(logger).or_default();
                 *has = base.max(*has);
                 if range.contains(has) {
                     *has = range.end;
                 }
             }
-            Fact::Acknowledged { logger, life, end } => {
-                let (has, said) = self.of(life).loggers.entry(logger).or_default();
+            Fact::Acknowledged { logger, incarnation_id, end } => {
+                let (has, said) = self.of(incarnation_id).loggers.entry(logger).or_default();
                 ensure!(
                     end <= *has,
-                    "{logger:?} acknowledged receipts of {life:?} up to {end}, and has {has}"
+                    "{logger:?} acknowledged receipts of {incarnation_id:?} up to {end}, and has {has}"
                 );
                 *said = end.max(*said);
             }
@@ -154,8 +168,8 @@ impl Saved {
         Ok(())
     }
 
-    fn of(&mut self, life: Life) -> &mut Dependencies {
-        self.lives.entry(life).or_default()
+    fn of(&mut self, incarnation_id: IncarnationId) -> &mut Dependencies {
+        self.lives.entry(incarnation_id).or_default()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Common, Fact, Verdict, ensure};
 use regrow_protocol::roster::Placements;
-use regrow_protocol::{Life, MachineId};
+use regrow_protocol::{IncarnationId, MachineId};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -12,8 +12,8 @@ pub struct Survivors {
     ordered: BTreeSet<MachineId>,
     /// Those that the latest roster shows as having given up their ranks.
     emptied: BTreeSet<MachineId>,
-    crashed: BTreeSet<Life>,
-    started: BTreeSet<Life>,
+    crashed: BTreeSet<IncarnationId>,
+    started: BTreeSet<IncarnationId>,
     /// The latest roster's version and placements.
     version: u64,
     placements: Placements,
@@ -24,12 +24,15 @@ impl Survivors {
         match *fact {
             Fact::Failed(machine) => drop(self.failed.insert(machine)),
             Fact::DrainOrdered(machine) => drop(self.ordered.insert(machine)),
-            Fact::Crashed(life) => drop(self.crashed.insert(life)),
-            Fact::Started { life, .. } => {
-                ensure!(self.started.insert(life), "{life:?} was started twice");
+            Fact::Crashed(incarnation_id) => drop(self.crashed.insert(incarnation_id)),
+            Fact::Started { incarnation_id, .. } => {
+                ensure!(self.started.insert(incarnation_id), "{incarnation_id:?} was started twice");
             }
-            Fact::Stopped(life) => {
-                ensure!(!common.is_current(life), "{life:?} was stopped, and has no successor");
+            Fact::Stopped(incarnation_id) => {
+                ensure!(
+                    !common.is_current(incarnation_id),
+                    "{incarnation_id:?} was stopped, and has no successor"
+                );
             }
             Fact::Decided(roster) if roster.version > self.version => {
                 let drains = roster.orders.drains.keys().copied();
@@ -38,13 +41,13 @@ impl Survivors {
                 let moving = &(&emptied - &self.emptied) & &self.ordered;
                 self.emptied = emptied;
                 for ((rank, old), new) in (0..).zip(self.placements.iter()).zip(roster.ranks.iter()) {
-                    let life = Life { rank, incarnation: old.incarnation };
+                    let incarnation_id = IncarnationId { rank, incarnation: old.incarnation };
                     ensure!(
                         new.incarnation == old.incarnation
-                            || self.crashed.contains(&life)
+                            || self.crashed.contains(&incarnation_id)
                             || self.failed.contains(&old.machine)
                             || moving.contains(&old.machine) && new.machine != old.machine,
-                        "{life:?} was replaced, though nothing had happened to it or to {:?}",
+                        "{incarnation_id:?} was replaced, though nothing had happened to it or to {:?}",
                         old.machine
                     );
                 }

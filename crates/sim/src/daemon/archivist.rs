@@ -8,7 +8,7 @@ use crate::network::node;
 use crate::{Moment, consensus};
 use regrow_protocol::machine::Task;
 use regrow_protocol::roster::{Proposal, Step};
-use regrow_protocol::{CheckpointId, Life, Rank};
+use regrow_protocol::{CheckpointId, IncarnationId, Rank};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub struct Archive {
 pub enum Event {
     Fetched { archive: u64, id: CheckpointId, checkpoint: Rc<Checkpoint> },
     Written { archive: u64, id: CheckpointId, checkpoint: Rc<Checkpoint> },
-    Loaded(Life),
+    Loaded(IncarnationId),
 }
 
 impl Premises {
@@ -58,7 +58,7 @@ impl Premises {
             }
             // Any of them may be gone on from.
             Task::Prune => {}
-            Task::Load(life) => self.later(Event::Loaded(life), env),
+            Task::Load(incarnation_id) => self.later(Event::Loaded(incarnation_id), env),
         }
     }
 
@@ -91,11 +91,11 @@ impl Daemon {
                 env.archives.entry(archive).or_default().parts.insert(id.rank, (id, checkpoint));
                 self.machine.handle_copy(archive, id.rank, true);
             }
-            Event::Loaded(life) => {
+            Event::Loaded(incarnation_id) => {
                 let origin = env.scenario.origin.as_ref().expect("only a resumed job loads");
-                let (id, checkpoint) = origin.parts[&life.rank].clone();
-                if self.machine.handle_loaded(life, id.number, &checkpoint.manifest) {
-                    self.here.vault.fetched.insert(life.rank, checkpoint);
+                let (id, checkpoint) = origin.parts[&incarnation_id.rank].clone();
+                if self.machine.handle_loaded(incarnation_id, id.number, &checkpoint.manifest) {
+                    self.here.vault.fetched.insert(incarnation_id.rank, checkpoint);
                 }
             }
         }

@@ -17,12 +17,12 @@ pub use process::{Process, State};
 use regrow_protocol::machine::{Config, Machine, Peer, TICK};
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::roster::{self, Roster};
-use regrow_protocol::{Life, MachineId, Mark, Rank, Time};
+use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 pub use vault::{Checkpoint, Vault};
-use world::Surroundings;
+use world::DaemonIo;
 
 /// Just over the time after which a logger counts as late.
 const NUDGE: Duration = Duration::from_millis(11);
@@ -37,11 +37,11 @@ pub enum Event {
     Nudge,
     /// The rank gets the processor, unless it has been given another turn since.
     Run {
-        life: Life,
+        incarnation_id: IncarnationId,
         turn: u64,
     },
     /// The daemon looks at what the rank has done.
-    Relay(Life),
+    Relay(IncarnationId),
     Vault(vault::Event),
     Archive(archivist::Event),
     Roster(Arc<Roster>),
@@ -126,10 +126,14 @@ impl Daemon {
                 self.will_nudge = false;
                 return self.flush(env);
             }
-            Event::Run { life, turn } => {
-                return self.here.process(life).into_iter().for_each(|process| process.run(turn, env));
+            Event::Run { incarnation_id, turn } => {
+                return self
+                    .here
+                    .process(incarnation_id)
+                    .into_iter()
+                    .for_each(|process| process.run(turn, env));
             }
-            Event::Relay(life) => self.relay(life, env),
+            Event::Relay(incarnation_id) => self.relay(incarnation_id, env),
             Event::Archive(event) => self.handle_archive(event, env),
             Event::Vault(event) => self.handle_vault(event, env),
             Event::Roster(_) if env.uninformed == Some(self.here.node) => {
@@ -188,11 +192,14 @@ impl Daemon {
         match *message {
             Message::Receipts { writer, span, at, .. } => {
                 let range = at..at + body.len() as u64;
-                env.observe(Fact::Handed { logger, life: writer.life, base: span.base, range });
+                env.observe(Fact::Handed {
+                    logger,
+                    incarnation_id: writer.incarnation_id,
+                    base: span.base,
+                    range,
+                });
             }
-            Message::Want(ref want) if env.has(Bug::HideDivergence) => {
-                self.here.overheard.push(want.received)
-            }
+            Message::Ack(ref ack) if env.has(Bug::HideDivergence) => self.here.overheard.push(ack.received),
             Message::Seal { .. } if env.has(Bug::SkipSeal) => return self.answer_and_forget(packet, env),
             Message::Awaited { .. } if env.has(Bug::SkipFence) => return self.answer_and_forget(packet, env),
             Message::Awaited { first, last, .. } if first.by.rank == last.source && first != last => {
@@ -219,14 +226,16 @@ impl Daemon {
         }
     }
 
-    fn drive(&mut self, env: &mut Env, act: impl FnOnce(&mut Machine, Time, &mut Surroundings)) {
-        act(&mut self.machine, env.now + self.here.clock, &mut Surroundings { here: &mut self.here, env });
+    fn drive(&mut self, env: &mut Env, act: impl FnOnce(&mut Machine, Time, &mut DaemonIo)) {
+        act(&mut self.machine, env.now + self.here.clock, &mut DaemonIo { here: &mut self.here, env });
     }
 }
 
 impl Premises {
-    pub fn process(&mut self, life: Life) -> Option<&mut Process> {
-        self.processes.get_mut(&life.rank).filter(|process| process.life == life)
+    pub fn process(&mut self, incarnation_id: IncarnationId) -> Option<&mut Process> {
+        self.processes
+            .get_mut(&incarnation_id.rank)
+            .filter(|process| process.incarnation_id == incarnation_id)
     }
 
     fn peer(&self) -> Peer {

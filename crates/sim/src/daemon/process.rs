@@ -15,7 +15,7 @@ use crate::{Moment, consensus};
 use regrow_protocol::machine::{RankEvent, diverged};
 use regrow_protocol::rank::Stall;
 use regrow_protocol::roster::{Circumstance, Proposal};
-use regrow_protocol::{Life, Time};
+use regrow_protocol::{IncarnationId, Time};
 use std::time::Duration;
 
 const SIGSEGV: i32 = 11;
@@ -40,7 +40,7 @@ pub enum State {
 }
 
 pub struct Process {
-    pub life: Life,
+    pub incarnation_id: IncarnationId,
     pub program: Program,
     pub link: Link,
     pub state: State,
@@ -60,14 +60,21 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(life: Life, node: Node, from: Option<&Checkpoint>, script: &[u8], env: &mut Env) -> Process {
+    pub fn start(
+        incarnation_id: IncarnationId,
+        node: Node,
+        from: Option<&Checkpoint>,
+        script: &[u8],
+        env: &mut Env,
+    ) -> Process {
         let scenario = &env.scenario;
         let tails = from.iter().flat_map(|from| from.manifest.tails.iter().zip(&from.tails));
         let streams = tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base, bytes.clone())));
         let taken = from.map(|from| from.taken.clone()).unwrap_or_default();
         let mut process = Process {
-            life,
-            program: from.map_or_else(|| Program::new(&scenario.workload, life.rank), |c| c.program.clone()),
+            incarnation_id,
+            program: from
+                .map_or_else(|| Program::new(&scenario.workload, incarnation_id.rank), |c| c.program.clone()),
             link: Link::new(scenario.inbox_size, scenario.log_size, taken, streams.collect(), env.dice.any()),
             state: State::Exited,
             must_capture: false,
@@ -75,7 +82,7 @@ impl Process {
             is_held_up: false,
             relay: Relay::default(),
             node,
-            script: (life.incarnation > 0).then(|| script.to_vec()),
+            script: (incarnation_id.incarnation > 0).then(|| script.to_vec()),
             turn: 0,
             misses: 0,
             holds_out_until: None,
@@ -103,19 +110,19 @@ impl Process {
     pub fn call_daemon(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.relay.is_due, true) {
             let delay = env.dice.up_to(env.scenario.reaction);
-            env.tell(self.node, delay, Event::Relay(self.life));
+            env.tell(self.node, delay, Event::Relay(self.incarnation_id));
         }
     }
 
     pub fn kill(&mut self, signal: i32, env: &mut Env) {
         self.state = State::Dead;
-        if self.program.engine.is_retracing() {
+        if self.program.engine.is_in_replay() {
             env.count("crashes while retracing");
         }
         self.link.events.retain(|event| !matches!(event, RankEvent::Captured { .. }));
-        env.observe(Fact::Crashed(self.life));
+        env.observe(Fact::Crashed(self.incarnation_id));
         let proposal = Proposal::Crashed {
-            life: self.life,
+            incarnation_id: self.incarnation_id,
             signal,
             progress: self.program.progress() as u64,
             circumstance: Circumstance::Running,
@@ -131,7 +138,7 @@ impl Process {
         let before = self.program.progress();
         self.link.time = self.link.time.max(env.now.as_nanos() as u64);
         let worked = self.work(env);
-        self.link.diary.drain(..).for_each(|entry| env.observe(Fact::Noted(self.life, &entry)));
+        self.link.diary.drain(..).for_each(|entry| env.observe(Fact::Noted(self.incarnation_id, &entry)));
         let deadline = self.holds_out_until.unwrap_or(env.now + HOLD_OUT);
         self.holds_out_until = self.program.engine.is_holding_out().then_some(deadline);
         match worked {
@@ -146,7 +153,7 @@ impl Process {
         trace!(
             env,
             "{:?} is {:?} at op {} {:?}",
-            self.life,
+            self.incarnation_id,
             self.state,
             self.program.progress(),
             self.program.op()
@@ -183,14 +190,19 @@ impl Process {
             self.misses = if step == Step::Missed { self.misses + 1 } else { 0 };
             match step {
                 Step::Ran => continue,
-                Step::Missed if self.program.engine.is_replaying() || self.link.has_mail() => continue,
+                Step::Missed if self.program.engine.is_replaying_receipts() || self.link.has_mail() => {
+                    continue;
+                }
                 Step::Missed => {
                     self.next_turn(State::Asleep, Duration::from_micros(20 << (2 * self.misses).min(14)), env)
                 }
                 Step::Compute(time) => self.next_turn(State::Busy, time, env),
                 Step::Child(time) => {
                     self.child_until = env.now + time;
-                    env.observe(Fact::RanChild { life: self.life, until: self.child_until });
+                    env.observe(Fact::RanChild {
+                        incarnation_id: self.incarnation_id,
+                        until: self.child_until,
+                    });
                     self.next_turn(State::Busy, time, env);
                 }
                 Step::Effect => self.stop(State::AwaitingLease, RankEvent::Effect),
@@ -201,7 +213,7 @@ impl Process {
                 Step::Linger => self.next_turn(State::Asleep, Duration::from_millis(200), env),
                 Step::Exit(exit) => {
                     self.stop(State::Exited, RankEvent::Exited(exit));
-                    env.reach(Moment::Exit, self.node, self.life.rank);
+                    env.reach(Moment::Exit, self.node, self.incarnation_id.rank);
                 }
                 Step::Crash => self.kill(SIGSEGV, env),
             }
@@ -213,9 +225,9 @@ impl Process {
 
     fn capture(&mut self, env: &mut Env) -> Result<(), Stall> {
         let capture = self.program.engine.capture(&mut self.link)?;
-        if self.program.engine.is_replaying() {
+        if self.program.engine.is_replaying_receipts() {
             env.count("captures during replay");
-        } else if self.program.engine.is_retracing() {
+        } else if self.program.engine.is_in_replay() {
             env.count("captures while following forecasts");
         }
         self.stop(State::Captured, RankEvent::Captured { capture, image_len: env.scenario.image_len });
@@ -230,6 +242,6 @@ impl Process {
     fn next_turn(&mut self, state: State, delay: Duration, env: &mut Env) {
         self.state = state;
         self.turn += 1;
-        env.tell(self.node, delay, Event::Run { life: self.life, turn: self.turn });
+        env.tell(self.node, delay, Event::Run { incarnation_id: self.incarnation_id, turn: self.turn });
     }
 }

@@ -14,7 +14,7 @@ use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::{Call, Deliveries, Receipt};
-use regrow_protocol::{Destination, Life};
+use regrow_protocol::{Destination, IncarnationId};
 
 pub struct Relay {
     pub is_due: bool,
@@ -47,30 +47,30 @@ impl Relay {
 }
 
 impl Daemon {
-    pub(super) fn relay(&mut self, life: Life, env: &mut Env) {
-        let Some(process) = self.here.process(life) else { return };
+    pub(super) fn relay(&mut self, incarnation_id: IncarnationId, env: &mut Env) {
+        let Some(process) = self.here.process(incarnation_id) else { return };
         process.relay.is_due = false;
         let pressure = process.link.pressure();
         let has_changed = std::mem::replace(&mut process.relay.pressure, pressure) != pressure;
         if std::mem::take(&mut process.link.inbox_has_room) {
             env.count("full inboxes");
-            self.pass(life, RankEvent::InboxHasRoom, env);
+            self.pass(incarnation_id, RankEvent::InboxHasRoom, env);
         }
         if has_changed {
             if pressure == Pressure::Full {
                 env.count("full logs");
             }
-            self.pass(life, RankEvent::Pressure(pressure), env);
+            self.pass(incarnation_id, RankEvent::Pressure(pressure), env);
         }
-        while self.relay_next(life, env) {}
-        let process = self.here.process(life).expect("only a roster stops a rank");
+        while self.relay_next(incarnation_id, env) {}
+        let process = self.here.process(incarnation_id).expect("only a roster stops a rank");
         process.wake(State::Asleep, env);
     }
 
     /// Takes one step, and says whether to take another.
-    fn relay_next(&mut self, life: Life, env: &mut Env) -> bool {
-        let is_congested = self.machine.is_congested(life.rank);
-        let process = self.here.process(life).expect("only a roster stops a rank");
+    fn relay_next(&mut self, incarnation_id: IncarnationId, env: &mut Env) -> bool {
+        let is_congested = self.machine.is_congested(incarnation_id.rank);
+        let process = self.here.process(incarnation_id).expect("only a roster stops a rank");
         let (link, relay) = (&mut process.link, &mut process.relay);
         if is_congested {
             env.count("congested ranks");
@@ -93,7 +93,7 @@ impl Daemon {
         // A rank stands still after any other event, and all of its output must be read before that one.
         let is_routine = |event: &mut _| matches!(event, RankEvent::Report(_) | RankEvent::Appended { .. });
         if let Some(event) = link.events.pop_front_if(is_routine) {
-            self.pass(life, event, env);
+            self.pass(incarnation_id, event, env);
         } else if let Some(note) = relay.note.take() {
             let output = std::mem::take(&mut relay.output);
             output.iter().for_each(|(to, bytes)| link.stream(*to).bytes.extend(bytes));
@@ -103,7 +103,7 @@ impl Daemon {
                 let len =
                     output.iter().filter(|part| part.0 == to).map(|(_, bytes)| bytes.len() as u64).sum();
                 if len > 0 {
-                    self.pass_after_misses(life, RankEvent::Appended { to, len }, note, env);
+                    self.pass_after_misses(incarnation_id, RankEvent::Appended { to, len }, note, env);
                 }
             }
         } else if let Some(event) = link.events.pop_front() {
@@ -112,26 +112,32 @@ impl Daemon {
                 process.must_capture = false;
                 process.wake(State::Captured, env);
             }
-            self.pass_after_misses(life, event, note, env);
+            self.pass_after_misses(incarnation_id, event, note, env);
         } else {
             return false;
         }
         true
     }
 
-    fn pass_after_misses(&mut self, life: Life, event: RankEvent, note: Call, env: &mut Env) {
-        let process = self.here.process(life).expect("only a roster stops a rank");
+    fn pass_after_misses(
+        &mut self,
+        incarnation_id: IncarnationId,
+        event: RankEvent,
+        note: Call,
+        env: &mut Env,
+    ) {
+        let process = self.here.process(incarnation_id).expect("only a roster stops a rank");
         if let Some(receipt) = process.relay.misses.receipt_before(&event, note) {
-            self.pass(life, receipt, env);
+            self.pass(incarnation_id, receipt, env);
         }
-        self.pass(life, event, env);
+        self.pass(incarnation_id, event, env);
     }
 
-    fn pass(&mut self, life: Life, mut event: RankEvent, env: &mut Env) {
-        trace!(env, "{:?} <- {life:?} {event:?}", self.here.id);
+    fn pass(&mut self, incarnation_id: IncarnationId, mut event: RankEvent, env: &mut Env) {
+        trace!(env, "{:?} <- {incarnation_id:?} {event:?}", self.here.id);
         match event {
             RankEvent::Report(Report::Receipt(ref receipt)) => {
-                env.observe(Fact::Receipt { life, receipt });
+                env.observe(Fact::Receipt { incarnation_id, receipt });
                 // As in the real daemon.
                 let (mut encoded, mut deliveries) = (Vec::new(), Deliveries::default());
                 receipt.encode(&mut encoded);
@@ -143,24 +149,26 @@ impl Daemon {
             RankEvent::Report(Report::Foreseen { ref mut forecasts, .. }) if env.has(Bug::IgnoreForeseen) => {
                 *forecasts = 0;
             }
-            RankEvent::Report(Report::Awaiting { .. }) => env.reach(Moment::Await, self.here.node, life.rank),
-            RankEvent::Report(Report::NewGround) => {
-                env.observe(Fact::NewGround(life));
-                env.reach(Moment::NewGround, self.here.node, life.rank);
+            RankEvent::Report(Report::Awaiting { .. }) => {
+                env.reach(Moment::Await, self.here.node, incarnation_id.rank)
             }
-            RankEvent::Exited(_) => env.observe(Fact::Closed(life.rank)),
+            RankEvent::Report(Report::NewGround) => {
+                env.observe(Fact::NewGround(incarnation_id));
+                env.reach(Moment::NewGround, self.here.node, incarnation_id.rank);
+            }
+            RankEvent::Exited(_) => env.observe(Fact::Closed(incarnation_id.rank)),
             RankEvent::Appended { to, len } => {
-                let stream = self.here.process(life).expect("it has just appended").link.stream(to);
+                let stream = self.here.process(incarnation_id).expect("it has just appended").link.stream(to);
                 let at = stream.announced;
                 stream.announced += len;
                 if to == Destination::Stdout {
                     let mark = stream.base.after(&stream.bytes[..(stream.announced - stream.start) as usize]);
-                    env.observe(Fact::Receipt { life, receipt: &Receipt::Printed(mark) });
+                    env.observe(Fact::Receipt { incarnation_id, receipt: &Receipt::Printed(mark) });
                 }
-                env.observe(Fact::Appended { life, to, at, bytes: stream.read(at..at + len) });
+                env.observe(Fact::Appended { incarnation_id, to, at, bytes: stream.read(at..at + len) });
             }
             _ => {}
         }
-        self.drive(env, |machine, now, world| machine.handle_rank(life.rank, event, now, world));
+        self.drive(env, |machine, now, world| machine.handle_rank(incarnation_id.rank, event, now, world));
     }
 }

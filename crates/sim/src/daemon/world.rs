@@ -9,12 +9,12 @@ use crate::{Bug, Moment, consensus, console};
 use regrow_protocol::machine::{LEASE, Manifest, Peer, Task, World};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Phase, Proposal, Step};
-use regrow_protocol::{Basis, CheckpointId, Destination, Life, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub struct Surroundings<'a> {
+pub struct DaemonIo<'a> {
     pub here: &'a mut Premises,
     pub env: &'a mut Env,
 }
@@ -23,7 +23,7 @@ fn hosted(here: &mut Premises, rank: Rank) -> &mut Process {
     here.processes.get_mut(&rank).expect("the protocol names only ranks that it has started")
 }
 
-impl Surroundings<'_> {
+impl DaemonIo<'_> {
     fn reach(&mut self, moment: Moment, rank: Rank) {
         self.env.reach(moment, self.here.node, rank);
     }
@@ -42,17 +42,22 @@ impl Surroundings<'_> {
     /// Takes bytes out of the sender log, for others to see.
     fn expose(&mut self, rank: Rank, to: Destination, range: Range<u64>) -> Vec<u8> {
         let process = hosted(self.here, rank);
-        let (life, at, bytes) = (process.life, range.start, process.link.stream(to).read(range));
-        self.env.observe(Fact::Shipped { life, to, at, bytes });
+        let (incarnation_id, at, bytes) =
+            (process.incarnation_id, range.start, process.link.stream(to).read(range));
+        self.env.observe(Fact::Shipped { incarnation_id, to, at, bytes });
         bytes.to_vec()
     }
 }
 
-impl World for Surroundings<'_> {
+impl World for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         match *message {
             Message::Saved { writer, end, .. } => {
-                self.env.observe(Fact::Acknowledged { logger: self.here.id, life: writer.life, end });
+                self.env.observe(Fact::Acknowledged {
+                    logger: self.here.id,
+                    incarnation_id: writer.incarnation_id,
+                    end,
+                });
             }
             Message::Seal { by, .. } => self.reach(Moment::Seal, by.rank),
             Message::Taken { by, .. } => self.reach(Moment::Notice, by),
@@ -75,7 +80,7 @@ impl World for Surroundings<'_> {
         !self.must_wait(rank, stream, range)
     }
 
-    fn ship(&mut self, to: Peer, from: Life, stream: Destination, range: Range<u64>) {
+    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         if self.env.checkers.is_replaced(from) && matches!(stream, Destination::Rank(_)) {
             self.env.count("payloads shipped by zombies");
         }
@@ -119,30 +124,40 @@ impl World for Surroundings<'_> {
             self.env.count("verdicts");
             process.wake(State::Asleep, self.env);
         } else if fits {
-            self.env.observe(Fact::Delivered { life: process.life, source, bytes, end: end.position });
+            self.env.observe(Fact::Delivered {
+                incarnation_id: process.incarnation_id,
+                source,
+                bytes,
+                end: end.position,
+            });
             process.wake(State::Asleep, self.env);
         }
         fits
     }
 
-    fn start(&mut self, life: Life, checkpoint: Option<CheckpointId>, receipts: &[u8]) -> bool {
+    fn start(
+        &mut self,
+        incarnation_id: IncarnationId,
+        checkpoint: Option<CheckpointId>,
+        receipts: &[u8],
+    ) -> bool {
         if std::mem::take(&mut self.env.fails_next_start) {
-            self.env.observe(Fact::Crashed(life));
-            self.propose(Proposal::Unfit { life, reason: "it is out of memory".into() });
+            self.env.observe(Fact::Crashed(incarnation_id));
+            self.propose(Proposal::Unfit { incarnation_id, reason: "it is out of memory".into() });
             return false;
         }
         let from = checkpoint.map(|id| {
-            let fetched = self.here.vault.fetched.remove(&life.rank).expect("it has been fetched");
-            self.here.vault.pinned.insert(life.rank, (id, fetched.clone()));
+            let fetched = self.here.vault.fetched.remove(&incarnation_id.rank).expect("it has been fetched");
+            self.here.vault.pinned.insert(incarnation_id.rank, (id, fetched.clone()));
             fetched
         });
         let script = if self.env.has(Bug::IgnoreReceipts) { &[] } else { receipts };
-        let process = Process::start(life, self.here.node, from.as_deref(), script, self.env);
+        let process = Process::start(incarnation_id, self.here.node, from.as_deref(), script, self.env);
         let manifest = from.as_ref().map(|from| &from.manifest);
         let has_exited = manifest.is_some_and(|manifest| manifest.exit.is_some());
         let taken = (!has_exited).then_some(&process.link.taken);
         self.env.observe(Fact::Started {
-            life,
+            incarnation_id,
             at: manifest.map_or(ORIGIN, |manifest| manifest.receipts),
             receipts,
             taken,
@@ -155,17 +170,20 @@ impl World for Surroundings<'_> {
             } else {
                 "restarts from a checkpoint"
             });
-        } else if life.incarnation > 0 {
+        } else if incarnation_id.incarnation > 0 {
             self.env.count("restarts from the beginning");
         }
-        self.here.processes.insert(life.rank, process);
-        self.reach(if life.incarnation == 0 { Moment::Launch } else { Moment::Restart }, life.rank);
+        self.here.processes.insert(incarnation_id.rank, process);
+        self.reach(
+            if incarnation_id.incarnation == 0 { Moment::Launch } else { Moment::Restart },
+            incarnation_id.rank,
+        );
         true
     }
 
     fn stop(&mut self, rank: Rank) {
         if let Some(process) = self.here.processes.remove(&rank) {
-            self.env.observe(Fact::Stopped(process.life));
+            self.env.observe(Fact::Stopped(process.incarnation_id));
         }
         self.here.vault.pinned.remove(&rank);
         self.here.vault.captured.remove(&rank);
@@ -177,7 +195,7 @@ impl World for Surroundings<'_> {
         let cut = self.here.roster.archives.cut;
         let until = until + excess - self.here.clock;
         let process = hosted(self.here, rank);
-        self.env.observe(Fact::Leased { life: process.life, until, cut });
+        self.env.observe(Fact::Leased { incarnation_id: process.incarnation_id, until, cut });
         self.env.count("leases");
         process.wake(State::AwaitingLease, self.env);
         self.reach(Moment::Lease, rank);
@@ -197,7 +215,7 @@ impl World for Surroundings<'_> {
         if !process.is_alive() || is_using_files && !self.env.has(Bug::IsolateChild) {
             return false;
         }
-        self.env.observe(Fact::Isolated { life: process.life, archive });
+        self.env.observe(Fact::Isolated { incarnation_id: process.incarnation_id, archive });
         self.env.count("isolated ranks");
         true
     }
@@ -279,23 +297,26 @@ impl World for Surroundings<'_> {
 
     fn propose(&mut self, proposal: Proposal) {
         match proposal {
-            Proposal::Exited { life, .. } => {
-                self.env.observe(Fact::Exited { life, record: &hosted(self.here, life.rank).program.record });
+            Proposal::Exited { incarnation_id, .. } => {
+                self.env.observe(Fact::Exited {
+                    incarnation_id,
+                    record: &hosted(self.here, incarnation_id.rank).program.record,
+                });
             }
             Proposal::Settled { .. } if self.env.has(Bug::NeverSettle) => return,
-            Proposal::Settled { life, set } => {
-                let sets = &self.here.roster.ranks[life.rank as usize].sets;
+            Proposal::Settled { incarnation_id, set } => {
+                let sets = &self.here.roster.ranks[incarnation_id.rank as usize].sets;
                 let members =
                     &sets.iter().find(|listed| listed.version == set).expect("it is listed").members;
-                self.env.observe(Fact::Settled { life, members });
-                self.reach(Moment::Settle, life.rank);
+                self.env.observe(Fact::Settled { incarnation_id, members });
+                self.reach(Moment::Settle, incarnation_id.rank);
             }
             Proposal::Commit { .. } => {
                 let rank = *self.here.processes.keys().next().expect("the root hosts a rank");
                 self.reach(Moment::Commit, rank);
             }
             Proposal::Copies { .. } => self.env.count("shortages of copies reported"),
-            Proposal::Movable { life, .. } => self.reach(Moment::Movable, life.rank),
+            Proposal::Movable { incarnation_id, .. } => self.reach(Moment::Movable, incarnation_id.rank),
             Proposal::Archive(Step::Done { number, phase: phase @ Phase::Cutting, .. })
                 if self.env.has(Bug::CutEarly) =>
             {
@@ -308,7 +329,7 @@ impl World for Surroundings<'_> {
                 }
             }
             Proposal::Archive(Step::GiveUp { .. }) if self.env.has(Bug::HoldForLaggard) => return,
-            Proposal::CaughtUp { life } => self.reach(Moment::CatchUp, life.rank),
+            Proposal::CaughtUp { incarnation_id } => self.reach(Moment::CatchUp, incarnation_id.rank),
             _ => {}
         }
         self.env.after(Duration::ZERO, Event::Consensus(consensus::Event::Propose(self.here.node, proposal)));

@@ -54,8 +54,9 @@ impl Sim {
     fn has_hidden_damage(&self, daemon: &Daemon) -> bool {
         let is_reported = |id: CheckpointId| {
             let mut shortages = self.ledger().into_iter().flat_map(Ledger::shortages);
-            shortages
-                .any(|(life, shortage)| life.rank == id.rank && shortage.lost_on.contains(&daemon.here.id))
+            shortages.any(|(incarnation_id, shortage)| {
+                incarnation_id.rank == id.rank && shortage.lost_on.contains(&daemon.here.id)
+            })
         };
         daemon.here.vault.damaged().any(|id| !is_reported(id) && !self.is_repaired(id))
     }

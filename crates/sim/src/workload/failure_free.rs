@@ -1,6 +1,6 @@
 //! The failure-free run of a workload: the same engines, joined directly, with no daemon between them.
 
-use super::{Entry, Foresight, Program, Record, Step, System, Workload};
+use super::{Entry, Prediction, Program, Record, Step, System, Workload};
 use regrow_protocol::rank::{Port, Report, Stall};
 use regrow_protocol::receipt::Call;
 use regrow_protocol::{Destination, Mark, Rank};
@@ -16,7 +16,7 @@ struct Wires {
 
 /// What each rank would have recorded. The workload must have no flaw.
 pub fn failure_free(workload: &Workload) -> Vec<Record> {
-    let workload = &Workload { foresight: Foresight::NONE, ..workload.clone() };
+    let workload = &Workload { prediction: Prediction::NONE, ..workload.clone() };
     let count = workload.ops.len();
     let mut programs: Vec<_> = (0..workload.ranks()).map(|rank| Program::new(workload, rank)).collect();
     let mut wires = Wires { rank: 0, inboxes: vec![VecDeque::new(); count], ends: BTreeMap::new() };

@@ -26,22 +26,22 @@ pub struct Workload {
     /// Otherwise the answer is the same in every run.
     pub sensitive: bool,
     /// Beyond this many bytes of unmatched messages, the engine throttles.
-    pub unmatched_limit: usize,
-    pub foresight: Foresight,
+    pub unexpected_limit: usize,
+    pub prediction: Prediction,
 }
 
 /// How the ranks forecast.
 #[derive(Clone, Copy, Debug)]
-pub struct Foresight {
+pub struct Prediction {
     pub timing: Timing,
     pub evidence: u32,
     /// The percentage of steps before which a wild forecast is written.
     pub wild: u64,
 }
 
-impl Foresight {
-    pub const NONE: Foresight = Foresight { timing: Timing::After, evidence: 8, wild: 0 };
-    pub const USUAL: Foresight = Foresight { timing: Timing::Ahead, ..Foresight::NONE };
+impl Prediction {
+    pub const NONE: Prediction = Prediction { timing: Timing::After, evidence: 8, wild: 0 };
+    pub const USUAL: Prediction = Prediction { timing: Timing::Ahead, ..Prediction::NONE };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +111,7 @@ impl Workload {
     pub fn of(ranks: impl IntoIterator<Item = Vec<Op>>) -> Workload {
         let ending = [Op::Fold, Op::Print(Destination::Stdout), Op::Finish, Op::Exit(Exit::Orderly(0))];
         let ops = ranks.into_iter().map(|ops| ops.into_iter().chain(ending).collect()).collect();
-        Workload { ops, sensitive: false, unmatched_limit: 1 << 20, foresight: Foresight::NONE }
+        Workload { ops, sensitive: false, unexpected_limit: 1 << 20, prediction: Prediction::NONE }
     }
 
     /// In each step, every rank sends to the next, receives from any, prints, and computes for 10 ms.
@@ -142,7 +142,7 @@ impl Workload {
             step.extend([Op::Complete { how_many: HowMany::One, blocking: true }, Op::Fold]);
             step.repeat(steps as usize)
         };
-        Workload { foresight: Foresight::USUAL, ..Workload::of((0..width * height).map(ops)) }
+        Workload { prediction: Prediction::USUAL, ..Workload::of((0..width * height).map(ops)) }
     }
 
     pub fn ranks(&self) -> u32 {

@@ -1,6 +1,6 @@
 //! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
 
-use super::{Entry, Foresight, Letter, Op, Received, Record, Sight, Workload, wild};
+use super::{Entry, Letter, Op, Prediction, Received, Record, Sight, Workload, wild};
 use crate::dice::{Dice, mix};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::Exit;
@@ -61,7 +61,7 @@ pub struct Program {
     pub record: Record,
     ops: Arc<[Op]>,
     sensitive: bool,
-    foresight: Foresight,
+    prediction: Prediction,
     next: usize,
     call: Call,
     /// The number of the latest call, by the program's own count.
@@ -83,11 +83,11 @@ pub struct Program {
 
 impl Program {
     pub fn new(workload: &Workload, rank: Rank) -> Program {
-        let foresight = workload.foresight;
-        let engine = Engine::new(workload.ranks(), workload.unmatched_limit);
+        let prediction = workload.prediction;
+        let engine = Engine::new(workload.ranks(), workload.unexpected_limit);
         Program {
-            engine: engine.with_timing(foresight.timing).with_evidence(foresight.evidence),
-            foresight,
+            engine: engine.with_timing(prediction.timing).with_evidence(prediction.evidence),
+            prediction,
             number: ORIGIN,
             claimed: BTreeMap::new(),
             ranks: workload.ranks(),
@@ -117,7 +117,7 @@ impl Program {
     /// Makes at most one call to the engine.
     pub fn step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
         let is_between_calls = matches!(self.call, Call::None) && self.op() != Op::Linger;
-        if is_between_calls && system.clock() % 100 < self.foresight.wild {
+        if is_between_calls && system.clock() % 100 < self.prediction.wild {
             let (dice, next) = (&mut Dice::new(system.clock()), self.engine.next_numbers());
             let claimed = Vec::from_iter((0..self.ranks).map(|rank| *self.claimed.get(&rank).unwrap_or(&0)));
             self.engine.forecast(system, wild::draw(dice, next, &claimed, &self.ops[self.next..]));

@@ -10,8 +10,8 @@ mod staging;
 mod tails;
 
 use regrow_protocol::{Basis, CheckpointId};
+use regrow_transport::{Credentials, Key, Listener, Serving};
 use regrow_vault::{Event, Place, Source, Vault};
-use regrow_wire::{Credentials, Key, Listener, Serving};
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

@@ -81,7 +81,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
             .grid { @for (at, label) in axis.ticks() {
                 span style={ "left:" (format!("{:.3}%", axis.percent(at))) } { b { (label) } }
             } }
-            .lane.job {
+            .channel.job {
                 .name { "Job" }
                 @for leg in &chronicle.legs { (self::leg(leg, leg.began_ms < last.began_ms, &axis)) }
                 @for (number, failure) in failures().filter(|(_, failure)| failure.lost_ms() > 0) {
@@ -91,7 +91,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
                     }
                 }
             }
-            @if !chronicle.failures.is_empty() { .lane.lost {
+            @if !chronicle.failures.is_empty() { .channel.lost {
                 .name { "Time lost" }
                 .scale { span { (duration(longest)) } span { "0" } }
                 @for (number, failure) in failures() {
@@ -105,7 +105,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
                 }
             } }
             (machines(chronicle, &axis))
-            @if !chronicle.archives.is_empty() { .lane.archives {
+            @if !chronicle.archives.is_empty() { .channel.archives {
                 .name { "Archives" }
                 @for archive in &chronicle.archives {
                     .mark.archive style=(axis.place(archive.unix_ms, archive.unix_ms)) title={
@@ -199,7 +199,7 @@ fn machines(chronicle: &Chronicle, axis: &Axis) -> Markup {
             path += &format!("H{:.3}", axis.percent(leg.ended_ms));
         }
     }
-    html! { .lane.machines {
+    html! { .channel.machines {
         .name { "Machines" }
         .scale { span { (most) } @if least < most { span { (least) } } }
         svg viewBox="0 0 100 100" preserveAspectRatio="none" role="img" aria-label="Machines in the job" { path d=(path) {} }

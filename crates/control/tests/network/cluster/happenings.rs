@@ -4,7 +4,7 @@ use super::{Cluster, MS, SECOND, index};
 use rand::RngExt;
 use regrow_control::{Output, Standing, View};
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Life, MachineId, Time};
+use regrow_protocol::{IncarnationId, MachineId, Time};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, Instant};
 
@@ -42,19 +42,19 @@ impl Cluster {
             Happening::Tend => {
                 slot.is_tending = false;
                 for (rank, placement) in (0..).zip(slot.view.roster.ranks.iter()) {
-                    let life = Life { rank, incarnation: placement.incarnation };
+                    let incarnation_id = IncarnationId { rank, incarnation: placement.incarnation };
                     if Some(placement.machine) == slot.id && placement.sets.len() > 1 {
                         control.propose(
                             now,
-                            Proposal::Settled { life, set: placement.sets.last().unwrap().version },
+                            Proposal::Settled { incarnation_id, set: placement.sets.last().unwrap().version },
                         );
-                        control.propose(now, Proposal::CaughtUp { life });
+                        control.propose(now, Proposal::CaughtUp { incarnation_id });
                     }
                     if let Some(order) = slot.id.and_then(|id| slot.view.roster.prepares_for(id))
                         && Some(placement.machine) == slot.id
                     {
                         let set = placement.sets.last().unwrap().version;
-                        control.propose(now, Proposal::Movable { life, order, set });
+                        control.propose(now, Proposal::Movable { incarnation_id, order, set });
                     }
                 }
             }

@@ -2,18 +2,18 @@
 
 mod readings;
 mod recording;
-mod retracing;
+mod replay;
 mod waits;
 
 use super::envelope::{self, Envelope, Header};
-use super::foresight::{Choices, Cycles, Timing};
 use super::mailbox::Mailbox;
-use super::script::Script;
+use super::predictor::{Choices, Cycles, Timing};
+use super::replay_log::ReplayLog;
 use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
 use crate::receipt::{Call, GLANCE_BITS, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
 use recording::Reliance;
-use retracing::{Missing, Retracing};
+use replay::{Missing, Replay};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How many outcomes must have followed a pattern before it is forecast.
@@ -37,9 +37,9 @@ pub struct Sending {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Engine<B> {
     mailbox: Mailbox<B>,
-    script: Script,
+    replay_log: ReplayLog,
     /// Set from a restart until [`Report::NewGround`].
-    retracing: Option<Retracing>,
+    replay: Option<Replay>,
     timing: Timing,
     evidence: u32,
     cycles: Cycles,
@@ -60,18 +60,18 @@ pub struct Engine<B> {
     /// Acknowledgements that have their receipt, and go into the log before anything else.
     acknowledgements: VecDeque<Sending>,
     throttled: BTreeSet<Rank>,
-    unmatched_limit: usize,
+    unexpected_limit: usize,
     /// The latest [`Report::Needs`].
     needed: Option<(Rank, u64)>,
 }
 
 impl<B: Buffer> Engine<B> {
-    /// Beyond `unmatched_limit` bytes of unmatched messages, sources that nobody awaits are throttled.
-    pub fn new(ranks: u32, unmatched_limit: usize) -> Self {
+    /// Beyond `unexpected_limit` bytes of unmatched messages, sources that nobody awaits are throttled.
+    pub fn new(ranks: u32, unexpected_limit: usize) -> Self {
         Engine {
             mailbox: Mailbox::new(ranks),
-            script: Script::default(),
-            retracing: None,
+            replay_log: ReplayLog::default(),
+            replay: None,
             timing: Timing::After,
             evidence: EVIDENCE,
             cycles: Cycles::new(),
@@ -86,7 +86,7 @@ impl<B: Buffer> Engine<B> {
             is_sending: false,
             acknowledgements: VecDeque::new(),
             throttled: BTreeSet::new(),
-            unmatched_limit,
+            unexpected_limit,
             needed: None,
         }
     }
@@ -104,12 +104,12 @@ impl<B: Buffer> Engine<B> {
     pub fn capture(&mut self, port: &mut impl Port) -> Result<Capture, Stall> {
         // What is taken now, its sender may free.
         self.take_pieces(port, 16 * PIECES_PER_POLL)?;
-        self.replay(port)?;
+        self.replay_receipts(port)?;
         self.record_misses(port);
         self.report_reliance(port);
         Ok(Capture {
             taken: self.mailbox.taken(),
-            unreplayed: self.script.remaining() as u64,
+            unreplayed: self.replay_log.remaining() as u64,
             deliveries: self.mailbox.deliveries,
         })
     }
@@ -130,13 +130,13 @@ impl<B: Buffer> Engine<B> {
         sending: &mut Sending,
         payload: &[u8],
     ) -> Result<(), Stall> {
-        if self.is_replaying() && self.script.contradicts(self.sends) {
+        if self.is_replaying_receipts() && self.replay_log.contradicts(self.sends) {
             return Err(Stall::Diverged("it made other sends than it did the first time"));
         }
         self.record_misses(port);
         self.report_reliance(port);
         self.is_sending = !sending.append(port, payload);
-        if self.is_sending { self.await_room(port) } else { self.replay(port).map(drop) }
+        if self.is_sending { self.await_room(port) } else { self.replay_receipts(port).map(drop) }
     }
 
     pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {
@@ -166,7 +166,7 @@ impl<B: Buffer> Engine<B> {
     /// the latest call, and how many bytes of receipts are still to be replayed.
     pub fn bookmark(&mut self, port: &mut impl Port) -> (Call, u64) {
         self.record_misses(port);
-        (self.call, self.script.remaining() as u64)
+        (self.call, self.replay_log.remaining() as u64)
     }
 
     pub fn skip_to(&mut self, call: Call) {
@@ -182,11 +182,11 @@ impl<B: Buffer> Engine<B> {
 
     /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
     fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
-        let missing = self.replay(port)?;
+        let missing = self.replay_receipts(port)?;
         if self.is_sending {
             return Ok(missing);
         }
-        let is_due = self.retracing.is_none() && !is_glance(self.call);
+        let is_due = self.replay.is_none() && !is_glance(self.call);
         if is_due {
             self.match_deferred(port);
         }
@@ -221,7 +221,7 @@ impl<B: Buffer> Engine<B> {
     /// The sender log is full. The ranks that could relieve it may be waiting for this one to take theirs.
     fn await_room(&mut self, port: &mut impl Port) -> Result<(), Stall> {
         self.take_pieces(port, PIECES_PER_POLL)?;
-        self.replay(port)?;
+        self.replay_receipts(port)?;
         Err(Stall::Pending)
     }
 
@@ -244,7 +244,7 @@ impl<B: Buffer> Engine<B> {
         };
         let Some(taken) = port.take(ingest) else {
             let mut throttled = std::mem::take(&mut self.throttled);
-            let has_room = self.mailbox.unmatched_bytes < self.unmatched_limit / 2;
+            let has_room = self.mailbox.unexpected_bytes < self.unexpected_limit / 2;
             for source in throttled.extract_if(.., |&source| has_room || self.awaits(source, probe)) {
                 port.report(Report::Unthrottle(source));
             }
@@ -252,11 +252,11 @@ impl<B: Buffer> Engine<B> {
             return Err(Stall::Pending);
         };
         let (source, is_verdict) = taken?;
-        if is_verdict && let Some(retracing) = &mut self.retracing {
-            retracing.exhausted = Some((source, self.mailbox.taken_from(source)));
+        if is_verdict && let Some(replay) = &mut self.replay {
+            replay.exhausted = Some((source, self.mailbox.taken_from(source)));
         }
         self.report_matches(port);
-        if self.mailbox.unmatched_bytes > self.unmatched_limit
+        if self.mailbox.unexpected_bytes > self.unexpected_limit
             && !self.awaits(source, probe)
             && self.throttled.insert(source)
         {
@@ -266,7 +266,7 @@ impl<B: Buffer> Engine<B> {
     }
 
     fn awaits(&self, source: Rank, probe: Option<Pattern>) -> bool {
-        self.retracing.as_ref().is_some_and(|retracing| retracing.needs == Some(source))
+        self.replay.as_ref().is_some_and(|replay| replay.needs == Some(source))
             || probe.is_some_and(|pattern| pattern.source.is_none_or(|probed| probed == source))
             || self.mailbox.awaits(source)
     }

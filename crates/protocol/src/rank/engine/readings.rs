@@ -1,6 +1,6 @@
 //! Looks at the world outside the process.
 
-use super::retracing::Recorded;
+use super::replay::Recorded;
 use super::{Engine, OTHER_CALLS};
 use crate::rank::{Buffer, Port, Recalled, Stall};
 use crate::receipt::{Outcome, Receipt};

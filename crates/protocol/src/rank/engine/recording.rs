@@ -2,8 +2,8 @@
 
 use super::Engine;
 use crate::forecast::{Forecast, Outcomes};
-use crate::rank::foresight::{Serial, Timing};
 use crate::rank::mailbox::Match;
+use crate::rank::predictor::{Serial, Timing};
 use crate::rank::requests::Expected;
 use crate::rank::{Buffer, Pattern, Port, Report};
 use crate::receipt::Receipt;
@@ -46,7 +46,7 @@ impl<B: Buffer> Engine<B> {
             Outcomes::Choices { .. } => choice,
         };
         assert!(forecast.first >= next, "a forecast is for what has not happened");
-        if self.retracing.is_none() {
+        if self.replay.is_none() {
             self.record(port, Receipt::Forecast(forecast.clone()));
             self.reliance.written += 1;
             self.adopt(self.reliance.written, forecast);
@@ -70,7 +70,7 @@ impl<B: Buffer> Engine<B> {
     /// The forecast for the receive that is about to be posted, written now if need be.
     pub(super) fn expect(&mut self, port: &mut impl Port, pattern: Pattern) -> Option<Expected> {
         let receive = self.mailbox.next_receive;
-        let is_forecasting = self.retracing.is_none() && self.timing == Timing::Ahead;
+        let is_forecasting = self.replay.is_none() && self.timing == Timing::Ahead;
         if is_forecasting && let Some(forecast) = self.cycles.propose(receive, self.evidence) {
             self.forecast(port, forecast);
         }

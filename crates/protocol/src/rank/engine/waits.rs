@@ -1,8 +1,8 @@
 //! Waiting for requests, asking about them, and cancelling them.
 
-use super::retracing::{Missing, Recorded};
+use super::replay::{Missing, Recorded};
 use super::{Engine, OTHER_CALLS, PIECES_PER_POLL};
-use crate::rank::foresight::Timing;
+use crate::rank::predictor::Timing;
 use crate::rank::{Answer, Buffer, HowMany, Pattern, Port, Query, Request, Stall, Status};
 use crate::receipt::{Outcome, Receipt};
 
@@ -19,15 +19,15 @@ impl<B: Buffer> Engine<B> {
         let is_send = self.mailbox.requests.is_send(request);
         loop {
             let missing = self.progress(port)?;
-            if is_send && self.is_retracing() && !self.is_replaying() {
+            if is_send && self.is_in_replay() && !self.is_replaying_receipts() {
                 self.break_new_ground(port);
                 continue;
             }
-            let bound = match self.script.next_bound(self.call) {
+            let bound = match self.replay_log.next_bound(self.call) {
                 Some(Receipt::Decided { call, .. }) if call <= self.call => return Err(OTHER_CALLS),
                 Some(Receipt::Acknowledged { call }) => call <= self.call,
                 // Its receipt is still to be made, which only a live rank can do.
-                None => is_send && self.is_replaying(),
+                None => is_send && self.is_replaying_receipts(),
                 _ => false,
             };
             if !bound && let Some((status, buffer)) = self.mailbox.requests.collect(request) {
@@ -37,7 +37,7 @@ impl<B: Buffer> Engine<B> {
                 self.choices.note_wait();
                 return Ok((status, buffer));
             }
-            if self.is_retracing() && missing != Some(Missing::Message) {
+            if self.is_in_replay() && missing != Some(Missing::Message) {
                 if bound {
                     return Err(OTHER_CALLS);
                 } else if self.mailbox.requests.posted(request).is_some() {
@@ -52,7 +52,7 @@ impl<B: Buffer> Engine<B> {
     /// Answers a query, without using up its requests.
     pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
         let in_order = self.in_order(query);
-        let answer = match self.retrace_query(port, query, in_order)? {
+        let answer = match self.replay_query(port, query, in_order)? {
             Some(answer) => answer,
             None => self.decide_query(port, query, in_order)?,
         };
@@ -83,7 +83,7 @@ impl<B: Buffer> Engine<B> {
     /// Cancels a receive, unless it has been matched. Either way it must still be waited for.
     pub fn poll_cancel(&mut self, port: &mut impl Port, request: Request) -> Result<(), Stall> {
         // One that came too late had its message, which no other receive may get on new ground.
-        if self.is_retracing() && !self.has_correction(port)? && self.is_replaying() {
+        if self.is_in_replay() && !self.has_correction(port)? && self.is_replaying_receipts() {
             self.follow_forecasts(port, &[request])?;
         }
         let recorded = self.recorded(port)?;
@@ -112,18 +112,18 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// What a predecessor was told, or may have been. `None` on new ground.
-    fn retrace_query(
+    fn replay_query(
         &mut self,
         port: &mut impl Port,
         query: Query,
         in_order: Option<&[Request]>,
     ) -> Result<Option<Answer>, Stall> {
-        if let Some(chosen) = in_order.filter(|_| self.is_retracing())
+        if let Some(chosen) = in_order.filter(|_| self.is_in_replay())
             && !self.has_correction(port)?
             && self.choices.forecast().is_some()
         {
             self.follow_forecasts(port, chosen)?;
-            if self.is_retracing() {
+            if self.is_in_replay() {
                 return self.repeat_answer(port, query, &first(chosen.len(), query.how_many)).map(Some);
             }
         }
@@ -238,8 +238,8 @@ impl<B: Buffer> Engine<B> {
     /// acknowledgement that will never come would look just like a faithful one.
     fn pass_synchronous_send(&mut self, port: &mut impl Port) -> Result<(), Stall> {
         self.told_of_miss = self.call;
-        if self.is_retracing() {
-            return self.replay(port).map(drop);
+        if self.is_in_replay() {
+            return self.replay_receipts(port).map(drop);
         }
         self.record(port, Receipt::Missed { through: self.call });
         Ok(())

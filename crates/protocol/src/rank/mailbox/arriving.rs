@@ -1,6 +1,6 @@
 //! Cuts a stream into messages, and takes each payload to its receive or keeps it as unmatched.
 
-use super::{Mailbox, OVERHEAD, Unmatched, accepts, peer};
+use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::rank::envelope::{self, Header};
 use crate::rank::requests::State;
 use crate::rank::{Buffer, Request, Stall, Status};
@@ -49,9 +49,9 @@ impl<B: Buffer> Mailbox<B> {
                         Some(State::Filling { buffer, .. }) => buffer.write(*filled, part),
                         Some(_) => unreachable!("a payload's receive is filling"),
                         None => {
-                            let message = peer.unmatched.back_mut().expect("a payload has a message");
+                            let message = peer.unexpected.back_mut().expect("a payload has a message");
                             message.payload.extend_from_slice(part);
-                            self.unmatched_bytes += part.len();
+                            self.unexpected_bytes += part.len();
                         }
                     }
                     *filled += part.len() as u64;
@@ -89,13 +89,13 @@ impl<B: Buffer> Mailbox<B> {
             self.bind(request, source, sequence, envelope, &[]);
         } else {
             self.arrivals += 1;
-            peer.unmatched.push_back(Unmatched {
+            peer.unexpected.push_back(Unexpected {
                 sequence,
                 arrival: self.arrivals,
                 envelope,
                 payload: Vec::new(),
             });
-            self.unmatched_bytes += OVERHEAD;
+            self.unexpected_bytes += OVERHEAD;
             self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
         }
         self.finish_payload(source);

@@ -1,12 +1,12 @@
 //! Matching: turns the streams from other ranks into messages, and pairs them with receives.
 //!
 //! While the rank runs live, a message takes the first receive that accepts it, and each match that
-//! was not forecast makes a receipt. After a restart nothing is matched except as [`retrace`] does it.
+//! was not forecast makes a receipt. After a restart nothing is matched except as [`replay`] does it.
 
 mod arriving;
-mod retrace;
+mod replay;
 
-pub use retrace::Hitch;
+pub use replay::Hitch;
 
 use super::envelope::Envelope;
 use super::requests::{Expected, Requests, State};
@@ -16,10 +16,10 @@ use arriving::{AT_HEADER, Cursor};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What an unmatched message costs beyond its payload, so that empty ones count too.
-const OVERHEAD: usize = size_of::<Unmatched>();
+const OVERHEAD: usize = size_of::<Unexpected>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Unmatched {
+struct Unexpected {
     sequence: u64,
     /// A wildcard takes the earliest arrival.
     arrival: i64,
@@ -35,7 +35,7 @@ struct Peer {
     next_leaving: u64,
     /// Receives that name this peer, in the order of posting.
     posted: VecDeque<Request>,
-    unmatched: VecDeque<Unmatched>,
+    unexpected: VecDeque<Unexpected>,
     /// Synchronous sends to this peer, by sequence number.
     unacknowledged: VecDeque<(u64, Request)>,
     /// Acknowledgements of sends that replay has not reached yet.
@@ -55,7 +55,7 @@ pub struct Mailbox<B> {
     arrivals: i64,
     pub requests: Requests<B>,
     live: bool,
-    pub unmatched_bytes: usize,
+    pub unexpected_bytes: usize,
     pub deliveries: u64,
     /// For the engine to record, and to learn from.
     pub matches: Vec<Match>,
@@ -88,7 +88,7 @@ impl<B: Buffer> Mailbox<B> {
             arrivals: 0,
             requests: Requests::new(),
             live: true,
-            unmatched_bytes: 0,
+            unexpected_bytes: 0,
             deliveries: 0,
             matches: Vec::new(),
             owed: Vec::new(),
@@ -123,7 +123,7 @@ impl<B: Buffer> Mailbox<B> {
     pub fn guess(&self, source: Rank, pattern: Pattern) -> u64 {
         let Some(peer) = &self.peers[source as usize] else { return ORIGIN };
         let first =
-            self.find(pattern).map_or(peer.next_arriving, |(_, index)| peer.unmatched[index].sequence);
+            self.find(pattern).map_or(peer.next_arriving, |(_, index)| peer.unexpected[index].sequence);
         first + peer.posted.len() as u64
     }
 
@@ -146,7 +146,7 @@ impl<B: Buffer> Mailbox<B> {
             let (_, pattern) = self.requests.posted(request).expect("only this loop matches it");
             if let Some((source, index)) = self.find(pattern) {
                 self.unqueue(request, pattern);
-                self.match_unmatched(request, source, index);
+                self.match_unexpected(request, source, index);
             }
         }
     }
@@ -162,23 +162,23 @@ impl<B: Buffer> Mailbox<B> {
     /// The source and sequence number of the message that a receive would match now.
     pub fn probe(&mut self, pattern: Pattern) -> Option<(Rank, u64)> {
         let (source, index) = self.find(pattern)?;
-        Some((source, peer(&mut self.peers, source).unmatched[index].sequence))
+        Some((source, peer(&mut self.peers, source).unexpected[index].sequence))
     }
 
     /// Describes a probed message, once it is here.
     pub fn probed(&mut self, source: Rank, sequence: u64) -> Option<Status> {
-        let unmatched = &mut peer(&mut self.peers, source).unmatched;
-        let index = unmatched.binary_search_by_key(&sequence, |message| message.sequence).ok()?;
+        let unexpected = &mut peer(&mut self.peers, source).unexpected;
+        let index = unexpected.binary_search_by_key(&sequence, |message| message.sequence).ok()?;
         if !self.live {
             // Programs expect a wildcard receive to get what a wildcard probe has just seen, even
             // if replay ends in between and messages have arrived in another order this time.
             // The engine sees to that only for the latest probe, and not for a probe that is repeated.
             self.arrivals += 1;
-            let earlier = std::mem::replace(&mut unmatched[index].arrival, -self.arrivals);
+            let earlier = std::mem::replace(&mut unexpected[index].arrival, -self.arrivals);
             let listed = self.by_arrival.remove(&earlier).expect("an unmatched message is listed");
             self.by_arrival.insert(-self.arrivals, listed);
         }
-        Some(status(source, unmatched[index].envelope))
+        Some(status(source, unexpected[index].envelope))
     }
 
     /// Whether something that the program has asked for needs more of this source's stream.
@@ -214,15 +214,15 @@ impl<B: Buffer> Mailbox<B> {
         self.requests.complete(request, status, Some(buffer));
     }
 
-    fn match_unmatched(&mut self, request: Request, source: Rank, index: usize) {
+    fn match_unexpected(&mut self, request: Request, source: Rank, index: usize) {
         let peer = peer(&mut self.peers, source);
-        let message = peer.unmatched.remove(index).expect("the caller found it");
+        let message = peer.unexpected.remove(index).expect("the caller found it");
         let whole = message.payload.len() as u64 == message.envelope.len;
         if !whole && let Cursor::Payload { receive, .. } = &mut peer.cursor {
             *receive = Some(request);
         }
         self.by_arrival.remove(&message.arrival);
-        self.unmatched_bytes -= OVERHEAD + message.payload.len();
+        self.unexpected_bytes -= OVERHEAD + message.payload.len();
         self.drawn_from = Some(source);
         self.bind(request, source, message.sequence, message.envelope, &message.payload);
         if whole {
@@ -259,9 +259,9 @@ impl<B: Buffer> Mailbox<B> {
     /// The earliest unmatched message that `pattern` accepts, as its source and its place there.
     fn find(&self, pattern: Pattern) -> Option<(Rank, usize)> {
         let first = |source: Rank| {
-            let unmatched = &self.peers[source as usize].as_ref()?.unmatched;
-            let index = unmatched.iter().position(|message| accepts(pattern, message.envelope))?;
-            Some((unmatched[index].arrival, source, index))
+            let unexpected = &self.peers[source as usize].as_ref()?.unexpected;
+            let index = unexpected.iter().position(|message| accepts(pattern, message.envelope))?;
+            Some((unexpected[index].arrival, source, index))
         };
         let (_, source, index) = match pattern.source {
             Some(source) => first(source),
@@ -297,7 +297,7 @@ fn peer(peers: &mut [Option<Box<Peer>>], rank: Rank) -> &mut Peer {
             next_arriving: ORIGIN,
             next_leaving: ORIGIN,
             posted: VecDeque::new(),
-            unmatched: VecDeque::new(),
+            unexpected: VecDeque::new(),
             unacknowledged: VecDeque::new(),
             early: BTreeSet::new(),
         })

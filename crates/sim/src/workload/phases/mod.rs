@@ -5,7 +5,7 @@
 
 mod halo;
 
-use super::{Foresight, Op, Workload};
+use super::{Op, Prediction, Workload};
 use crate::dice::Dice;
 use regrow_protocol::rank::{Address, HowMany, Pattern, Timing};
 use regrow_protocol::{Destination, Rank};
@@ -61,8 +61,8 @@ impl Workload {
             author.halo();
         }
         let workload = author.finish();
-        let foresight = Foresight { timing: Timing::Ahead, ..workload.foresight };
-        Workload { sensitive: true, foresight, ..workload }
+        let prediction = Prediction { timing: Timing::Ahead, ..workload.prediction };
+        Workload { sensitive: true, prediction, ..workload }
     }
 }
 
@@ -74,12 +74,17 @@ impl Author<'_> {
 
     fn finish(self) -> Workload {
         let (workload, dice) = (Workload::of(self.ops), self.dice);
-        let foresight = Foresight {
+        let prediction = Prediction {
             evidence: dice.scale(1, 8) as u32,
             wild: dice.pick(&[0, 0, 0, 2, 10, 30]),
-            ..if dice.one_in(8) { Foresight::NONE } else { Foresight::USUAL }
+            ..if dice.one_in(8) { Prediction::NONE } else { Prediction::USUAL }
         };
-        Workload { sensitive: !dice.one_in(3), unmatched_limit: dice.scale(64, 8192), foresight, ..workload }
+        Workload {
+            sensitive: !dice.one_in(3),
+            unexpected_limit: dice.scale(64, 8192),
+            prediction,
+            ..workload
+        }
     }
 
     fn phase(&mut self) {

@@ -1,0 +1,387 @@
+//! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
+
+use crate::archivist::{Archivist, Fence};
+use crate::blocking::{Job, Workers, drop_elsewhere};
+use crate::checkpoint::{Fetched, Pinned};
+use crate::clients::{self, Console};
+use crate::clock::Clock;
+use crate::cores::Cores;
+use crate::gauges::Totals;
+use crate::log::{Log, Part};
+use crate::loopback::Loopback;
+use crate::member::Member;
+use crate::process::Launcher;
+use crate::rank_process::{RankProcess, SpawnConfig, cannot_start};
+use crate::stops::StopDetector;
+use crate::time_to_saved::TimeToSaved;
+use mio::Registry;
+use regrow_job::{Reply, Sent};
+use regrow_protocol::machine::{Manifest, Peer, Task, World};
+use regrow_protocol::message::Message;
+use regrow_protocol::roster::{Proposal, Roster};
+use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_transport::Mesh;
+use regrow_vault::{Place, Vault};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// More is likely to follow a piece this long, so its receiver starts on it before the round is over.
+const LONG_PIECE: usize = 16 << 10;
+
+/// Payloads stay in the sender log while this much waits for their link. Short ones may pass, up to twice as much.
+const MOST_QUEUED: usize = 256 << 10;
+const SHORT_PAYLOAD: u64 = 4 << 10;
+
+pub struct DaemonState {
+    pub me: MachineId,
+    pub name: String,
+    pub job: Job,
+    pub store: PathBuf,
+    pub clock: Clock,
+    pub launcher: Arc<Launcher>,
+    pub registry: Arc<Registry>,
+    pub workers: Workers,
+    pub stops: StopDetector,
+    pub member: Member,
+    pub vault: Vault,
+    pub archivist: Archivist,
+    /// Set once the job could be resumed.
+    pub fence: Option<Fence>,
+    pub roster: Arc<Roster>,
+    pub cores: Cores,
+    pub rank_processes: BTreeMap<Rank, RankProcess>,
+    pub fetched: BTreeMap<Rank, Fetched>,
+    /// What ranks that have stopped left on their boards, for a successor on this machine.
+    pub writes_made: BTreeMap<Rank, [u64; 2]>,
+    pub console: Option<Console>,
+    /// When output was last transmitted to a console.
+    pub last_output: Time,
+    pub totals: Totals,
+    pub sent: Sent,
+    pub time_to_saved: TimeToSaved,
+    pub most_logger_bytes: u64,
+    pub loopback: Loopback,
+    /// Peers whose links have had no room for a payload, since the last flush.
+    pub full_links: Vec<MachineId>,
+}
+
+/// The site with its two meshes, which are lent out separately while their frames are handled.
+pub struct DaemonIo<'a> {
+    pub state: &'a mut DaemonState,
+    pub peers: &'a mut Mesh,
+    pub clients: &'a mut Mesh,
+}
+
+impl DaemonState {
+    /// Whether a link that had no room has some now. No event says so, if its socket took all that was queued.
+    pub fn has_new_room(&mut self, peers: &Mesh) -> bool {
+        self.full_links.drain(..).any(|peer| peers.queued(peer) < MOST_QUEUED)
+    }
+
+    fn place(&self, machine: MachineId) -> Option<Place> {
+        if machine == self.me {
+            Some(Place::Here)
+        } else {
+            Some(Place::There(machine, self.roster.machines.get(&machine)?.address))
+        }
+    }
+
+    pub fn is_leaving_output(&mut self) -> bool {
+        let now = self.clock.now();
+        self.rank_processes.iter_mut().any(|(&rank, rank_process)| {
+            rank_process.left.values_mut().any(|left| left.is_writing(rank, now))
+        })
+    }
+}
+
+impl DaemonIo<'_> {
+    fn frame(
+        &mut self,
+        to: Peer,
+        message: &Message,
+        body: impl FnOnce(&mut BTreeMap<Rank, RankProcess>, &mut Vec<u8>),
+    ) {
+        let state = &mut *self.state;
+        let fill = |frame: &mut Vec<u8>| {
+            message.encode(frame);
+            body(&mut state.rank_processes, frame);
+        };
+        match to {
+            Peer::Machine(machine) => {
+                let fill = |frame: &mut Vec<u8>| {
+                    let start = frame.len();
+                    fill(frame);
+                    state.sent.count(message, frame.len() - start);
+                };
+                match state.roster.machines.get(&machine) {
+                    Some(known) if known.lost => false,
+                    Some(known) if message.can_wait() => self.peers.send_later(machine, known.address, fill),
+                    Some(known) => self.peers.send(machine, known.address, fill),
+                    None => self.peers.reply(machine, fill),
+                };
+            }
+            Peer::Console => {
+                let now = state.clock.now();
+                if let Some(console) = state.console.as_ref().filter(|it| it.is_present(self.clients, now)) {
+                    if matches!(message, Message::Payload { .. }) {
+                        state.last_output = now;
+                    }
+                    clients::send(self.clients, &state.roster, &console.route, |frame| {
+                        Reply::Output.encode(frame);
+                        fill(frame);
+                    });
+                }
+            }
+        }
+    }
+
+    fn rank_process(&mut self, rank: Rank) -> Option<&mut RankProcess> {
+        self.state.rank_processes.get_mut(&rank)
+    }
+}
+
+fn log_of(rank_processes: &mut BTreeMap<Rank, RankProcess>, rank: Rank) -> &mut Log {
+    &mut rank_processes
+        .get_mut(&rank)
+        .expect("the protocol reads only the logs of ranks that it has started")
+        .log
+}
+
+impl World for DaemonIo<'_> {
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        if to == Peer::Machine(self.state.me) {
+            return self.state.loopback.push(message.clone(), Part::Elsewhere(body));
+        }
+        self.frame(to, message, |_, frame| frame.extend_from_slice(body));
+    }
+
+    fn has_room(&mut self, to: Peer, len: u64) -> bool {
+        let Peer::Machine(peer) = to else { return true };
+        let has_room = self.peers.queued(peer) < MOST_QUEUED * if len <= SHORT_PAYLOAD { 2 } else { 1 };
+        self.state.full_links.extend((!has_room).then_some(peer));
+        has_room
+    }
+
+    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        self.rank_process(rank).is_some_and(|rank_process| rank_process.log.is_in_memory(stream, range))
+    }
+
+    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
+        let mut at = range.start;
+        if to == Peer::Machine(self.state.me) {
+            return log_of(&mut self.state.rank_processes, from.rank).visit(stream, range, |part| {
+                let message = Message::Payload { from, to: stream, at };
+                at += part.bytes().len() as u64;
+                self.state.loopback.push(message, part);
+            });
+        }
+        self.frame(to, &Message::Payload { from, to: stream, at }, |rank_processes, frame| {
+            log_of(rank_processes, from.rank)
+                .visit(stream, range, |part| frame.extend_from_slice(part.bytes()));
+        });
+    }
+
+    fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
+        log_of(&mut self.state.rank_processes, rank).digest(stream, start, end)
+    }
+
+    fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
+        if let Some(rank_process) = self.rank_process(rank) {
+            rank_process.log.free(stream, end);
+        }
+    }
+
+    fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        let (now, state) = (self.state.clock.now(), &mut *self.state);
+        let Some(rank_process) = state.rank_processes.get_mut(&rank) else { return true };
+        let left = rank_process.left.entry(stream).or_default();
+        let is_writing = left.is_writing(rank, now);
+        if left.has_reached(range.end) {
+            return true;
+        }
+        if !is_writing
+            && left.may_retry(now)
+            && !state.console.as_ref().is_some_and(|console| console.is_present(self.clients, now))
+        {
+            let output = rank_process.log.stream(stream).expect("output is in the log").part(range);
+            left.begin(&state.job, (rank, stream), output, &state.workers);
+        }
+        false
+    }
+
+    fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
+        let Some(rank_process) = self.rank_process(rank) else { return false };
+        let is_delivered = rank_process.link.deliver(source, bytes, end);
+        if bytes.len() >= LONG_PIECE {
+            rank_process.link.wake_rank();
+        }
+        is_delivered
+    }
+
+    fn start(
+        &mut self,
+        incarnation_id: IncarnationId,
+        checkpoint: Option<CheckpointId>,
+        receipts: &[u8],
+    ) -> bool {
+        let state = &mut *self.state;
+        let fetched = state.fetched.remove(&incarnation_id.rank);
+        assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
+        let undo = regrow_undo::Undo::in_job(state.job.path());
+        let spawn_config = SpawnConfig {
+            undo: undo.directory(),
+            writes_made: state.writes_made.remove(&incarnation_id.rank).unwrap_or_default(),
+            job: &state.job,
+            machine: &state.name,
+            store: &state.store,
+            launcher: &state.launcher,
+            registry: &state.registry,
+            workers: &state.workers,
+            now: state.clock.now(),
+        };
+        match RankProcess::start(&spawn_config, incarnation_id, fetched.as_ref(), receipts) {
+            Ok(rank_process) => {
+                tracing::debug!("starts {incarnation_id:?} from {checkpoint:?}");
+                rank_process.link.set_spin(state.cores.spin());
+                state.rank_processes.insert(incarnation_id.rank, rank_process);
+                true
+            }
+            Err(error) => {
+                state.member.propose(cannot_start(incarnation_id, &state.job, &error));
+                false
+            }
+        }
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        self.unpin(rank);
+        self.state.fetched.remove(&rank);
+        if let Some(mut rank_process) = self.state.rank_processes.remove(&rank) {
+            rank_process.evict();
+            self.state.writes_made.insert(rank, rank_process.writes_made());
+            drop_elsewhere(rank_process);
+        }
+    }
+
+    fn permit_effect(&mut self, rank: Rank, until: Time) {
+        let (until, cut) = (self.state.clock.on_machine(until), self.state.roster.archives.cut);
+        let until = self.state.fence.as_ref().map_or(until, |fence| fence.limit(until));
+        if let Some(rank_process) = self.rank_process(rank) {
+            rank_process.link.permit_effect(until, cut);
+        }
+    }
+
+    fn request_capture(&mut self, rank: Rank) {
+        if let Some(rank_process) = self.rank_process(rank) {
+            rank_process.link.want_capture();
+        }
+    }
+
+    fn isolate(&mut self, rank: Rank) -> bool {
+        let is_isolated = self.rank_process(rank).is_some_and(|rank_process| rank_process.link.isolate());
+        if is_isolated {
+            tracing::debug!("archive: rank {rank} is isolated until it captures");
+        }
+        is_isolated
+    }
+
+    fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        tracing::debug!(
+            "captured {id:?}: {} bytes of image, {} in all",
+            manifest.image_len,
+            manifest.bytes()
+        );
+        let now = self.state.clock.now();
+        if let Some(rank_process) = self.rank_process(id.rank) {
+            rank_process.gauges.note_capture(now);
+            rank_process.image_len = manifest.image_len;
+            rank_process.pinned = Some(Pinned::new(manifest, &rank_process.staging, &rank_process.log));
+        }
+    }
+
+    fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
+        tracing::debug!("stores its capture as {id:?}: {} bytes in all", manifest.bytes());
+        if let Some(pinned) = self.rank_process(id.rank).and_then(|rank_process| rank_process.pinned.as_mut())
+        {
+            pinned.revoke();
+            *pinned = pinned.with_tails_of(manifest);
+        }
+        self.state.vault.cancel(id.rank);
+    }
+
+    fn unpin(&mut self, rank: Rank) {
+        tracing::debug!("let go of the checkpoint of rank {rank}");
+        if let Some(pinned) = self.rank_process(rank).and_then(|rank_process| rank_process.pinned.take()) {
+            pinned.revoke();
+        }
+        self.state.vault.cancel(rank);
+    }
+
+    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+        let state = &mut *self.state;
+        if let Some(RankProcess { pinned: Some(pinned), image_len, .. }) = state.rank_processes.get(&id.rank)
+            && let Some(place) = state.place(to)
+        {
+            if place != Place::Here {
+                state.sent.images += image_len;
+                // The vault counts the rest, since it sends only what the other lacks.
+                state.sent.tails += pinned.head_len;
+            }
+            state.vault.deposit(id, pinned.clone(), place);
+        }
+    }
+
+    fn forward(&mut self, id: CheckpointId, to: MachineId) {
+        if let Some(place) = self.state.place(to) {
+            self.state.vault.forward(id, place);
+        }
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+        if let Some(place) = self.state.place(from) {
+            self.state.vault.fetch(id, place);
+        }
+    }
+
+    fn is_in_doubt(&mut self, id: CheckpointId) -> bool {
+        self.state.vault.is_in_doubt(id)
+    }
+
+    fn remove(&mut self, id: CheckpointId) {
+        self.state.vault.remove(id);
+    }
+
+    fn archive(&mut self, task: Task) {
+        tracing::debug!("archive: {task:?}");
+        let state = &mut *self.state;
+        match task {
+            Task::Copy { archive, id, from } => {
+                if let Some(flaw) =
+                    state.rank_processes.get(&id.rank).and_then(|rank_process| rank_process.flaw.as_ref())
+                {
+                    return state.archivist.give_up(archive, format!("rank {} {flaw}", id.rank), true);
+                }
+                if state
+                    .rank_processes
+                    .get(&id.rank)
+                    .is_some_and(|it| it.has_left_unsynced || !it.is_running())
+                {
+                    state.archivist.sync_own_disk(archive);
+                }
+                state.archivist.expect(archive, id);
+                self.fetch(id, from);
+            }
+            Task::Publish { archive } => state.archivist.publish(archive, &state.member.view()),
+            Task::Discard { archive, all } => state.archivist.discard(archive, all),
+            Task::Prune => state.archivist.prune(&state.roster.archives.kept),
+            Task::Load(incarnation_id) => state.archivist.load(incarnation_id),
+        }
+    }
+
+    fn propose(&mut self, proposal: Proposal) {
+        tracing::debug!("proposes {proposal:?}");
+        self.state.member.propose(proposal);
+    }
+}

@@ -1,0 +1,304 @@
+//! The daemon's main loop. It feeds the protocol with what ranks, peers and the other threads have done.
+//!
+//! Each round gathers everything that has happened, and then writes once to each peer. The busier
+//! the machine, the more messages share a system call.
+
+mod notices;
+
+pub use notices::Notice;
+
+use crate::clients::Clients;
+use crate::cores::Cores;
+use crate::daemon_state::{DaemonIo, DaemonState};
+use crate::links::Links;
+use crate::log::Spiller;
+use crate::metrics::Metrics;
+use crate::rank_process::News;
+use mio::{Events, Poll, Token};
+use regrow_control::{JobState, View};
+use regrow_protocol::machine::{Machine, Peer, TICK};
+use regrow_protocol::message::Message;
+use regrow_protocol::{Rank, Time};
+use regrow_transport::Mesh;
+use std::io;
+use std::ops::Range;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+pub const WAKER: Token = Token(0);
+pub const DOORBELL: Token = Token(1);
+pub const PEERS: Range<usize> = 1 << 10..1 << 20;
+pub const CLIENTS: Range<usize> = 1 << 20..1 << 21;
+/// Plus the rank.
+pub const RANKS: usize = 1 << 21;
+
+/// How long the loop sleeps while a logger is being waited for, and may have to be passed over.
+const DOZE: Duration = Duration::from_millis(4);
+
+/// Receipts that nobody waits for may linger at least this long, before they get a write of their own.
+const LINGER: Duration = Duration::from_micros(600);
+
+pub struct EventLoop {
+    pub poll: Poll,
+    pub events: Events,
+    pub notices: Receiver<Notice>,
+    pub machine: Machine,
+    pub state: DaemonState,
+    pub peers: Mesh,
+    pub links: Links,
+    pub clients: Clients,
+    pub spiller: Spiller,
+    pub metrics: Option<Metrics>,
+    pub view: View,
+    pub news: News,
+    pub last_work: Time,
+    /// When no frame was last lingering.
+    pub last_cleared: Time,
+}
+
+/// Borrows the courier's world, leaving its machine free.
+macro_rules! world {
+    ($event_loop:ident) => {
+        &mut DaemonIo {
+            state: &mut $event_loop.state,
+            peers: &mut $event_loop.peers,
+            clients: &mut $event_loop.clients.mesh,
+        }
+    };
+}
+use world;
+
+impl EventLoop {
+    /// Works for one [`TICK`].
+    pub fn run_for_a_tick(&mut self) -> io::Result<()> {
+        self.run_for_a_tick_or_until(|_| false)
+    }
+
+    /// `is_done` is asked before each round.
+    pub fn run_for_a_tick_or_until(
+        &mut self,
+        mut is_done: impl FnMut(&mut EventLoop) -> bool,
+    ) -> io::Result<()> {
+        crate::watchdog::note_tick();
+        let mut now = self.state.clock.now();
+        let end = now + TICK;
+        self.machine.tick(now, world!(self));
+        self.peers.tick(Instant::now());
+        self.clients.tick(&self.view, now);
+        self.state.most_logger_bytes = self.state.most_logger_bytes.max(self.machine.logger_bytes());
+        let interval = self.state.job.description().checkpoint_every;
+        let patience = crate::watchdog::patience(self.state.job.description().failure_timeout);
+        for rank_process in self.state.rank_processes.values_mut() {
+            rank_process.tick();
+            rank_process
+                .check_log(now, patience)
+                .into_iter()
+                .for_each(|unfit| self.state.member.propose(unfit));
+            rank_process.warm_staging(&self.state.vault, now, interval);
+        }
+        self.read_gauges(now);
+        self.state.stops.tick(
+            now,
+            self.state
+                .rank_processes
+                .values()
+                .map(|rank_process| (rank_process.incarnation_id, rank_process.processes())),
+        );
+        if let Some(metrics) = &mut self.metrics {
+            metrics.tick(&self.machine, &self.state, &self.view, now);
+        }
+        while now < end && !is_done(self) {
+            let has_worked = self.round(now);
+            now = self.state.clock.now();
+            if has_worked {
+                self.last_work = now;
+            }
+            if self.wait(now, end.saturating_sub(now), has_worked)? {
+                now = self.state.clock.now();
+                self.last_work = now;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves all output with the job, even if a console is still there. Says whether there is no more to wait for.
+    pub fn leave_output(&mut self) -> bool {
+        let console = self.state.console.take();
+        self.machine.leave_output(self.state.clock.now(), world!(self));
+        self.state.console = console;
+        !self.state.is_leaving_output()
+    }
+
+    /// Says whether any rank had news.
+    fn round(&mut self, now: Time) -> bool {
+        while let Ok(notice) = self.notices.try_recv() {
+            self.handle_notice(notice, now);
+        }
+        self.peers.receive(|peers, from, frame| {
+            let Some((message, body)) = Message::decode(frame) else { return };
+            let world = &mut DaemonIo { state: &mut self.state, peers, clients: &mut self.clients.mesh };
+            self.machine.handle_message(Peer::Machine(from), &message, body, now, world);
+        });
+        self.wake_ranks();
+        self.clients.serve(&mut self.machine, &mut self.state, &mut self.peers, &self.view, now);
+        let has_worked = self.attend_ranks(now);
+
+        // Leases are reckoned from this moment, so it must not be earlier than what was just heard.
+        let now = self.state.clock.now();
+        loop {
+            self.machine.flush(now, world!(self));
+            self.peers.flush();
+            let has_new_room = self.state.has_new_room(&self.peers);
+            if !self.loop_back(now) && !has_new_room {
+                break;
+            }
+        }
+        self.clients.mesh.flush();
+        self.time_receipts(now);
+        self.tend_logs(now);
+        self.wake_ranks();
+        for failure in self.peers.drain_failures() {
+            tracing::debug!("lost a connection: {failure:?}");
+            failure.peer.into_iter().for_each(|peer| self.state.member.unreachable(peer));
+            if let Some(complaint) = self.links.handle_failure(&failure, &self.view, now) {
+                self.state.member.propose(complaint);
+            }
+        }
+        has_worked
+    }
+
+    /// Waits for something to happen, and says whether anything did.
+    fn wait(&mut self, now: Time, most: Duration, has_worked: bool) -> io::Result<bool> {
+        let has_backlog =
+            self.peers.has_backlog() || self.clients.mesh.has_backlog() || !self.state.loopback.is_empty();
+        let is_drowsy = !has_backlog && now >= self.last_work + self.state.cores.spin();
+        let most = most.min(self.flush_lingering(now, has_worked));
+        let mut timeout = Duration::ZERO;
+        // If one of those writes failed, its link has just been listed for reading.
+        if is_drowsy && !self.peers.has_backlog() {
+            self.state.rank_processes.values().for_each(|rank_process| rank_process.link.doze());
+            let machine = &self.machine;
+            if !self
+                .state
+                .rank_processes
+                .iter_mut()
+                .any(|(&rank, rank_process)| rank_process.has_news() && !machine.is_congested(rank))
+            {
+                timeout = if machine.is_waiting() { most.min(DOZE) } else { most };
+            }
+        } else if !has_backlog && !has_worked {
+            std::thread::yield_now();
+        }
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        if is_drowsy {
+            self.state.rank_processes.values().for_each(|rank_process| rank_process.link.rise());
+        }
+        for event in &self.events {
+            if !self.peers.ready(event)
+                && !self.clients.mesh.ready(event)
+                && let Some(rank) = event.token().0.checked_sub(RANKS)
+                && let Some(rank_process) = self.state.rank_processes.get_mut(&(rank as Rank))
+            {
+                rank_process.stirred = true;
+            }
+        }
+        Ok(!self.events.is_empty())
+    }
+
+    /// Writes the frames that have lingered long enough. Says how soon to ask again.
+    fn flush_lingering(&mut self, now: Time, has_worked: bool) -> Duration {
+        // A write of their own is best made when no payload is waiting behind it.
+        let due = self.last_cleared + if has_worked { 2 * LINGER } else { LINGER };
+        if self.peers.has_lingering() && now < due {
+            return due - now;
+        }
+        self.peers.flush_lingering();
+        self.last_cleared = now;
+        TICK
+    }
+
+    fn attend_ranks(&mut self, now: Time) -> bool {
+        let mut has_worked = false;
+        let mut next = 0;
+        while let Some((&rank, rank_process)) = self.state.rank_processes.range_mut(next..).next() {
+            next = rank + 1;
+            if rank_process.is_starting() {
+                rank_process.finish_starting(&self.state.job, &mut self.news);
+                self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
+            }
+            if (rank_process.has_news() || rank_process.stirred) && !self.machine.is_congested(rank) {
+                rank_process.attend(&mut self.news, &self.state.registry);
+                if self.state.cores == Cores::ToSpare {
+                    rank_process.log.prepare();
+                }
+                has_worked |= self.pass_on_news(rank, now);
+            }
+        }
+        has_worked
+    }
+
+    fn read_gauges(&mut self, now: Time) {
+        let is_recovering = self.view.state == JobState::Recovering || !self.view.suspects.is_empty();
+        for status in self.machine.statuses() {
+            if let Some(rank_process) = self.state.rank_processes.get_mut(&status.incarnation_id.rank) {
+                let waited = rank_process.is_running().then(|| rank_process.link.waited());
+                rank_process.gauges.read(&status, waited, is_recovering, now, &mut self.state.totals);
+            }
+        }
+    }
+
+    fn time_receipts(&mut self, now: Time) {
+        let state = &mut self.state;
+        for (&rank, rank_process) in
+            state.rank_processes.iter_mut().filter(|(_, rank_process)| !rank_process.unsaved.is_empty())
+        {
+            if let Some(unsaved) = self.machine.unsaved(rank) {
+                let now = state.clock.on_machine(now);
+                rank_process.unsaved.settle(unsaved.end, unsaved.start, now, &mut state.time_to_saved);
+            }
+        }
+    }
+
+    fn tend_logs(&mut self, now: Time) {
+        let mut next = 0;
+        while let Some((&rank, rank_process)) = self.state.rank_processes.range_mut(next..).next() {
+            next = rank + 1;
+            if rank_process.log.is_spilling() && !self.machine.is_congested(rank) {
+                rank_process.log.collect_spilled(now);
+            }
+            rank_process.tend_log(&self.spiller, now, || self.machine.received_backlog(rank), &mut self.news);
+            self.pass_on_news(rank, now);
+        }
+    }
+
+    fn pass_on_news(&mut self, rank: Rank, now: Time) -> bool {
+        let has_news = !self.news.events.is_empty();
+        for event in self.news.events.drain(..) {
+            self.machine.handle_rank(rank, event, now, world!(self));
+        }
+        self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
+        has_news
+    }
+
+    /// Hands over what this machine has sent to itself. Says whether there was anything.
+    fn loop_back(&mut self, now: Time) -> bool {
+        let had_any = !self.state.loopback.is_empty();
+        while let Some((message, body)) = self.state.loopback.pop() {
+            self.machine.handle_message(
+                Peer::Machine(self.state.me),
+                &message,
+                body.bytes(),
+                now,
+                world!(self),
+            );
+        }
+        had_any
+    }
+
+    fn wake_ranks(&mut self) {
+        self.state.rank_processes.values_mut().for_each(|rank_process| rank_process.link.wake_rank());
+    }
+}

@@ -1,0 +1,129 @@
+//! What the daemon's other threads tell the courier, and what it does about that.
+
+use super::{EventLoop, world};
+use crate::archivist::{Done, Fence};
+use crate::blocking::Blocking;
+use crate::checkpoint::Fetched;
+use crate::cores::Cores;
+use crate::daemon_state::DaemonIo;
+use regrow_protocol::machine::VaultEvent;
+use regrow_protocol::{CheckpointId, MachineId, Time};
+use regrow_transport::{Channel, Connection};
+use regrow_vault::Event;
+use std::path::Path;
+
+pub enum Notice {
+    Accepted(Box<Connection>),
+    Vault(VaultEvent),
+    /// A fetch has ended. `from` is `None` for this machine.
+    Fetch {
+        id: CheckpointId,
+        from: Option<MachineId>,
+        outcome: Result<Fetched, String>,
+    },
+    ViewChanged,
+    Archive(Done),
+}
+
+impl EventLoop {
+    pub(super) fn handle_notice(&mut self, notice: Notice, now: Time) {
+        match notice {
+            Notice::Accepted(connection) if connection.channel() == Channel::Data => {
+                self.peers.adopt(*connection)
+            }
+            Notice::Accepted(connection) => self.clients.mesh.adopt(*connection),
+            Notice::Vault(event) => self.machine.handle_vault(event, now, world!(self)),
+            Notice::Fetch { id, from, outcome } => self.handle_fetch(id, from, outcome, now),
+            Notice::Archive(Done::Written { archive, rank }) => self.machine.handle_copy(archive, rank, true),
+            Notice::Archive(Done::Loaded { incarnation_id, number, checkpoint }) => {
+                if self.machine.handle_loaded(incarnation_id, number, &checkpoint.manifest) {
+                    self.state.fetched.insert(incarnation_id.rank, checkpoint);
+                }
+            }
+            Notice::ViewChanged => self.handle_view(now),
+        }
+    }
+
+    fn handle_view(&mut self, now: Time) {
+        let view = self.state.member.view();
+        if view == self.view {
+            return;
+        }
+        self.view = view;
+        self.state.roster = self.view.roster.clone();
+        if self.state.fence.is_none() && self.view.roster.archives.cut > 0 {
+            // Crashing is the one failure that the other machines are certain to handle.
+            self.state.fence = Some(Fence::spawn(&self.state.job).expect("a thread can be started"));
+        }
+        self.state
+            .rank_processes
+            .values()
+            .for_each(|rank_process| rank_process.board.set_cut(self.view.roster.archives.cut));
+        self.state.cores = Cores::of(self.state.me, &self.view.roster);
+        self.state
+            .rank_processes
+            .values()
+            .for_each(|rank_process| rank_process.link.set_spin(self.state.cores.spin()));
+        self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
+        for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
+            self.peers.forget(id);
+        }
+        // One that the roster does not list yet has joined since.
+        let machines = &self.view.roster.machines;
+        self.state.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
+        self.links.handle_view(&self.view);
+        self.clients.show(self.state.me, &self.view);
+    }
+
+    fn handle_fetch(
+        &mut self,
+        id: CheckpointId,
+        from: Option<MachineId>,
+        outcome: Result<Fetched, String>,
+        now: Time,
+    ) {
+        match (outcome, self.state.archivist.claim(id)) {
+            (Ok(checkpoint), Some(archive)) => {
+                self.machine.handle_copy(archive, id.rank, false);
+                self.state.archivist.write(archive, id, checkpoint);
+            }
+            (Ok(checkpoint), None) => {
+                if self.machine.handle_fetched(id, &checkpoint.manifest) {
+                    self.state.fetched.insert(id.rank, checkpoint);
+                }
+            }
+            (Err(reason), Some(archive)) => {
+                let reason = format!("the checkpoint of rank {} could not be fetched: {reason}", id.rank);
+                self.state.archivist.give_up(archive, reason, false);
+            }
+            (Err(reason), None) => {
+                let failure = VaultEvent::FetchFailed { id, from: from.unwrap_or(self.state.me), reason };
+                self.machine.handle_vault(failure, now, world!(self));
+            }
+        }
+    }
+}
+
+impl Notice {
+    /// Runs on the vault's thread that had the event.
+    pub fn of_vault(event: Event, me: MachineId, store: &Path) -> Notice {
+        tracing::debug!("vault: {event:?}");
+        match event {
+            Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id)),
+            Event::Damaged { id, reason } => {
+                let (number, rank, store) = (id.number, id.rank, store.display());
+                tracing::warn!("the copy of checkpoint {number} of rank {rank} in {store} is lost: {reason}");
+                Notice::Vault(VaultEvent::Damaged(id))
+            }
+            Event::DepositFailed { id, to, reason } => {
+                Notice::Vault(VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason })
+            }
+            Event::FetchFailed { id, from, reason } => Notice::Fetch { id, from, outcome: Err(reason) },
+            Event::Fetched { id, from, file } => {
+                #[expect(clippy::disallowed_methods, reason = "this is the thread that fetched it")]
+                let opened = Fetched::open(file, &Blocking::outside_the_loop());
+                Notice::Fetch { id, from, outcome: opened.map_err(|error| error.to_string()) }
+            }
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Turns what a rank does, through three different channels, into one ordered list of events.
+
+use super::{Phase, RankProcess, token};
+use crate::process::{Death, Process};
+use mio::Registry;
+use regrow_protocol::Destination;
+use regrow_protocol::machine::{Exit, RankEvent, diverged};
+use regrow_protocol::rank::{Capture, Report};
+use regrow_protocol::receipt::Deliveries;
+use regrow_protocol::roster::{Circumstance, Proposal};
+use regrow_shm::{Corrupt, Record, Turn};
+
+const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
+
+/// Up to this much output in two ticks is read only once a tick. Its receipt holds the rank's next send,
+/// so a rank that prints in every step would otherwise wait for its loggers in each.
+const TRICKLE: usize = 32 << 10;
+
+/// What a rank has done since the last look.
+#[derive(Default)]
+pub struct News {
+    pub events: Vec<RankEvent>,
+    pub proposals: Vec<Proposal>,
+}
+
+impl RankProcess {
+    /// Whether `attend` has something to do that no further event will announce.
+    pub fn has_news(&mut self) -> bool {
+        self.process.is_some() && (self.link.look() || self.may_read()) || self.link.inbox_has_emptied()
+    }
+
+    pub fn attend(&mut self, news: &mut News, registry: &Registry) {
+        if self.link.inbox_has_emptied() {
+            self.link.forget_inbox_was_full();
+            news.events.push(RankEvent::InboxHasRoom);
+        }
+        let is_stirred = std::mem::take(&mut self.stirred);
+        self.has_unread |= is_stirred;
+        let Some(process) = &mut self.process else { return };
+        // Death is looked for first, so that everything the process did is read after it.
+        let (death, lost_inner) =
+            if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        let with_output = death.is_some() || self.may_read();
+        if let Err(Corrupt) = self.listen(with_output, news, registry) {
+            tracing::warn!(
+                "rank {} has overwritten the memory that it shares with its daemon",
+                self.incarnation_id.rank
+            );
+            self.bury(Death::Killed(libc::SIGSEGV), news);
+        } else if lost_inner && !self.is_exiting && !matches!(self.phase, Phase::Aborted(_)) {
+            // Only its parent learns how it died. But a signal that has ended the script was most likely for both.
+            let signalled = death.filter(|death| matches!(death, Death::Killed(_)));
+            self.bury(signalled.unwrap_or(Death::Killed(libc::SIGKILL)), news);
+        } else if let Some(death) = death {
+            self.bury(death, news);
+        }
+    }
+
+    fn may_read(&self) -> bool {
+        let has_trickled = self.printed[0] > 0 && self.printed[0] + self.printed[1] < TRICKLE;
+        self.has_unread && !has_trickled && !self.is_capturing && !self.log.is_output_full()
+    }
+
+    /// Output may depend on any receipt made before it was written. So the pipes are read first,
+    /// then the outbox, and the output takes its place behind all that the outbox held.
+    fn listen(&mut self, with_output: bool, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
+        let mut output = [Vec::new(), Vec::new()];
+        if with_output {
+            self.has_unread = self.read_pipes(&mut output);
+            self.printed[0] += output[0].len() + output[1].len();
+        }
+        let missed = if with_output { self.link.missed() } else { 0 };
+        let mut is_paused = false;
+        self.link.look();
+        while let Some(record) = self.next_record(news)? {
+            is_paused |= record == Record::Paused;
+            self.handle(record, news, registry)?;
+        }
+        if is_paused {
+            while self.read_pipes(&mut output) {}
+            self.is_capturing = true;
+            self.link.hear_pause();
+        }
+        for (to, bytes) in OUTPUTS.into_iter().zip(output).filter(|(_, bytes)| !bytes.is_empty()) {
+            self.log.append_output(to, &bytes);
+            self.push_after_misses(RankEvent::Appended { to, len: bytes.len() as u64 }, missed, news);
+        }
+        Ok(())
+    }
+
+    /// Deliveries on the way to it become one event.
+    fn next_record(&mut self, news: &mut News) -> Result<Option<Record>, Corrupt> {
+        let mut deliveries = Deliveries::default();
+        let record = self.link.next_record(&mut deliveries);
+        if deliveries.count() > 0 {
+            self.unsaved.add(deliveries.count());
+            news.events.push(RankEvent::Deliveries(deliveries));
+        }
+        record
+    }
+
+    fn push_after_misses(&mut self, event: RankEvent, missed: u64, news: &mut News) {
+        news.events.extend(self.misses.receipt_before(&event, missed));
+        news.events.push(event);
+    }
+
+    fn read_pipes(&mut self, output: &mut [Vec<u8>; 2]) -> bool {
+        let Some(process) = &mut self.process else { return false };
+        process.read_output(0, &mut output[0]) | process.read_output(1, &mut output[1])
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "these files are in memory")]
+    fn handle(&mut self, record: Record, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
+        let incarnation_id = self.incarnation_id;
+        match record {
+            Record::Appended { to, .. } if to >= self.ranks => return Err(Corrupt),
+            Record::Appended { to, span } => {
+                self.log.appended(to, span)?;
+                self.payload_bytes += u64::from(span.len);
+                news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
+            }
+            Record::Report(report) => {
+                if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
+                    self.unsaved.add(1);
+                }
+                news.events.push(RankEvent::Report(report));
+            }
+            Record::Stamp(written) => self.unsaved.stamp(written),
+            Record::Paused => {
+                (self.flaw, self.rooted) = (None, None);
+                news.events.extend(self.link.end_isolation().then_some(RankEvent::UsedOutside));
+            }
+            Record::LeftUnsynced => self.has_left_unsynced = true,
+            Record::Flawed(flaw) => self.flaw = Some(flaw),
+            Record::Rooted(reason) => {
+                self.rooted = Some(reason.clone());
+                news.events.push(RankEvent::Rooted(reason));
+            }
+            Record::Resumed { after } => self.pauses.add(after),
+            Record::Captured { image_len, .. }
+                if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
+            {
+                return Err(Corrupt);
+            }
+            Record::Taken(few) if self.taken.len() + few.len() > self.ranks as usize => return Err(Corrupt),
+            Record::Taken(few) => self.taken.extend(few),
+            Record::Captured { unreplayed, deliveries, image_len } => {
+                let capture = Capture { taken: std::mem::take(&mut self.taken), unreplayed, deliveries };
+                (self.is_capturing, self.warming) = (false, None);
+                if let Some(inherited) = self.inherited.take() {
+                    // The rank keeps the file open.
+                    let _ = inherited.set_len(0);
+                }
+                self.log.close_pages();
+                news.events.push(RankEvent::Captured { capture, image_len });
+            }
+            Record::Effect => self.push_after_misses(RankEvent::Effect, self.link.missed(), news),
+            Record::Initialized { pid } => {
+                self.enter(Phase::Initialized);
+                self.pid = pid;
+                // Until then a failure would run the script again, and that would halt the job.
+                news.events.extend(self.board.has_changed_files().then_some(RankEvent::WantsCheckpoint));
+                if let Some(process) = &mut self.process {
+                    process.follow(pid, registry, token(incarnation_id));
+                }
+            }
+            Record::Finalized => self.enter(Phase::Finalized),
+            Record::Abort(code) => self.enter(Phase::Aborted(code)),
+            Record::Exiting => self.is_exiting = true,
+            Record::Warn(text) => news.proposals.push(Proposal::Warn { incarnation_id, text }),
+            Record::Halt(reason) => news.events.push(RankEvent::Halt(reason)),
+            Record::Unfit(reason) => {
+                self.enter(Phase::Accounted);
+                news.proposals.push(Proposal::Unfit { incarnation_id, reason });
+            }
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        if self.phase != Phase::Accounted {
+            self.phase = phase;
+        }
+    }
+
+    fn bury(&mut self, death: Death, news: &mut News) {
+        let incarnation_id = self.incarnation_id;
+        crate::blocking::drop_elsewhere(self.process.take().inspect(Process::kill));
+        let complaint = self.board.complaint();
+        let exit = match (std::mem::replace(&mut self.phase, Phase::Accounted), death) {
+            (Phase::Accounted, _) => return,
+            _ if complaint.is_some() => return news.events.extend(complaint.map(RankEvent::Halt)),
+            (Phase::Starting, Death::Exited(_))
+                if self.board.turn() == Turn::Repeated && !self.link.has_been_held() =>
+            {
+                let how = "the script ended without starting the program, which it did start the first time";
+                return news.events.push(RankEvent::Halt(diverged(how)));
+            }
+            (Phase::Aborted(code), _) => Exit::Abort(code),
+            (phase, Death::Killed(signal)) => {
+                let circumstance = if signal == libc::SIGKILL && self.oom_kills.has_grown() {
+                    Circumstance::OutOfMemory
+                } else if phase == Phase::Restoring || self.link.is_waiting() {
+                    Circumstance::Waiting
+                } else {
+                    Circumstance::Running
+                };
+                tracing::warn!(
+                    "rank {} was killed by signal {signal} ({circumstance:?})",
+                    incarnation_id.rank
+                );
+                let progress = self.link.progress();
+                return news.proposals.push(Proposal::Crashed {
+                    incarnation_id,
+                    signal,
+                    progress,
+                    circumstance,
+                });
+            }
+            (Phase::Restoring, Death::Exited(code)) => {
+                let reason = format!("its checkpoint could not be restored (exit code {code})");
+                return news.proposals.push(Proposal::Unfit { incarnation_id, reason });
+            }
+            (Phase::Initialized, Death::Exited(code)) => Exit::Early(code),
+            // Ranks that did call `MPI_Init` would wait for this one for ever.
+            (Phase::Starting, Death::Exited(code)) if code != 0 => Exit::Early(code),
+            (Phase::Starting | Phase::Finalized, Death::Exited(code)) => Exit::Orderly(code),
+        };
+        self.push_after_misses(RankEvent::Exited(exit), self.link.missed(), news);
+    }
+}

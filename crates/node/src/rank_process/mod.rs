@@ -1,0 +1,351 @@
+//! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
+
+mod listening;
+
+pub use listening::News;
+
+use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
+use crate::checkpoint::{Fetched, Pinned};
+use crate::gauges::Gauges;
+use crate::left_output::LeftOutput;
+use crate::log::{LargeFile, Log, Spiller};
+use crate::oom::OomKills;
+use crate::process::{Inherited, Launcher, Process};
+use crate::time_to_saved::Unsaved;
+use crate::warming::Warming;
+use mio::{Registry, Token};
+use regrow_job::Pauses;
+use regrow_protocol::machine::{Misses, RankEvent};
+use regrow_protocol::message::Pressure;
+use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Destination, IncarnationId, Mark, Rank, Time};
+use regrow_shm::{Board, DaemonEnd, Setup, Turn};
+use regrow_vault::Vault;
+use rustix::fs::{MemfdFlags, Mode};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How far the program has come, which decides what its death means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Starting,
+    Restoring,
+    Initialized,
+    Finalized,
+    Aborted(i32),
+    /// Its fate has been reported, or the job is over.
+    Accounted,
+}
+
+/// What all tenants of a daemon are started with.
+pub struct SpawnConfig<'a> {
+    pub job: &'a Job,
+    pub machine: &'a str,
+    pub store: &'a Path,
+    pub undo: &'a Path,
+    /// See [`Board::writes_made`].
+    pub writes_made: [u64; 2],
+    pub launcher: &'a Arc<Launcher>,
+    pub registry: &'a Arc<Registry>,
+    pub workers: &'a Workers,
+    pub now: Time,
+}
+
+pub struct RankProcess {
+    pub incarnation_id: IncarnationId,
+    pub link: DaemonEnd,
+    pub log: Log,
+    pub restored_deliveries: u64,
+    pub payload_bytes: u64,
+    pub pauses: Pauses,
+    pub gauges: Gauges,
+    pub unsaved: Unsaved,
+    /// Why its latest capture could not be restored on another machine.
+    pub rooted: Option<String>,
+    /// Of the latest checkpoint that was pinned.
+    pub image_len: u64,
+    pub staging: Arc<LargeFile>,
+    pub pinned: Option<Arc<Pinned>>,
+    /// Why the latest capture could not be restored.
+    pub flaw: Option<String>,
+    pub has_left_unsynced: bool,
+    pub left: BTreeMap<Destination, LeftOutput>,
+    /// Something has happened to the process or its pipes, which has not been looked at.
+    pub stirred: bool,
+    /// Until the first capture.
+    warming: Option<Warming>,
+    /// Likewise: the receipts that it inherited. By then it has read them.
+    inherited: Option<File>,
+    inherited_len: u64,
+    /// Its pipes may hold something.
+    has_unread: bool,
+    /// How much they gave in this tick, and in the last.
+    printed: [usize; 2],
+    process: Option<Process>,
+    /// The process, until it has been started. That waits for the file systems that hold the program and its directory.
+    starting: Option<Pending<Process>>,
+    _parent: Option<Lifetime>,
+    /// As they were before the process started.
+    oom_kills: OomKills,
+    pub board: Board<File>,
+    pid: u32,
+    ranks: u32,
+    phase: Phase,
+    is_exiting: bool,
+    has_lost_log: bool,
+    /// Between `Paused` and `Captured`. Output from then on is not part of the capture.
+    is_capturing: bool,
+    /// What the rank has said so far of that capture.
+    taken: Vec<(Rank, Mark)>,
+    misses: Misses,
+    pressure: Pressure,
+}
+
+impl RankProcess {
+    pub fn start(
+        spawn_config: &SpawnConfig,
+        incarnation_id: IncarnationId,
+        checkpoint: Option<&Fetched>,
+        receipts: &[u8],
+    ) -> io::Result<RankProcess> {
+        let job = spawn_config.job.description();
+        let (page_size, pages) = Setup::paging(job.log_memory, job.ranks);
+        let outputs = [io::pipe()?, io::pipe()?];
+        let setup = Setup {
+            rank: incarnation_id.rank,
+            incarnation: incarnation_id.incarnation,
+            ranks: job.ranks,
+            protected: job.protection,
+            machine: spawn_config.machine.to_owned(),
+            created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
+            daemon: std::process::id(),
+            page_size,
+            pages,
+        };
+        let (link, link_file) = DaemonEnd::create(&setup)?;
+        let mut log = Log::new(&setup, &link, spawn_config.store.into(), job.log_spill, spawn_config.workers);
+        checkpoint.into_iter().for_each(|checkpoint| log.inherit(checkpoint));
+
+        let staging = LargeFile::new(private_memory("regrow-staging")?);
+        let mut receipts_file = private_memory("regrow-receipts")?;
+        #[expect(clippy::disallowed_methods, reason = "the file is in memory")]
+        receipts_file.write_all(receipts)?;
+        let board = Board(private_memory("regrow-board")?);
+        board.set_paths(&spawn_config.job.claims(), spawn_config.undo, &spawn_config.launcher.executable);
+        board.set_code_server(&spawn_config.launcher.code_server);
+        board.set_incarnation(incarnation_id.incarnation);
+        board.set_writes_made(spawn_config.writes_made);
+        board.set_spans_hosts(
+            job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
+        );
+        board.set_turn(match (incarnation_id.incarnation, receipts) {
+            (0, _) => Turn::First,
+            (_, []) => Turn::InDoubt,
+            _ => Turn::Repeated,
+        });
+        let spawn = {
+            let (job, launcher, registry) =
+                (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
+            let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
+            let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
+            move |blocking: &Blocking| {
+                drop_stale_caches(&job, &launcher, blocking)?;
+                let input = (incarnation_id.rank == 0).then(|| open_input(&job, blocking)).flatten();
+                let inherited = Inherited {
+                    link: &link_file,
+                    staging: staging.file(),
+                    receipts: &receipts,
+                    board: &board.0,
+                    checkpoint: checkpoint.as_ref(),
+                    input: input.as_ref(),
+                };
+                let process = launcher.spawn(
+                    job.description(),
+                    &inherited,
+                    outputs,
+                    &registry,
+                    token(incarnation_id),
+                    blocking,
+                )?;
+                board.set_first_process(process.pid().unwrap_or(0));
+                Ok(process)
+            }
+        };
+        let has_exited = checkpoint.is_some_and(|checkpoint| checkpoint.manifest.exit.is_some());
+        let oom_kills = OomKills::now();
+        let (starting, _parent) =
+            (!has_exited).then(|| spawn_config.workers.run_and_stay("parent", spawn)).unzip();
+        Ok(RankProcess {
+            incarnation_id,
+            link,
+            log,
+            restored_deliveries: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.deliveries),
+            payload_bytes: 0,
+            pauses: Pauses::default(),
+            gauges: Gauges::new(incarnation_id.incarnation > 0, spawn_config.now),
+            unsaved: Unsaved::default(),
+            rooted: None,
+            image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
+            staging,
+            pinned: checkpoint.map(Fetched::pin),
+            flaw: None,
+            has_left_unsynced: false,
+            left: BTreeMap::new(),
+            stirred: false,
+            has_unread: false,
+            printed: [0; 2],
+            pid: 0,
+            board,
+            inherited: Some(receipts_file),
+            inherited_len: receipts.len() as u64,
+            warming: job.protection.then(Warming::default),
+            process: None,
+            starting,
+            _parent,
+            oom_kills,
+            ranks: job.ranks,
+            phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
+            is_exiting: false,
+            has_lost_log: false,
+            is_capturing: false,
+            taken: Vec::new(),
+            misses: Misses::default(),
+            pressure: Pressure::None,
+        })
+    }
+
+    /// Takes the process over, once it has been started.
+    pub fn finish_starting(&mut self, job: &Job, news: &mut News) {
+        let Some(outcome) = self.starting.as_ref().and_then(Pending::poll) else { return };
+        self.starting = None;
+        match outcome {
+            Ok(process) => {
+                self.pid = process.pid().unwrap_or(0);
+                tracing::debug!("started {:?} as process {}", self.incarnation_id, self.pid);
+                if self.phase == Phase::Accounted {
+                    process.kill();
+                }
+                // Its events may have come first.
+                (self.process, self.stirred) = (Some(process), true);
+            }
+            Err(error) => {
+                self.phase = Phase::Accounted;
+                news.proposals.push(cannot_start(self.incarnation_id, job, &error));
+            }
+        }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.starting.is_some()
+    }
+
+    /// A rank whose sender log has been lost is restarted elsewhere, which makes the log again.
+    pub fn check_log(&mut self, now: Time, patience: Duration) -> Option<Proposal> {
+        let of_tails = self.pinned.as_ref().and_then(|pinned| pinned.failure.get().map(String::as_str));
+        let failure = self.log.tick(now, patience).or(of_tails)?;
+        if std::mem::replace(&mut self.has_lost_log, true) {
+            return None;
+        }
+        let reason = format!("its sender log cannot be read back from the store: {failure}");
+        tracing::warn!("rank {} cannot stay here: {reason}", self.incarnation_id.rank);
+        Some(Proposal::Unfit { incarnation_id: self.incarnation_id, reason })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    /// Its own process, and that of the script around it.
+    pub fn processes(&self) -> Vec<u32> {
+        self.process.iter().flat_map(Process::pids).collect()
+    }
+
+    pub fn writes_made(&self) -> [u64; 2] {
+        self.board.writes_made()
+    }
+
+    pub fn replayed_percent(&self) -> u8 {
+        let replayed = self.link.left_to_replay().map_or(0, |left| self.inherited_len.saturating_sub(left));
+        (100 * replayed / self.inherited_len.max(1)) as u8
+    }
+
+    /// Ends the process, without that counting as a crash.
+    pub fn evict(&mut self) {
+        self.phase = Phase::Accounted;
+        self.kill();
+    }
+
+    pub fn kill(&self) {
+        self.process.iter().for_each(Process::kill);
+    }
+
+    pub fn tick(&mut self) {
+        self.printed = [0, self.printed[0]];
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() || self.is_starting()
+    }
+
+    /// Supplies pages, and reports a change in the log's pressure.
+    pub fn tend_log(
+        &mut self,
+        spiller: &Spiller,
+        now: Time,
+        received: impl FnOnce() -> u64,
+        news: &mut News,
+    ) {
+        let pressure = self.log.tend(&mut self.link, spiller, now, received);
+        if std::mem::replace(&mut self.pressure, pressure) != pressure {
+            news.events.push(RankEvent::Pressure(pressure));
+        }
+    }
+
+    pub fn warm_staging(&mut self, vault: &Vault, now: Time, interval: Duration) {
+        let warming = self.warming.as_mut().filter(|_| self.phase == Phase::Initialized);
+        if let Some(len) = warming.and_then(|warming| warming.poll(now, interval, self.pid))
+            && let Ok(staging) = self.staging.file().try_clone()
+        {
+            vault.warm(staging, len);
+        }
+    }
+}
+
+pub fn cannot_start(incarnation_id: IncarnationId, job: &Job, error: &io::Error) -> Proposal {
+    Proposal::Unfit {
+        incarnation_id,
+        reason: format!("cannot start {}: {error}", job.description().program.display()),
+    }
+}
+
+/// In a resumed leg the first rank to start here does this, and the others wait for it.
+fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io::Result<()> {
+    let mut is_done = launcher.has_dropped_caches.lock().expect("a panic ends the process");
+    if !*is_done && job.description().resumed.is_some() {
+        regrow_undo::Undo::in_job(job.directory(blocking).path())
+            .drop_stale_caches()
+            .map_err(io::Error::other)?;
+        *is_done = true;
+    }
+    Ok(())
+}
+
+/// What rank 0 reads as its stdin, if that file exists.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn open_input(job: &Job, blocking: &Blocking) -> Option<File> {
+    File::open(job.directory(blocking).input()).ok()
+}
+
+fn token(incarnation_id: IncarnationId) -> Token {
+    Token(crate::event_loop::RANKS + incarnation_id.rank as usize)
+}
+
+pub fn private_memory(name: &str) -> io::Result<File> {
+    let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC)?;
+    rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+    Ok(file.into())
+}

@@ -1,0 +1,244 @@
+//! When a rank is checkpointed, and what a checkpoint lets others forget once it is durable.
+
+use super::{HostedRank, Stage};
+use crate::machine::checkpoint_replicator::DurableCheckpoint;
+use crate::machine::rounds::Opening;
+use crate::machine::{Context, Manifest, World};
+use crate::message::{Pressure, Writer};
+use crate::rank::Capture;
+use crate::{CheckpointId, MachineId, ORIGIN, Time};
+use std::time::Duration;
+
+/// Ranks usually exit together. One that does not takes a last checkpoint after this long.
+const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
+/// A rank that receives little joins at most this many rounds in one interval, whoever calls them.
+const MOST_ROUNDS_JOINED: u32 = 4;
+/// A rank that has left a request for a capture unanswered for this long is taken to be in a long computation.
+pub const AWAY_AFTER: Duration = Duration::from_secs(2);
+/// Tails are long from this fraction of the image.
+const LONG_TAILS: u64 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Schedule {
+    /// When the latest capture was asked for, or else when the rank started.
+    pub asked: Time,
+    pub is_capturing: bool,
+    /// How long the rank took to answer the last request.
+    pub capture_took: Duration,
+    /// How badly a checkpoint has been needed since the last became durable. One that is due counts as filling.
+    pub need: Pressure,
+}
+
+impl Schedule {
+    pub fn new(now: Time) -> Schedule {
+        Schedule { asked: now, is_capturing: false, capture_took: Duration::ZERO, need: Pressure::None }
+    }
+}
+
+impl HostedRank {
+    pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
+        if !self.is_possible(&capture, cx) {
+            return self.disown(cx);
+        }
+        let Capture { taken, unreplayed, deliveries } = capture;
+        let receipts = if unreplayed > 0 {
+            self.receipt_replicator.inherited() - unreplayed
+        } else {
+            self.receipt_replicator.end()
+        };
+        if std::mem::take(&mut self.schedule.is_capturing) {
+            self.schedule.capture_took = cx.now - self.schedule.asked;
+        }
+        self.pin(
+            Manifest {
+                receipts,
+                deliveries,
+                taken,
+                tails: self.log.tails(),
+                printed: self.printed,
+                image_len,
+                exit: None,
+            },
+            cx,
+        );
+        self.announce(cx);
+        self.hold_if_moving(cx);
+    }
+
+    pub fn handle_deposit_failure(
+        &mut self,
+        id: CheckpointId,
+        to: MachineId,
+        reason: &str,
+        cx: &mut Context<impl World>,
+    ) {
+        self.checkpoint_replicator.handle_failure(id, to, reason, cx);
+    }
+
+    pub(super) fn handle_holding(
+        &mut self,
+        from: MachineId,
+        writer: Writer,
+        checkpoints: &[CheckpointId],
+        cx: &mut Context<impl World>,
+    ) {
+        if let Some(durable) = self.checkpoint_replicator.handle_holding(from, writer, checkpoints, cx) {
+            self.forget_covered(&durable, cx);
+        }
+    }
+
+    pub(super) fn forget_covered(&mut self, durable: &DurableCheckpoint, cx: &mut Context<impl World>) {
+        // A sender that still needs more will ask again.
+        self.schedule.need = Pressure::None;
+        self.receipt_replicator.trim(durable, cx.now);
+        self.incoming.cover(durable, cx);
+    }
+
+    pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {
+        self.tick_round(cx);
+        self.checkpoint_replicator.tick(cx);
+        if self.checkpoint_replicator.needs_fresh() {
+            self.checkpoint_alone(cx);
+        } else if self.checkpoint_is_due(cx) {
+            self.need_checkpoint(Pressure::Filling, cx);
+        }
+        if let Some(reason) = self.checkpoint_replicator.hopeless(cx.now, 2 * cx.config.wait_for_machines) {
+            self.halt(
+                format!("its checkpoint cannot be stored on {} machines ({reason})", cx.config.replicas),
+                cx,
+            );
+        }
+    }
+
+    /// A capture comes through memory that the program can overwrite, and senders trim by it.
+    /// One that was not asked for does no harm, unless another is still being stored.
+    fn is_possible(&self, capture: &Capture, cx: &Context<impl World>) -> bool {
+        let previous = self.checkpoint_replicator.latest().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
+        cx.config.protected
+            && self.stage == Stage::Running
+            && !self.checkpoint_replicator.is_busy()
+            && !self.has_cut_to_keep()
+            && capture.unreplayed
+                <= if self.replaying {
+                    self.receipt_replicator.inherited().saturating_sub(previous)
+                } else {
+                    0
+                }
+            && capture.deliveries <= self.deliveries
+            && self.incoming.could_have_taken(&capture.taken)
+    }
+
+    fn checkpoint_is_due(&self, cx: &Context<impl World>) -> bool {
+        let latest = self.checkpoint_replicator.latest().map(|(_, manifest)| manifest);
+        let receipts = self.receipt_replicator.end() - latest.map_or(ORIGIN, |manifest| manifest.receipts);
+        match self.stage {
+            Stage::Running => {
+                cx.now >= self.schedule.asked + cx.config.checkpoint_every
+                    || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
+            }
+            Stage::Reported { at, .. } => {
+                cx.now >= at + LAST_CHECKPOINT_AFTER && latest.is_none_or(|manifest| manifest.exit.is_none())
+            }
+            _ => false,
+        }
+    }
+
+    /// Notes a reason for a checkpoint. A rank that still runs waits for `meet_need` to choose the moment.
+    pub(super) fn need_checkpoint(&mut self, need: Pressure, cx: &mut Context<impl World>) {
+        self.schedule.need = self.schedule.need.max(need);
+        if self.stage != Stage::Running {
+            self.checkpoint_alone(cx);
+        }
+    }
+
+    pub fn is_away(&self, cx: &Context<impl World>) -> bool {
+        self.schedule.is_capturing && cx.now >= self.schedule.asked + AWAY_AFTER
+    }
+
+    /// Whether it needs a checkpoint, and could start one.
+    pub fn is_in_need(&self, cx: &Context<impl World>) -> bool {
+        self.schedule.need > Pressure::None && self.stage == Stage::Running && self.is_free(cx)
+    }
+
+    /// Starts the checkpoint that it needs, unless the next round is worth waiting for.
+    pub fn meet_need(&mut self, opening: Opening, cx: &mut Context<impl World>) {
+        let waits = match opening {
+            Opening::Gathering if self.is_absent() => return self.join_round(cx),
+            Opening::Gathering | Opening::Uncalled => false,
+            Opening::TooSoon => self.has_long_tails(cx),
+            Opening::Closed(began) => {
+                cx.now < began + self.patience(Pressure::Full)
+                    && (self.schedule.need < Pressure::Full || self.has_long_tails(cx))
+            }
+        };
+        if !waits {
+            self.checkpoint_alone(cx);
+        }
+    }
+
+    /// Whether a checkpoint outside a round would be notably larger. It would then make the rank miss
+    /// the next round too, and where disks are the bottleneck it would never get back in step.
+    pub(super) fn has_long_tails(&self, cx: &Context<impl World>) -> bool {
+        let image_len = self.checkpoint_replicator.latest().map_or(0, |(_, manifest)| manifest.image_len);
+        self.log.received_backlog() > cx.config.limits.short_tails.max(image_len / LONG_TAILS)
+    }
+
+    /// Joins a round that has just begun, unless it would copy its memory again for next to nothing.
+    pub fn handle_call(&mut self, cx: &mut Context<impl World>) {
+        let is_worthwhile = self.schedule.need > Pressure::None
+            || self.is_due_for_cut()
+            || cx.now >= self.schedule.asked + cx.config.checkpoint_every / MOST_ROUNDS_JOINED
+            || self.incoming.uncovered() >= cx.config.limits.busy_receiver;
+        if is_worthwhile && self.stage == Stage::Running && self.is_free(cx) {
+            self.join_round(cx);
+        }
+    }
+
+    fn is_free(&self, cx: &Context<impl World>) -> bool {
+        cx.config.protected
+            && cx.roster.end.is_none()
+            && !self.schedule.is_capturing
+            && !self.checkpoint_replicator.is_busy()
+            && !self.is_kept_from_capturing()
+            && !self.moving.is_held()
+    }
+
+    /// Starts a checkpoint that is no part of a round, unless one is under way.
+    pub fn checkpoint_alone(&mut self, cx: &mut Context<impl World>) {
+        match self.stage {
+            _ if !self.is_free(cx) => {}
+            Stage::Running => self.request_capture(cx),
+            // With this a rank that has exited never runs again, and its senders can free everything.
+            Stage::Released { exit, .. } | Stage::Reported { exit, .. } => {
+                let (receipts, deliveries) = (self.receipt_replicator.end(), self.deliveries);
+                let (taken, tails) = (self.incoming.received(), self.log.tails());
+                self.pin(
+                    Manifest {
+                        receipts,
+                        deliveries,
+                        taken,
+                        tails,
+                        printed: self.printed,
+                        image_len: 0,
+                        exit: Some(exit),
+                    },
+                    cx,
+                );
+                self.hold_checkpoint();
+            }
+            Stage::Exiting(_) | Stage::Halted => {}
+        }
+    }
+
+    pub(super) fn request_capture(&mut self, cx: &mut Context<impl World>) {
+        (self.schedule.asked, self.schedule.is_capturing) = (cx.now, true);
+        cx.world.request_capture(self.incarnation_id.rank);
+    }
+
+    fn pin(&mut self, manifest: Manifest, cx: &mut Context<impl World>) {
+        let id = self.checkpoint_replicator.next_id();
+        cx.world.pin(id, &manifest);
+        self.checkpoint_replicator.hold(id, manifest);
+        self.note_pin(cx);
+    }
+}

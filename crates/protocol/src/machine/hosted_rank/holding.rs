@@ -1,0 +1,87 @@
+//! All that leaves the rank passes through one queue, in the order in which the rank did it, and
+//! waits there until the receipts before it are saved. That queue is the first promise.
+
+use super::{HostedRank, Stage};
+use crate::machine::{Context, LEASE, World};
+use crate::{Destination, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Held {
+    Bytes {
+        to: Destination,
+        end: u64,
+    },
+    Checkpoint,
+    /// For the count of saved deliveries.
+    Deliveries(u64),
+    /// Something that the rank is waiting to do to the world outside.
+    Effect,
+    Exit,
+    /// What follows came after the capture for this archive, and waits until all ranks have captured.
+    Cut(u64),
+}
+
+impl HostedRank {
+    pub(super) fn hold(&mut self, held: Held) {
+        // Only before a message does the rank say which forecasts it has acted on.
+        if !matches!(held, Held::Bytes { to: Destination::Rank(_), .. } | Held::Deliveries(_)) {
+            self.receipt_replicator.need_all();
+        }
+        self.held.push_back((self.receipt_replicator.needed(), held));
+    }
+
+    pub(super) fn count_deliveries(&mut self, count: u64, cx: &Context<impl World>) {
+        self.deliveries = self.deliveries.saturating_add(count);
+        if cx.config.protected {
+            // Receipts in a row share one place in the queue. If that were the first, a steady flow would never leave it.
+            if self.held.len() > 1 {
+                self.held.pop_back_if(|(_, held)| matches!(held, Held::Deliveries(_)));
+            }
+            self.hold(Held::Deliveries(self.deliveries));
+        }
+    }
+
+    /// Releases from the front, up to the first thing that has to wait.
+    pub(super) fn release_saved(&mut self, cx: &mut Context<impl World>) {
+        while let Some(&(needed, held)) = self.held.front()
+            && needed <= self.receipt_replicator.saved()
+            && self.release(held, cx)
+        {
+            self.held.pop_front();
+        }
+    }
+
+    fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
+        match (held, self.stage) {
+            (Held::Bytes { to, end }, _) => return self.log.release(to, end),
+            (Held::Checkpoint, _) => self.checkpoint_replicator.release(cx),
+            (Held::Deliveries(count), _) => self.deliveries_saved = count,
+            (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),
+            (Held::Effect, _) => self.effect = Some(Time::ZERO),
+            (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
+            (Held::Exit, _) => unreachable!("an exit is held once"),
+        }
+        true
+    }
+
+    /// Lets the rank affect the world outside, once its loggers have shown that it has no successor.
+    pub(super) fn permit_effect(&mut self, cx: &mut Context<impl World>) {
+        let Some(pinged) = self.effect.filter(|_| cx.now >= self.sole_from) else { return };
+        let unsealed = if cx.config.protected {
+            self.receipt_replicator.unsealed_at(cx.config.replicas)
+        } else {
+            Some(cx.now)
+        };
+        match unsealed.filter(|&at| cx.now < at + LEASE / 2) {
+            Some(at) => {
+                self.effect = None;
+                cx.world.permit_effect(self.incarnation_id.rank, at + LEASE);
+            }
+            None if pinged == Time::ZERO || cx.now >= pinged + LEASE / 8 => {
+                self.effect = Some(cx.now);
+                self.receipt_replicator.ping(cx);
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! One incarnation of a rank on this machine, from its start to the end of the job.
+
+mod checkpoints;
+mod cut;
+mod ending;
+mod holding;
+mod moving;
+mod round;
+
+use super::checkpoint_replicator::CheckpointReplicator;
+use super::incoming::Incoming;
+use super::receipt_replicator::ReceiptReplicator;
+use super::recovery::Inheritance;
+use super::sender_log::{DivergedAt, SenderLog};
+use super::wait_for_probe::WaitForProbe;
+use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
+use crate::message::{Ack, Message};
+use crate::rank::Report;
+use crate::receipt::{Deliveries, Receipt};
+use crate::roster::Proposal;
+use crate::{Basis, CheckpointId, Destination, IncarnationId, Mark, ORIGIN, Time};
+use checkpoints::Schedule;
+use cut::Cut;
+use ending::Stage;
+use holding::Held;
+use moving::Moving;
+use round::Part;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct HostedRank {
+    incarnation_id: IncarnationId,
+    stage: Stage,
+    /// Each with the position up to which receipts must be saved first.
+    held: VecDeque<(u64, Held)>,
+    log: SenderLog,
+    incoming: Incoming,
+    receipt_replicator: ReceiptReplicator,
+    checkpoint_replicator: CheckpointReplicator,
+    set: u64,
+    /// The roster lists older sets, and has not yet been asked to drop them.
+    unsettled: bool,
+    replaying: bool,
+    /// It is a restarted rank that has gone past all that its predecessors released.
+    on_new_ground: bool,
+    wait_for_probe: WaitForProbe,
+    schedule: Schedule,
+    part: Part,
+    cut: Cut,
+    moving: Moving,
+    deliveries: u64,
+    deliveries_saved: u64,
+    /// The end of its stdout.
+    printed: Mark,
+    /// Set while the rank waits for a lease: when the loggers were last asked for one, or zero.
+    effect: Option<Time>,
+    /// When every lease of an earlier incarnation has run out, with slack for clocks that drift.
+    sole_from: Time,
+}
+
+impl HostedRank {
+    pub fn start(
+        incarnation_id: IncarnationId,
+        inheritance: Inheritance,
+        cx: &mut Context<impl World>,
+    ) -> Option<HostedRank> {
+        let Inheritance { checkpoint, durable, base, receipts } = inheritance;
+        let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
+        // What recovery found may be on fewer than k machines, so it is stored again before it counts.
+        let adopted = checkpoint.map(|(id, manifest)| {
+            (
+                CheckpointId { incarnation: incarnation_id.incarnation, basis: Basis::SelfContained, ..id },
+                manifest,
+            )
+        });
+        let manifest = adopted.as_ref().map(|(_, manifest)| manifest);
+        let replay_log = &receipts[(manifest.map_or(ORIGIN, |manifest| manifest.receipts) - base) as usize..];
+        if !cx.world.start(incarnation_id, adopted.as_ref().map(|&(id, _)| id), replay_log) {
+            return None;
+        }
+
+        let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
+        for (receipt, _) in Receipt::all(replay_log) {
+            match receipt {
+                Receipt::Delivery { .. } => deliveries = deliveries.saturating_add(1),
+                Receipt::Printed(mark) if mark.position > printed.position => printed = mark,
+                _ => {}
+            }
+        }
+        let exit = manifest.and_then(|manifest| manifest.exit);
+        let mut hosted_rank = HostedRank {
+            incarnation_id,
+            stage: Stage::Running,
+            held: VecDeque::new(),
+            log: SenderLog::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.tails), cx),
+            incoming: Incoming::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.taken), cx),
+            receipt_replicator: ReceiptReplicator::new(incarnation_id, base, receipts),
+            checkpoint_replicator: CheckpointReplicator::new(incarnation_id, durable),
+            set: 0,
+            unsettled: false,
+            replaying: incarnation_id.incarnation > 0,
+            on_new_ground: false,
+            wait_for_probe: WaitForProbe::default(),
+            schedule: Schedule::new(cx.now),
+            part: Part::default(),
+            cut: Cut::default(),
+            moving: Moving::default(),
+            deliveries,
+            deliveries_saved: 0,
+            printed: manifest.map_or(Mark::START, |manifest| manifest.printed),
+            effect: None,
+            sole_from: if incarnation_id.incarnation == 0 {
+                Time::ZERO
+            } else {
+                cx.now + super::LEASE * 5 / 4
+            },
+        };
+        if printed != Mark::START {
+            hosted_rank.log.expect_printed(hosted_rank.printed, printed);
+        }
+        hosted_rank.handle_roster(cx);
+        hosted_rank.hold(Held::Deliveries(deliveries));
+        if let Some((id, manifest)) = adopted {
+            hosted_rank.checkpoint_replicator.hold(id, manifest);
+            hosted_rank.hold(Held::Checkpoint);
+        }
+        if incarnation_id.incarnation > cx.roster.first_incarnation() {
+            cx.world.propose(Proposal::Restored { incarnation_id, checkpoint: number });
+        }
+        if let Some(exit) = exit {
+            hosted_rank.handle_exit(exit, cx);
+        }
+        Some(hosted_rank)
+    }
+
+    pub fn status(&self) -> RankStatus {
+        RankStatus {
+            incarnation_id: self.incarnation_id,
+            checkpoints: self.checkpoint_replicator.count(),
+            deliveries: self.deliveries,
+            receipts_saved: self.deliveries_saved,
+            holds_sends: self.held.iter().any(|&(needed, held)| {
+                matches!(held, Held::Bytes { to: Destination::Rank(_), .. })
+                    && needed > self.receipt_replicator.saved()
+            }),
+        }
+    }
+
+    /// Whether the rank has run so far ahead of its loggers, or of its vaults, that it has to wait.
+    pub fn is_congested(&self, limits: &Limits) -> bool {
+        // Only a checkpoint that has been captured becomes durable with nothing more from the rank.
+        self.receipt_replicator.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64
+            > limits.unsaved
+            || self.checkpoint_replicator.is_busy()
+                && self.receipt_replicator.uncovered() > 2 * limits.receipts_per_checkpoint
+            || self.moving.is_held()
+    }
+
+    pub fn unsaved(&self) -> Range<u64> {
+        self.receipt_replicator.saved()..self.receipt_replicator.end()
+    }
+
+    pub fn received_backlog(&self) -> u64 {
+        self.log.received_backlog()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.log.is_stalled()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.held.is_empty() || self.effect.is_some() || self.receipt_replicator.unsaved() > 0
+    }
+
+    pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
+        let is_new_round = self.follow_rounds(cx);
+        self.follow_archives(cx);
+        let sets = &cx.roster.placement(self.incarnation_id.rank).expect("a hosted rank is placed").sets;
+        if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
+            self.set = set.version;
+            self.unsettled = sets.len() > 1;
+            self.receipt_replicator.move_to(set);
+            self.checkpoint_replicator.move_to(set);
+        }
+        // Every restart ends the round. The many changes that follow one are not worth a look at each stream.
+        if is_new_round {
+            self.log.handle_roster(cx);
+            self.incoming.handle_roster(cx);
+        }
+        self.follow_drain(cx);
+    }
+
+    pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {
+        self.log.handle_new_console(cx);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        peer: Peer,
+        message: &Message,
+        body: &[u8],
+        cx: &mut Context<impl World>,
+    ) {
+        match (message, peer) {
+            (&Message::Payload { from, at, .. }, _) => self.incoming.handle_payload(peer, from, at, body, cx),
+            (Message::StreamStatus(stream_status), _) => {
+                let is_needed = self.incoming.handle_stream_status(peer, stream_status, cx);
+                if is_needed {
+                    self.need_checkpoint(stream_status.pressure, cx);
+                }
+            }
+            (Message::Ack(ack), _) if ack.of == self.incarnation_id => {
+                // The archive's checkpoint of this receiver may need what its later ones contain.
+                let may_free = !self.is_isolated() || ack.by >= Destination::Stdout;
+                let ack = Ack { covered: if may_free { ack.covered } else { Mark::START }, ..*ack };
+                let checked = self.log.handle_ack(peer, &ack, cx);
+                self.halt_if(checked.err(), cx);
+            }
+            (&Message::Awaited { first, last, of, hops }, _) if of <= self.incarnation_id.incarnation => {
+                let is_in_replay = self.incarnation_id.incarnation > 0
+                    && !self.on_new_ground
+                    && self.stage == Stage::Running;
+                if self.stage != Stage::Halted && self.log.fence(last.by, cx) <= last.taken {
+                    self.wait_for_probe.answer(first, hops, is_in_replay, cx);
+                }
+            }
+            (&Message::InVain(wait), _)
+                if self.wait_for_probe.is_about(wait) && !self.on_new_ground && !self.is_isolated() =>
+            {
+                let received = self.incoming.received_from(wait.source);
+                if received.position == wait.taken {
+                    cx.world.deliver(self.incarnation_id.rank, wait.source, &[], received);
+                }
+            }
+            (&Message::Saved { writer, end, sent, gap, .. }, Peer::Machine(from)) => {
+                self.receipt_replicator.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
+            }
+            (Message::Holding { writer, checkpoints, recount }, Peer::Machine(from)) => {
+                self.checkpoint_replicator.note_recount(from, *writer, *recount);
+                self.handle_holding(from, *writer, checkpoints, cx);
+            }
+            (&Message::Taken { by, round, mark, .. }, _) => self.handle_taken(by, round, mark, cx),
+            (&Message::AskTaken { by, round, .. }, _) => self.handle_question(by, round, cx),
+            _ => {}
+        }
+    }
+
+    pub fn handle_rank(&mut self, event: RankEvent, cx: &mut Context<impl World>) {
+        let Some(event) = self.moving.admit(event) else { return };
+        match event {
+            RankEvent::Report(report) => self.handle_report(report, cx),
+            RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
+            RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
+            RankEvent::Effect => {
+                self.note_outside_use();
+                self.hold(Held::Effect);
+            }
+            RankEvent::UsedOutside => self.note_outside_use(),
+            RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
+            RankEvent::Rooted(reason) => self.moving.note_roots(reason),
+            RankEvent::WantsCheckpoint => self.checkpoint_alone(cx),
+            RankEvent::InboxHasRoom => self.incoming.handle_inbox_room(cx),
+            RankEvent::Pressure(pressure) => self.log.set_pressure(pressure, cx),
+            RankEvent::Exited(exit) => self.handle_exit(exit, cx),
+            RankEvent::Halt(reason) => self.halt(reason, cx),
+        }
+    }
+
+    fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
+        match report {
+            Report::Receipt(receipt) => {
+                if cx.config.protected {
+                    self.receipt_replicator.append(&receipt);
+                }
+                self.count_deliveries(matches!(receipt, Receipt::Delivery { .. }).into(), cx);
+            }
+            Report::Foreseen { forecasts, deliveries } => {
+                self.receipt_replicator.need_forecasts(forecasts);
+                self.count_deliveries(deliveries, cx);
+            }
+            Report::Awaiting { source, taken } => {
+                self.wait_for_probe.begin(self.incarnation_id, source, taken, cx.now)
+            }
+            Report::Throttle(source) => self.incoming.throttle(source, true, cx),
+            Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
+            Report::Needs { source, end } => self.incoming.handle_need(source, end, cx),
+            Report::CaughtUp => self.caught_up(cx),
+            Report::NewGround => self.on_new_ground = true,
+        }
+    }
+
+    fn handle_deliveries(&mut self, deliveries: &Deliveries, cx: &mut Context<impl World>) {
+        if cx.config.protected {
+            self.receipt_replicator.append_deliveries(deliveries);
+        }
+        self.count_deliveries(deliveries.count(), cx);
+    }
+
+    fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
+        if to == Destination::Stdout && cx.config.protected {
+            let printed =
+                cx.world.digest(self.incarnation_id.rank, to, self.printed, self.printed.position + len);
+            self.printed = printed.expect("new bytes are in memory");
+            self.receipt_replicator.append(&Receipt::Printed(self.printed));
+        }
+        match self.log.append(to, len, cx) {
+            Ok(end) => self.hold(Held::Bytes { to, end }),
+            Err(diverged) => self.halt_if(Some(diverged), cx),
+        }
+    }
+
+    /// Releases what has become safe, and sends what is due.
+    pub fn flush(&mut self, cx: &mut Context<impl World>) {
+        let checked = self.log.retry_acks(cx);
+        self.halt_if(checked.err(), cx);
+        if !matches!(self.stage, Stage::Running | Stage::Halted) {
+            self.halt_if(self.log.shortfall(), cx);
+        }
+        if self.stage == Stage::Halted {
+            return;
+        }
+        self.receipt_replicator.flush(cx);
+        self.release_saved(cx);
+        self.log.ship(cx);
+        self.permit_effect(cx);
+        self.report_exit(cx);
+        let k = cx.config.replicas;
+        if self.unsettled && self.receipt_replicator.is_settled(k) && self.checkpoint_replicator.is_settled(k)
+        {
+            self.unsettled = false;
+            cx.world.propose(Proposal::Settled { incarnation_id: self.incarnation_id, set: self.set });
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<impl World>) {
+        if self.on_new_ground {
+            // A replay that sent less than the first time would wait for an answer forever. Output
+            // may still be on its way from the rank, so that is judged at its exit.
+            self.halt_if(
+                self.log.shortfall().filter(|DivergedAt(to)| matches!(to, Destination::Rank(_))),
+                cx,
+            );
+        }
+        if self.stage == Stage::Halted {
+            return;
+        }
+        if self.stage == Stage::Running && !self.on_new_ground {
+            self.wait_for_probe.tick(|source| self.incoming.received_from(source).position, cx);
+        }
+        self.log.remind(cx);
+        self.receipt_replicator.tick();
+        self.incoming.tick(cx);
+        self.tick_moving(cx);
+        self.tick_checkpoints(cx);
+    }
+
+    fn caught_up(&mut self, cx: &mut Context<impl World>) {
+        if std::mem::take(&mut self.replaying) {
+            cx.world.propose(Proposal::CaughtUp { incarnation_id: self.incarnation_id });
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Gets a rank ready to leave a machine that is being drained.
+//!
+//! The move itself is a restart like any other. What makes it safe is that there is nothing to replay: all
+//! that the rank does after its last capture is put aside unseen. It gets no receipt, so nothing that follows
+//! from it is released and no lease is granted, and the successor does it as if for the first time.
+//! If the drain is called off, the rank goes on from there, and has only waited.
+
+use super::{HostedRank, Stage};
+use crate::Time;
+use crate::machine::{Context, RankEvent, World};
+use crate::message::Pressure;
+use crate::roster::Proposal;
+use std::time::Duration;
+
+/// The least that a rank gets to reach a durable checkpoint. Its neighbours on the machine may be waiting.
+const LEAST_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Moving {
+    /// The drain that it is getting ready for, and since when.
+    order: Option<(u64, Time)>,
+    step: Step,
+    /// Why the capture that is about to be reported could not be restored.
+    roots: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Step {
+    #[default]
+    Staying,
+    /// It runs on while another rank here is away, since it would be held until that has captured.
+    Waiting,
+    /// A round comes first, while the rank runs on, so that its last checkpoint has short tails.
+    Trimming { is_captured: bool },
+    /// The next capture is the last.
+    Capturing,
+    /// With what it has done since, and the set on which its checkpoint was last reported to be.
+    Held { aside: Vec<RankEvent>, reported: Option<u64> },
+}
+
+impl Moving {
+    pub fn is_held(&self) -> bool {
+        matches!(self.step, Step::Held { .. })
+    }
+
+    /// Gives the event back, unless it has to wait. Drivers pass on few that do, as a held rank is congested.
+    pub fn admit(&mut self, event: RankEvent) -> Option<RankEvent> {
+        match (&mut self.step, event) {
+            (_, event @ (RankEvent::InboxHasRoom | RankEvent::Pressure(_))) => return Some(event),
+            (Step::Held { aside, .. }, event) => aside.push(event),
+            (_, event) => return Some(event),
+        }
+        None
+    }
+
+    pub fn note_roots(&mut self, reason: String) {
+        self.roots = Some(reason);
+    }
+}
+
+impl HostedRank {
+    pub(super) fn follow_drain(&mut self, cx: &mut Context<impl World>) {
+        // An archive needs a capture of every rank, which one that is held could not give. None begins meanwhile.
+        let may_begin = cx.roster.end.is_none() && cx.roster.archives.attempt.is_none();
+        let order = cx.roster.prepares_for(cx.config.me).filter(|_| may_begin);
+        if order != self.moving.order.map(|(order, _)| order) {
+            self.moving.order = order.map(|order| (order, cx.now));
+            self.take_step(if order.is_some() { Step::Waiting } else { Step::Staying }, cx);
+        }
+    }
+
+    /// Ranks that are away go first.
+    pub fn begin_moving(&mut self, is_any_away: bool, cx: &Context<impl World>) {
+        self.moving.step = match self.moving.step {
+            Step::Waiting if self.is_away(cx) => Step::Capturing,
+            Step::Waiting if is_any_away => return,
+            Step::Waiting if self.has_long_tails(cx) => Step::Trimming { is_captured: false },
+            Step::Waiting => Step::Capturing,
+            _ => return,
+        };
+    }
+
+    /// Call once a capture has been pinned.
+    pub(super) fn hold_if_moving(&mut self, cx: &mut Context<impl World>) {
+        match (&self.moving.step, self.moving.roots.take()) {
+            (Step::Staying | Step::Waiting | Step::Held { .. }, _) => {}
+            (_, Some(roots)) => {
+                self.refuse_to_move(format!("could not be restored elsewhere, because it {roots}"), cx)
+            }
+            (Step::Trimming { .. }, None) => self.moving.step = Step::Trimming { is_captured: true },
+            (Step::Capturing, None) => self.moving.step = Step::Held { aside: Vec::new(), reported: None },
+        }
+    }
+
+    pub(super) fn tick_moving(&mut self, cx: &mut Context<impl World>) {
+        let Some((order, since)) = self.moving.order else { return };
+        let is_stored = !self.checkpoint_replicator.is_busy()
+            && self.checkpoint_replicator.is_settled(cx.config.replicas);
+        let patience = LEAST_PATIENCE.max(cx.config.wait_for_machines);
+        let has_last =
+            self.checkpoint_replicator.latest().is_some_and(|(_, manifest)| manifest.exit.is_some());
+        match &mut self.moving.step {
+            Step::Staying => {}
+            _ if cx.now >= since + patience => {
+                let reason = format!(
+                    "was not moved within {} s. It, or another rank that has to move, has called neither MPI \
+                     nor a file or a clock, or its checkpoint could not be stored",
+                    patience.as_secs()
+                );
+                self.refuse_to_move(reason, cx);
+            }
+            Step::Held { .. } if self.checkpoint_replicator.needs_fresh() => {
+                self.take_step(Step::Capturing, cx)
+            }
+            Step::Held { reported, .. } => {
+                if is_stored && reported.replace(self.set) != Some(self.set) {
+                    cx.world.propose(Proposal::Movable {
+                        incarnation_id: self.incarnation_id,
+                        order,
+                        set: self.set,
+                    });
+                }
+            }
+            // A rank that has exited does nothing more, and its last checkpoint says so.
+            step if has_last => *step = Step::Held { aside: Vec::new(), reported: None },
+            Step::Waiting => {}
+            Step::Trimming { is_captured: false } if self.stage == Stage::Running => {
+                self.need_checkpoint(Pressure::Filling, cx);
+            }
+            Step::Trimming { .. } | Step::Capturing if self.checkpoint_replicator.is_busy() => {}
+            step @ (Step::Trimming { .. } | Step::Capturing) => {
+                *step = Step::Capturing;
+                self.checkpoint_alone(cx);
+            }
+        }
+    }
+
+    fn refuse_to_move(&mut self, reason: String, cx: &mut Context<impl World>) {
+        let Some((order, _)) = self.moving.order else { return };
+        cx.world.propose(Proposal::Immovable { incarnation_id: self.incarnation_id, order, reason });
+        // One that is held may have been reported as movable, and may yet be moved. It stays so until that is decided.
+        if !self.moving.is_held() {
+            self.moving.step = Step::Staying;
+        }
+        self.moving.order = Some((order, cx.now));
+    }
+
+    /// Takes up whatever has been put aside.
+    fn take_step(&mut self, next: Step, cx: &mut Context<impl World>) {
+        if let Step::Held { aside, .. } = std::mem::replace(&mut self.moving.step, next) {
+            aside.into_iter().for_each(|event| self.handle_rank(event, cx));
+        }
+    }
+}

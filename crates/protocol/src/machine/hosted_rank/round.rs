@@ -1,0 +1,261 @@
+//! One rank's part in a round: it tells its senders what its capture has taken, and leaves out of
+//! its own tails what its receivers tell it.
+//!
+//! The rank never waits for any of this. Whenever the round fails it, the same capture is stored
+//! with its whole tails, and then depends on nobody.
+
+use super::HostedRank;
+use super::checkpoints::Schedule;
+use crate::machine::{Context, Manifest, Peer, Tail, World};
+use crate::message::{Message, Pressure};
+use crate::roster::Roster;
+use crate::{Destination, Mark, Rank, Round, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long a rank gets to answer a request for a capture. It gets more if it needed that last time.
+const CAPTURE_PATIENCE: Duration = Duration::from_secs(2);
+/// No rank keeps a round waiting for its capture longer than this.
+const LONGEST_CAPTURE: Duration = Duration::from_secs(5);
+/// How often a receiver whose notice has not come is asked for it.
+const REMINDER: Duration = Duration::from_millis(100);
+/// How many are asked each time. If thousands have not answered, most of their notices are on the way.
+const ASKED_AT_ONCE: usize = 256;
+/// How long a rank waits for a notice or a commit, while a sender is stopped for want of its checkpoint.
+const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it waits for a commit otherwise. Whole tails would only add to what slow disks have to do.
+const LONG_PATIENCE: Duration = Duration::from_secs(10);
+const FEW_RECEIVERS: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Stage {
+    /// Nothing in this round depends on it.
+    #[default]
+    Absent,
+    Capturing,
+    /// Its checkpoint is pinned, and waits for its receivers' notices. There is a landmark for each tail.
+    Listening {
+        since: Time,
+        reminded: Time,
+        /// The next reminders go to this receiver and those after it.
+        turn: Rank,
+        landmarks: Vec<Mark>,
+    },
+    /// Its senders may be counting on its checkpoint of this number.
+    CheckpointReplicator(u64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Part {
+    round: Round,
+    stage: Stage,
+    /// What each receiver's capture has taken, in this round or in one that the roster has yet to show.
+    notices: BTreeMap<Rank, (Round, Mark)>,
+}
+
+impl Part {
+    fn notice(&self, stream: Destination) -> Option<Mark> {
+        let Destination::Rank(receiver) = stream else { return None };
+        self.notices.get(&receiver).filter(|(round, _)| *round == self.round).map(|&(_, mark)| mark)
+    }
+
+    /// The receivers whose notice may still shorten a tail, and the bytes in that tail.
+    fn unheard(&self, tails: &[Tail]) -> impl Iterator<Item = (Rank, u64)> {
+        tails.iter().filter_map(|tail| match tail.stream {
+            Destination::Rank(to) if tail.bytes() > 0 && self.notice(tail.stream).is_none() => {
+                Some((to, tail.bytes()))
+            }
+            _ => None,
+        })
+    }
+}
+
+impl HostedRank {
+    pub fn is_absent(&self) -> bool {
+        self.part.stage == Stage::Absent
+    }
+
+    /// Whether it is about to capture in the open round. One that takes long ceases to be.
+    pub(super) fn is_joining(&self) -> bool {
+        self.part.stage == Stage::Capturing
+    }
+
+    pub fn join_round(&mut self, cx: &mut Context<impl World>) {
+        if self.may_join(self.part.round, cx) {
+            self.part.stage = Stage::Capturing;
+        }
+        self.request_capture(cx);
+    }
+
+    /// Whether the round may be committed, as far as this rank is concerned.
+    ///
+    /// A commit also makes recovery trust the rank's provisional checkpoints from rounds that were
+    /// given up. So each of those must be behind a durable one by now, or belong to an incarnation
+    /// that the roster has forgotten. See [`Committed`](crate::roster::Committed).
+    pub fn is_ready(&self, roster: &Roster) -> bool {
+        roster.committed_for(self.incarnation_id.rank).since == self.incarnation_id.incarnation
+            && match self.part.stage {
+                Stage::Absent => !self.checkpoint_replicator.is_falling_back(),
+                Stage::Capturing | Stage::Listening { .. } => false,
+                Stage::CheckpointReplicator(number) => self.checkpoint_replicator.has_stored(number),
+            }
+    }
+
+    /// How long others may take over a round, judging by this rank's own deposits.
+    pub(super) fn patience(&self, need: Pressure) -> Duration {
+        let took = self.checkpoint_replicator.took();
+        if need == Pressure::Full { SHORT_PATIENCE + took * 2 } else { LONG_PATIENCE + took * 4 }
+    }
+
+    /// Ends its part in a round that the roster has committed or given up. This comes before any
+    /// move to a new set, since a provisional checkpoint is on the old one. Says whether one has ended.
+    pub(super) fn follow_rounds(&mut self, cx: &mut Context<impl World>) -> bool {
+        let ended = std::mem::replace(&mut self.part.round, cx.roster.round);
+        if ended == cx.roster.round {
+            return false;
+        }
+        self.part.notices.retain(|_, (round, _)| *round > ended);
+        if let Stage::Listening { .. } = std::mem::take(&mut self.part.stage) {
+            self.hold_checkpoint();
+        } else if let Some(durable) = self.checkpoint_replicator.end_round(cx) {
+            self.forget_covered(&durable, cx);
+        }
+        true
+    }
+
+    /// Sends a capture that has just been pinned on its way, as part of the round if it is in time.
+    pub(super) fn announce(&mut self, cx: &mut Context<impl World>) {
+        if self.part.stage != Stage::Capturing {
+            return self.hold_checkpoint();
+        }
+        for &(sender, mark) in &self.pinned().taken {
+            if self.incoming.is_uncovered(sender, mark) {
+                self.send_notice(sender, mark, cx);
+            }
+        }
+        let landmarks = self.log.landmarks();
+        self.part.stage = Stage::Listening { since: cx.now, reminded: cx.now, turn: 0, landmarks };
+        self.listen(cx);
+    }
+
+    pub(super) fn handle_taken(&mut self, by: Rank, round: Round, mark: Mark, cx: &mut Context<impl World>) {
+        let is_news = self.part.notices.get(&by).is_none_or(|&(known, taken)| {
+            // A receiver may say that it is absent, and then join after all.
+            (known, taken.position) < (round, mark.position)
+        });
+        if is_news && round >= self.part.round {
+            self.part.notices.insert(by, (round, mark));
+        }
+        // Looking over thousands of tails at each notice would be too slow. The next tick does it then.
+        if self.part.notices.len() <= FEW_RECEIVERS {
+            self.listen(cx);
+        }
+    }
+
+    pub(super) fn handle_question(&mut self, sender: Rank, round: Round, cx: &mut Context<impl World>) {
+        let is_announced = match self.part.stage {
+            _ if round != self.part.round => return,
+            Stage::Capturing => return,
+            Stage::Absent => false,
+            Stage::Listening { .. } => true,
+            // The commit would not wait for a checkpoint that it has taken since.
+            Stage::CheckpointReplicator(number) => {
+                self.checkpoint_replicator.latest().is_some_and(|(id, _)| id.number == number)
+            }
+        };
+        let taken = if is_announced { &self.pinned().taken[..] } else { &[] };
+        let mark =
+            taken.binary_search_by_key(&sender, |&(from, _)| from).map_or(Mark::START, |at| taken[at].1);
+        self.send_notice(sender, mark, cx);
+    }
+
+    /// Gives up on whatever is taking too long.
+    pub(super) fn tick_round(&mut self, cx: &mut Context<impl World>) {
+        let Schedule { asked, capture_took, need, .. } = self.schedule;
+        match self.part.stage {
+            Stage::Capturing => {
+                let is_late = cx.now >= asked + LONGEST_CAPTURE.min(CAPTURE_PATIENCE + capture_took);
+                if is_late || !self.schedule.is_capturing {
+                    self.part.stage = Stage::Absent;
+                }
+            }
+            Stage::Listening { .. } => self.listen(cx),
+            Stage::CheckpointReplicator(_) => {
+                if self
+                    .checkpoint_replicator
+                    .uncommitted_since()
+                    .is_some_and(|since| cx.now >= since + self.patience(need))
+                {
+                    self.checkpoint_replicator.fall_back(cx);
+                }
+            }
+            Stage::Absent => {}
+        }
+    }
+
+    /// Lets the pinned checkpoint go once the notices that matter have come, or seem not to be coming.
+    fn listen(&mut self, cx: &mut Context<impl World>) {
+        let Stage::Listening { since, reminded, turn, .. } = self.part.stage else { return };
+        let patience = if self.schedule.need == Pressure::Full { SHORT_PATIENCE } else { LONGEST_CAPTURE };
+        let unheard = || self.part.unheard(&self.pinned().tails);
+        let is_worth_waiting = unheard().map(|(_, bytes)| bytes).sum::<u64>() > cx.config.limits.short_tails;
+        // Older sets are forgotten once the latest checkpoint is on the new one, so it must not be provisional.
+        let is_settled =
+            cx.roster.placement(self.incarnation_id.rank).is_some_and(|rank| rank.sets.len() == 1);
+        if is_settled && is_worth_waiting && cx.now < since + patience {
+            if cx.now >= reminded + REMINDER {
+                let mut receivers = unheard().map(|(of, _)| of).filter(move |&of| of >= turn);
+                for of in receivers.by_ref().take(ASKED_AT_ONCE) {
+                    send(
+                        of,
+                        &Message::AskTaken { by: self.incarnation_id.rank, of, round: self.part.round },
+                        cx,
+                    );
+                }
+                let next = { receivers }.next().unwrap_or(0);
+                if let Stage::Listening { reminded, turn, .. } = &mut self.part.stage {
+                    (*reminded, *turn) = (cx.now, next);
+                }
+            }
+            return;
+        }
+        if is_settled {
+            self.shorten_tails(cx);
+        }
+        self.part.stage = Stage::CheckpointReplicator(
+            self.checkpoint_replicator.latest().expect("a checkpoint is pinned").0.number,
+        );
+        self.hold_checkpoint();
+    }
+
+    fn shorten_tails(&mut self, cx: &mut Context<impl World>) {
+        let Stage::Listening { landmarks, .. } = &self.part.stage else { return };
+        let mut short = self.pinned().clone();
+        for (tail, &landmark) in short.tails.iter_mut().zip(landmarks) {
+            if let Some(taken) = self.part.notice(tail.stream) {
+                *tail = self.log.shorten(*tail, landmark, taken, cx);
+            }
+        }
+        if self.pinned().bytes() - short.bytes() > cx.config.limits.short_tails {
+            self.checkpoint_replicator.shorten(self.part.round, short, cx);
+        }
+    }
+
+    fn send_notice(&self, sender: Rank, mark: Mark, cx: &mut Context<impl World>) {
+        send(
+            sender,
+            &Message::Taken { by: self.incarnation_id.rank, of: sender, round: self.part.round, mark },
+            cx,
+        );
+    }
+
+    fn pinned(&self) -> &Manifest {
+        self.checkpoint_replicator.latest().expect("a checkpoint is pinned").1
+    }
+}
+
+fn send(to: Rank, message: &Message, cx: &mut Context<impl World>) {
+    if let Some(placement) = cx.roster.placement(to) {
+        cx.world.send(Peer::Machine(placement.machine), message, &[]);
+    }
+}

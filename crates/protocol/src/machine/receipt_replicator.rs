@@ -1,0 +1,269 @@
+//! Gets one rank's receipts saved: acknowledged by k loggers of its replica set.
+//!
+//! The first k loggers that answer promptly get each receipt at once. The others get them in
+//! batches, and so are never far behind when one of the first falls silent.
+
+use super::checkpoint_replicator::DurableCheckpoint;
+use super::receipt_buffer::ReceiptBuffer;
+use super::{Context, Peer, World};
+use crate::message::{Message, ReceiptSpan, Writer};
+use crate::receipt::{Deliveries, Receipt};
+use crate::roster::ReplicaSet;
+use crate::{IncarnationId, MachineId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A logger that has kept us waiting this long gives its place to the next.
+const LATE: Duration = Duration::from_millis(10);
+/// How often the loggers that are not waited for are brought up to date.
+const STANDBY: Duration = Duration::from_millis(50);
+/// They are sooner if they lack this many bytes. All of a machine's ranks send theirs at about the same
+/// moment, and a large burst would be on the link ahead of receipts that somebody is waiting for.
+const STANDBY_BYTES: u64 = 2 << 10;
+/// After this long, a batch or its acknowledgement may have been lost.
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Logger {
+    machine: MachineId,
+    sent: u64,
+    /// What was sent after this may be lingering on the way, because nothing waited for it then.
+    hurried: u64,
+    /// As a member of the current set. Zero until it has answered.
+    acknowledged: u64,
+    last_sent: Option<Time>,
+    waiting_since: Option<Time>,
+    /// When the latest batch that it acknowledged was sent.
+    heard: Option<Time>,
+    /// When the last batch was sent that the latest rewind made up for.
+    rewound: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReceiptReplicator {
+    writer: Writer,
+    /// The receipts that no durable checkpoint covers.
+    receipt_buffer: ReceiptBuffer,
+    /// Where those that this incarnation replays end.
+    inherited: u64,
+    /// Zero until even the inherited receipts are saved again, under this incarnation.
+    saved: u64,
+    /// How far receipts must be saved before what the rank sends next may leave.
+    needed: u64,
+    /// Where each forecast ends that is not yet needed, and how many came before those.
+    forecasts: VecDeque<u64>,
+    forecasts_passed: u64,
+    /// When the tape was last trimmed. Loggers free their copies when they next get a batch.
+    trimmed: Option<Time>,
+    loggers: Vec<Logger>,
+    scratch: Vec<u8>,
+}
+
+impl ReceiptReplicator {
+    pub fn new(incarnation_id: IncarnationId, base: u64, inherited: Vec<u8>) -> ReceiptReplicator {
+        let mut receipt_buffer = ReceiptBuffer::starting_at(base);
+        receipt_buffer.append(&inherited);
+        ReceiptReplicator {
+            writer: Writer { incarnation_id, set: 0 },
+            inherited: receipt_buffer.end(),
+            needed: receipt_buffer.end(),
+            forecasts: VecDeque::new(),
+            forecasts_passed: 0,
+            receipt_buffer,
+            saved: if incarnation_id.incarnation == 0 { base } else { 0 },
+            trimmed: None,
+            loggers: Vec::new(),
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.receipt_buffer.end()
+    }
+
+    /// Where the receipts that this incarnation replays end.
+    pub fn inherited(&self) -> u64 {
+        self.inherited
+    }
+
+    /// How many bytes of receipts await a durable checkpoint.
+    pub fn uncovered(&self) -> u64 {
+        self.receipt_buffer.size()
+    }
+
+    pub fn saved(&self) -> u64 {
+        self.saved
+    }
+
+    /// How many bytes of this incarnation's own receipts are not saved.
+    pub fn unsaved(&self) -> u64 {
+        self.end() - self.saved.max(self.inherited)
+    }
+
+    /// Whether all that has been saved is on k members of the current set.
+    pub fn is_settled(&self, k: usize) -> bool {
+        self.saved > 0 && self.acknowledged_by(k) >= self.saved
+    }
+
+    /// A time at which this incarnation had not been sealed out: k loggers took a batch sent then or later.
+    pub fn unsealed_at(&self, k: usize) -> Option<Time> {
+        kth_greatest(self.loggers.iter().map(|logger| logger.heard), k).flatten()
+    }
+
+    pub fn append(&mut self, receipt: &Receipt) {
+        self.scratch.clear();
+        receipt.encode(&mut self.scratch);
+        self.receipt_buffer.append(&self.scratch);
+        if receipt.holds_sends() {
+            self.need_all();
+        } else if let Receipt::Forecast(_) = receipt {
+            self.forecasts.push_back(self.end());
+        }
+    }
+
+    pub fn append_deliveries(&mut self, deliveries: &Deliveries) {
+        self.receipt_buffer.append(deliveries.encoded());
+        self.need_all();
+    }
+
+    pub fn needed(&self) -> u64 {
+        self.needed
+    }
+
+    /// The rank may have acted on any forecast so far.
+    pub fn need_all(&mut self) {
+        self.needed = self.end();
+        self.forecasts_passed += self.forecasts.drain(..).len() as u64;
+    }
+
+    /// The rank has acted on one of this incarnation's first `count` forecasts.
+    pub fn need_forecasts(&mut self, count: u64) {
+        while self.forecasts_passed < count
+            && let Some(end) = self.forecasts.pop_front()
+        {
+            (self.needed, self.forecasts_passed) = (end, self.forecasts_passed + 1);
+        }
+    }
+
+    pub fn trim(&mut self, checkpoint: &DurableCheckpoint, now: Time) {
+        assert!(
+            (self.receipt_buffer.base()..=self.end()).contains(&checkpoint.receipts()),
+            "it covers other receipts"
+        );
+        if checkpoint.receipts() > self.receipt_buffer.base() {
+            self.receipt_buffer.trim(checkpoint.receipts());
+            self.trimmed = Some(now);
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.receipt_buffer.tick();
+    }
+
+    /// From now on only this set's acknowledgements count. What is saved stays saved.
+    pub fn move_to(&mut self, set: &ReplicaSet) {
+        self.writer.set = set.version;
+        let logger = |&machine: &MachineId| {
+            let sent = self.loggers.iter().find(|old| old.machine == machine).map_or(0, |old| old.sent);
+            Logger {
+                machine,
+                sent,
+                hurried: sent,
+                acknowledged: 0,
+                last_sent: None,
+                waiting_since: None,
+                heard: None,
+                rewound: None,
+            }
+        };
+        self.loggers = set.members.iter().map(logger).collect();
+    }
+
+    /// Sends what is due.
+    pub fn flush(&mut self, cx: &mut Context<impl World>) {
+        let (now, end) = (cx.now, self.end());
+        let is_late = |logger: &Logger| logger.waiting_since.is_some_and(|since| now >= since + LATE);
+        let mut prompt = 0;
+        for index in 0..self.loggers.len() {
+            let logger = &self.loggers[index];
+            let idle_for = |time| logger.last_sent.is_none_or(|sent| now >= sent + time);
+            let is_awaited = prompt < cx.config.replicas;
+            prompt += usize::from(!is_late(logger));
+            let window =
+                logger.acknowledged.max(self.receipt_buffer.base()) + cx.config.limits.receipts_in_flight;
+            let news = end.min(window).saturating_sub(logger.sent.max(self.receipt_buffer.base()));
+            let is_due = news >= STANDBY_BYTES || news > 0 && (is_awaited || idle_for(STANDBY));
+            let is_behind =
+                logger.acknowledged < end || self.trimmed.is_some() && logger.heard <= self.trimmed;
+            let is_urgent = is_awaited && self.needed > self.saved.max(logger.acknowledged);
+            let must_hurry = is_urgent && logger.hurried < self.needed.min(logger.sent);
+            if is_due || must_hurry || is_behind && idle_for(RETRY) {
+                self.send(index, end.min(window), is_urgent, cx);
+            }
+        }
+    }
+
+    /// Asks every logger to answer, and so to show that this incarnation has not been sealed out.
+    pub fn ping(&mut self, cx: &mut Context<impl World>) {
+        for index in 0..self.loggers.len() {
+            self.send(index, 0, true, cx);
+        }
+    }
+
+    pub fn handle_saved(
+        &mut self,
+        from: MachineId,
+        writer: Writer,
+        end: u64,
+        sent: Time,
+        gap: bool,
+        k: usize,
+    ) {
+        let Some(logger) = self.loggers.iter_mut().find(|logger| logger.machine == from) else { return };
+        if writer != self.writer {
+            return;
+        }
+        logger.acknowledged = logger.acknowledged.max(end);
+        logger.heard = logger.heard.max(Some(sent));
+        // Every batch behind a missing one reports the gap, and to rewind for each would feed on itself.
+        if gap && Some(sent) > logger.rewound {
+            (logger.sent, logger.rewound) = (logger.acknowledged, logger.last_sent);
+        }
+        logger.waiting_since = (logger.acknowledged < logger.sent).then_some(sent);
+        let acknowledged = self.acknowledged_by(k);
+        if acknowledged >= self.inherited {
+            self.saved = self.saved.max(acknowledged);
+        }
+    }
+
+    fn acknowledged_by(&self, k: usize) -> u64 {
+        kth_greatest(self.loggers.iter().map(|logger| logger.acknowledged), k).unwrap_or(0)
+    }
+
+    /// Sends a logger what it lacks up to `end`, and at least an empty batch.
+    fn send(&mut self, index: usize, end: u64, urgent: bool, cx: &mut Context<impl World>) {
+        let (now, batch) = (cx.now, cx.config.limits.batch);
+        let span = ReceiptSpan { base: self.receipt_buffer.base(), inherited: self.inherited };
+        let logger = &mut self.loggers[index];
+        logger.last_sent = Some(now);
+        logger.waiting_since.get_or_insert(now);
+        loop {
+            let at = logger.sent.max(self.receipt_buffer.base());
+            let body = self.receipt_buffer.run(at, end.saturating_sub(at).min(batch));
+            let message = Message::Receipts { writer: self.writer, span, at, sent: now, urgent };
+            cx.world.send(Peer::Machine(logger.machine), &message, body);
+            logger.sent = at + body.len() as u64;
+            if urgent {
+                logger.hurried = logger.sent;
+            }
+            if logger.sent >= end {
+                break;
+            }
+        }
+    }
+}
+
+/// The greatest value that at least `k` of `values` reach.
+fn kth_greatest<T: Ord>(values: impl Iterator<Item = T> + Clone, k: usize) -> Option<T> {
+    values.clone().filter(|value| values.clone().filter(|other| other >= value).count() >= k).max()
+}

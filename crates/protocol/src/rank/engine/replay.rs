@@ -1,0 +1,246 @@
+//! A restarted rank retraces its predecessors' steps: by their receipts, and then by their forecasts.
+//!
+//! Forecasts do not say how far they came true, and anything that fitted them may have left the rank. So
+//! it follows them for as long as that is possible at all. It breaks new ground only where a predecessor
+//! would have needed a correction, which would be among the receipts if anything after it had left:
+//!
+//! - the program asks for something that is not forecast;
+//! - the forecast message has come, and MPI's rules forbid the match; or
+//! - the daemon has found that no predecessor can have had that message.
+
+use super::{Engine, OTHER_CALLS};
+use crate::Rank;
+use crate::rank::mailbox::Hitch;
+use crate::rank::replay_log::ReplayLog;
+use crate::rank::{Buffer, Port, Report, Request, Stall};
+use crate::receipt::{Outcome, Receipt, is_glance};
+
+const MISFIT: Stall = Stall::Diverged("a receive does not fit the message that it got the first time");
+const NEVER_SENT: Stall =
+    Stall::Diverged("it waits for a message that it got the first time, and that was not sent again");
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Replay {
+    has_caught_up: bool,
+    /// The source whose next message is needed.
+    pub needs: Option<Rank>,
+    /// The latest [`Report::Awaiting`], and the latest that the daemon has found to be in vain.
+    awaiting: Option<(Rank, u64)>,
+    pub exhausted: Option<(Rank, u64)>,
+}
+
+/// Why the next receipt cannot be replayed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    /// The program has yet to post a receive, or to make a send.
+    Call,
+    Message,
+}
+
+/// What the receipts say of the current call.
+pub enum Recorded {
+    Decided(Outcome),
+    Missed,
+    /// The receipts have ended, and the call decides for itself.
+    Nothing,
+}
+
+impl<B: Buffer> Engine<B> {
+    /// Starts a later incarnation, from a checkpoint or from nothing, with the receipts that follow it.
+    pub fn resume(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
+        self.replay_log = ReplayLog::new(receipts);
+        self.mailbox.start_replay();
+        self.replay = Some(Replay::default());
+        self.throttled.clear();
+        self.needed = None;
+        self.reliance.restart();
+        self.choices.is_holding_out = false;
+        self.replay_receipts(port).map(drop)
+    }
+
+    /// Whether receipts remain to be replayed.
+    pub fn is_replaying_receipts(&self) -> bool {
+        self.replay_log.remaining() > 0
+    }
+
+    /// The bytes of those receipts.
+    pub fn left_to_replay(&self) -> u64 {
+        self.replay_log.remaining() as u64
+    }
+
+    /// Whether it has been restarted, and has not broken new ground.
+    pub fn is_in_replay(&self) -> bool {
+        self.replay.is_some()
+    }
+
+    /// Replays up to the receipt of a call that no forecast answers, and leaves that at the head of the script.
+    pub(super) fn recorded(&mut self, port: &mut impl Port) -> Result<Recorded, Stall> {
+        loop {
+            let missing = self.progress(port)?;
+            if self.replay.is_none() {
+                return Ok(Recorded::Nothing);
+            } else if !self.is_replaying_receipts() {
+                // A predecessor may have passed this point without the glance.
+                if is_glance(self.call) {
+                    return Ok(Recorded::Nothing);
+                }
+                self.break_new_ground(port);
+                continue;
+            }
+            match (self.replay_log.next_bound(self.call), missing) {
+                (Some(Receipt::Missed { .. }), _) => {
+                    self.told_of_miss = self.call;
+                    self.replay_receipts(port)?;
+                    return Ok(Recorded::Missed);
+                }
+                (Some(Receipt::Decided { call, outcome }), None) if call == self.call => {
+                    return Ok(Recorded::Decided(outcome));
+                }
+                (Some(Receipt::Decided { call, .. } | Receipt::Acknowledged { call }), _)
+                    if call > self.call && is_glance(self.call) =>
+                {
+                    return Ok(Recorded::Missed);
+                }
+                (_, Some(Missing::Message)) => self.take_needed(port, None)?,
+                (None, _) if is_glance(self.call) => return Ok(Recorded::Missed),
+                _ => return Err(OTHER_CALLS),
+            }
+        }
+    }
+
+    /// Replays every receipt from before the current call ended, and says whether the call has its own.
+    /// The forecasts that it could have used are then in force.
+    pub(super) fn has_correction(&mut self, port: &mut impl Port) -> Result<bool, Stall> {
+        while self.progress(port)? == Some(Missing::Message) {
+            self.take_needed(port, None)?;
+        }
+        match self.replay_log.next_bound(self.call) {
+            Some(Receipt::Decided { call, .. }) => Ok(call <= self.call),
+            Some(Receipt::Acknowledged { call }) if call <= self.call && !is_glance(self.call) => {
+                Err(OTHER_CALLS)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Replays receipts until one needs something that is missing, or is for the caller to answer.
+    pub(super) fn replay_receipts(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
+        while self.replay.as_ref().is_some_and(|replay| !replay.has_caught_up) {
+            match self.replay_log.head() {
+                Some(Receipt::Delivery { receive, .. }) if receive >= self.mailbox.next_receive => {
+                    return Ok(Some(Missing::Call));
+                }
+                Some(Receipt::Delivery { source, sequence, receive }) => {
+                    let replayed = self.mailbox.replay_delivery(source, sequence, receive);
+                    self.report_matches(port);
+                    if !self.need(replayed)? {
+                        return Ok(Some(Missing::Message));
+                    }
+                }
+                Some(Receipt::Forecast(forecast)) => self.adopt(0, forecast),
+                Some(Receipt::Missed { through }) if through < self.call || through == self.told_of_miss => {}
+                Some(Receipt::Decided { call, .. }) if call < self.call && is_glance(call) => {}
+                Some(Receipt::Sent(tally)) if tally.count > self.sends.count => {
+                    return Ok(Some(Missing::Call));
+                }
+                Some(Receipt::Sent(_) | Receipt::Printed(_)) => {}
+                Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),
+                Some(_) => break,
+                None => {
+                    self.replay_log = ReplayLog::default();
+                    self.replay.iter_mut().for_each(|replay| replay.has_caught_up = true);
+                    port.report(Report::CaughtUp);
+                    break;
+                }
+            }
+            self.replay_log.pop();
+        }
+        Ok(None)
+    }
+
+    pub(super) fn pop_and_replay(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        self.replay_log.pop();
+        self.replay_receipts(port).map(drop)
+    }
+
+    /// Says whether a match that the receipts prove has been repeated, and notes what it needs if not.
+    pub(super) fn need(&mut self, repeated: Result<(), Hitch>) -> Result<bool, Stall> {
+        let needs = match repeated {
+            Ok(()) => None,
+            Err(Hitch::Awaits(source)) => Some(source),
+            Err(Hitch::Impossible) => return Err(MISFIT),
+        };
+        self.replay.iter_mut().for_each(|replay| replay.needs = needs);
+        Ok(needs.is_none())
+    }
+
+    /// Gives these receives their forecast messages, or else breaks new ground. Every receipt from before
+    /// the current call ended must have been replayed, except for the call's own.
+    pub(super) fn follow_forecasts(
+        &mut self,
+        port: &mut impl Port,
+        requests: &[Request],
+    ) -> Result<(), Stall> {
+        while let Some(replay) = &mut self.replay {
+            let followed = requests.iter().try_for_each(|&request| self.mailbox.follow_forecast(request));
+            let awaiting = match followed {
+                Err(Hitch::Awaits(source)) => Some((source, self.mailbox.taken_from(source))),
+                _ => None,
+            };
+            let is_in_vain = awaiting.is_some() && awaiting == replay.exhausted;
+            self.report_matches(port);
+            if is_in_vain || followed == Err(Hitch::Impossible) {
+                // A later receipt proves that a predecessor did get past this call.
+                if self.is_replaying_receipts() {
+                    return Err(OTHER_CALLS);
+                }
+                self.break_new_ground(port);
+            } else if self.need(followed)? {
+                break;
+            } else {
+                self.take_needed(port, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a piece for a call that cannot finish without the message that replay needs, or else without
+    /// the rest of `request`'s, or its acknowledgement.
+    ///
+    /// The daemon hears of every such wait, even if receipts prove that it ended. Forecasts leave no tally
+    /// of sends, so a source whose replay has diverged may be found out only by an inquest through here.
+    pub(super) fn take_needed(
+        &mut self,
+        port: &mut impl Port,
+        request: Option<Request>,
+    ) -> Result<(), Stall> {
+        let taken = self.take_or_stall(port, None);
+        if taken == Err(Stall::Pending)
+            && let Some(arriving @ (source, end)) = request.and_then(|it| self.mailbox.arriving(it))
+            && self.needed.replace(arriving) != Some(arriving)
+        {
+            port.report(Report::Needs { source, end });
+        }
+        let (Err(Stall::Pending), Some(replay)) = (taken, &mut self.replay) else { return taken };
+        let Some(source) = replay.needs.or_else(|| self.mailbox.requests.peer(request?)) else {
+            return taken;
+        };
+        let wait = (source, self.mailbox.taken_from(source));
+        if replay.exhausted == Some(wait) && self.replay_log.remaining() > 0 {
+            return Err(NEVER_SENT);
+        } else if replay.awaiting.replace(wait) != Some(wait) {
+            port.report(Report::Awaiting { source, taken: wait.1 });
+        }
+        taken
+    }
+
+    pub(super) fn break_new_ground(&mut self, port: &mut impl Port) {
+        assert!(
+            self.replay.take().is_some_and(|it| it.has_caught_up),
+            "ground is new after the last receipt"
+        );
+        port.report(Report::NewGround);
+        self.mailbox.go_live();
+        self.report_matches(port);
+    }
+}

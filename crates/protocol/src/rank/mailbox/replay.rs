@@ -1,0 +1,118 @@
+//! Matching after a restart, by receipts and by forecasts.
+//!
+//! A delivery that fitted its forecast has no place among the receipts, so it is repeated only when it is
+//! needed: by the program, or by a later match that MPI's rules of order would otherwise forbid. Since a
+//! forecast may never have come true, every match is checked against those rules.
+
+use super::{Mailbox, accepts, peer};
+use crate::Rank;
+use crate::rank::{Buffer, Pattern, Request};
+use std::collections::VecDeque;
+
+/// Why a match cannot be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hitch {
+    /// It needs more of this source's stream.
+    Awaits(Rank),
+    /// No predecessor can have made it.
+    Impossible,
+}
+
+impl<B: Buffer> Mailbox<B> {
+    /// Repeats a delivery that has a receipt. Its receive must have been posted.
+    pub fn replay_delivery(&mut self, source: Rank, sequence: u64, receive: u64) -> Result<(), Hitch> {
+        self.clear_way(source, sequence, receive)?;
+        let numbered = |queue: &VecDeque<Request>| {
+            let number = |&request: &Request| self.requests.posted(request).map(|(number, _)| number);
+            Some(queue[queue.binary_search_by_key(&Some(receive), number).ok()?])
+        };
+        let posted = numbered(&peer(&mut self.peers, source).posted).or_else(|| numbered(&self.wildcards));
+        self.repeat(posted.ok_or(Hitch::Impossible)?, source, sequence)
+    }
+
+    /// Gives a receive the message that was forecast for it, unless it has one.
+    pub fn follow_forecast(&mut self, request: Request) -> Result<(), Hitch> {
+        while self.requests.posted(request).is_some() {
+            let mut next = request;
+            let (source, sequence) = loop {
+                let (source, sequence, number) = self.forecast_message(next)?;
+                match self.in_the_way(source, sequence, number) {
+                    Some(earlier) => next = earlier,
+                    None => break (source, sequence),
+                }
+            };
+            let unexpected = &peer(&mut self.peers, source).unexpected;
+            let index = unexpected.binary_search_by_key(&sequence, |message| message.sequence);
+            if index.is_ok_and(|index| unexpected[index].envelope.synchronous) {
+                return Err(Hitch::Impossible);
+            }
+            self.repeat(next, source, sequence)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats the matches that must have come before a receive numbered `receive` could see this message.
+    pub fn clear_way(&mut self, source: Rank, sequence: u64, receive: u64) -> Result<(), Hitch> {
+        if source >= self.ranks() {
+            return Err(Hitch::Impossible);
+        } else if !self.has_arrived(source, sequence) {
+            return Err(Hitch::Awaits(source));
+        }
+        while let Some(earlier) = self.in_the_way(source, sequence, receive) {
+            self.follow_forecast(earlier)?;
+        }
+        Ok(())
+    }
+
+    pub fn start_replay(&mut self) {
+        self.live = false;
+        self.deferred.clear();
+    }
+
+    /// From now on, receives that are without a message may take any.
+    pub fn go_live(&mut self) {
+        self.live = true;
+        self.deferred = self.requests.all_posted().into();
+        self.match_deferred();
+    }
+
+    /// The source and sequence number that are forecast for a receive, once that is here, and its own number.
+    fn forecast_message(&self, request: Request) -> Result<(Rank, u64, u64), Hitch> {
+        let (number, pattern) = self.requests.posted(request).expect("only a posted receive is followed");
+        let is_possible =
+            |source| source < self.ranks() && pattern.source.is_none_or(|named| named == source);
+        let expected = self.requests.expected(request).filter(|it| is_possible(it.source));
+        let (source, sequence) = expected.map(|it| (it.source, it.sequence)).ok_or(Hitch::Impossible)?;
+        if self.has_arrived(source, sequence) {
+            Ok((source, sequence, number))
+        } else {
+            Err(Hitch::Awaits(source))
+        }
+    }
+
+    /// The first receive before `receive` that would take this message, or an earlier one of its source.
+    fn in_the_way(&self, source: Rank, sequence: u64, receive: u64) -> Option<Request> {
+        let peer = self.peers[source as usize].as_ref()?;
+        let first = |queue: &VecDeque<Request>| {
+            let posted = queue.iter().filter_map(|&request| Some((self.requests.posted(request)?, request)));
+            posted.take_while(|&((number, _), _)| number < receive).find(|&((_, pattern), _)| {
+                let mut earlier = peer.unexpected.iter().take_while(|message| message.sequence <= sequence);
+                earlier.any(|message| accepts(pattern, message.envelope))
+            })
+        };
+        let candidates = [first(&peer.posted), first(&self.wildcards)].into_iter().flatten();
+        candidates.min_by_key(|&((number, _), _)| number).map(|(_, request)| request)
+    }
+
+    /// Matches a receive with this message, if that is the first of its source that it accepts.
+    fn repeat(&mut self, request: Request, source: Rank, sequence: u64) -> Result<(), Hitch> {
+        let (_, pattern) = self.requests.posted(request).expect("the caller found it posted");
+        let (_, index) = self.find(Pattern { source: Some(source), ..pattern }).ok_or(Hitch::Impossible)?;
+        if peer(&mut self.peers, source).unexpected[index].sequence != sequence {
+            return Err(Hitch::Impossible);
+        }
+        self.unqueue(request, pattern);
+        self.match_unexpected(request, source, index);
+        Ok(())
+    }
+}

@@ -1,0 +1,253 @@
+//! The three messages that open a connection. They have fixed sizes, so a stranger chooses nothing.
+//!
+//! ```text
+//! greeting  -> | "regrow" | version: u16 | Noise: lane, encrypt, dialler's id, expected id or 0 |
+//! reply     <- | "regrow" | version: u16 | Noise: encrypt, listener's id |   or zeros, for a wrong key
+//! proof     -> | HMAC of the transcript, under the new session's key |
+//! ```
+//!
+//! The pattern is Noise's NNpsk0, with the job's key as the shared secret. Its first message can be
+//! recorded and sent again, so the listener believes nothing until the proof, which depends on the
+//! listener's own fresh key. Frames may follow the proof at once, so it costs no round trip.
+
+use crate::frame::{Inbox, Outbox, Protection};
+use crate::socket::moved;
+use crate::{Channel, Credentials, Error};
+use regrow_protocol::MachineId;
+use ring::hmac;
+use snow::HandshakeState;
+use std::io::Read;
+
+/// Raise this when any message between daemons, or from clients, changes.
+const VERSION: u16 = 3;
+
+const MAGIC: &[u8; 6] = b"regrow";
+const PATTERN: &str = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
+const PREAMBLE: usize = MAGIC.len() + 2;
+/// An ephemeral public key and a tag.
+const NOISE: usize = 32 + 16;
+const REQUEST: usize = 1 + 1 + 8 + 8;
+const RESPONSE: usize = 1 + 8;
+
+pub(crate) const GREETING: usize = PREAMBLE + NOISE + REQUEST;
+pub(crate) const REPLY: usize = PREAMBLE + NOISE + RESPONSE;
+pub(crate) const PROOF: usize = 32;
+
+/// What a finished handshake yields.
+pub(crate) struct Session {
+    pub peer: MachineId,
+    pub channel: Channel,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+}
+
+/// A dialler that has made its greeting.
+pub(crate) struct Dialler {
+    noise: Box<HandshakeState>,
+    channel: Channel,
+    encrypt: bool,
+    expect: Option<MachineId>,
+}
+
+impl Dialler {
+    pub fn greet(
+        credentials: &Credentials,
+        channel: Channel,
+        expect: Option<MachineId>,
+    ) -> (Dialler, [u8; GREETING]) {
+        let mut noise = Box::new(noise(credentials, snow::Builder::build_initiator));
+        let ids = [credentials.me.0, expect.map_or(0, |id| id.0)].map(u64::to_le_bytes);
+        let request = [&[channel as u8, credentials.encrypt.into()], ids.as_flattened()].concat();
+        let mut greeting = blank();
+        noise.write_message(&request, &mut greeting[PREAMBLE..]).expect("the greeting fits");
+        (Dialler { noise, channel, encrypt: credentials.encrypt, expect }, greeting)
+    }
+
+    /// The proof is left in the session's outbox. If it is never sent, the listener forgets the call.
+    pub fn finish(&mut self, reply: &[u8; REPLY]) -> Result<Session, Error> {
+        check_preamble(reply)?;
+        let mut response = [0; RESPONSE];
+        self.noise.read_message(&reply[PREAMBLE..], &mut response).map_err(|_| Error::WrongKey)?;
+        let peer = id(&response[1..]);
+        if let Some(expected) = self.expect.filter(|&expected| expected != peer) {
+            return Err(Error::Replaced { expected, found: peer });
+        }
+        if response[0] != u8::from(self.encrypt) {
+            return Err(Error::EncryptionDiffers);
+        }
+        let (ours, theirs) = self.noise.dangerously_get_raw_split();
+        let proof = hmac::sign(&proof_key(&ours), self.noise.get_handshake_hash());
+        Ok(session(peer, self.channel, self.encrypt, [ours, theirs], proof.as_ref()))
+    }
+}
+
+/// A listener that has replied, and waits for the proof.
+pub(crate) struct Answerer {
+    session: Session,
+    key: hmac::Key,
+    transcript: Vec<u8>,
+}
+
+impl Answerer {
+    /// The reply, and what waits for the proof if the call is welcome. A dialler that is not
+    /// welcome can tell why from the reply.
+    pub fn reply(credentials: &Credentials, greeting: &[u8; GREETING]) -> ([u8; REPLY], Option<Answerer>) {
+        let mut reply = blank();
+        let mut request = [0; REQUEST];
+        let mut noise = noise(credentials, snow::Builder::build_responder);
+        if check_preamble(greeting).is_err()
+            || noise.read_message(&greeting[PREAMBLE..], &mut request).is_err()
+        {
+            return (reply, None);
+        }
+        let encrypt = u8::from(credentials.encrypt);
+        let response = [&[encrypt][..], &credentials.me.0.to_le_bytes()].concat();
+        if noise.write_message(&response, &mut reply[PREAMBLE..]).is_err() {
+            return (blank(), None);
+        }
+        let welcome = request[1] == encrypt && [MachineId(0), credentials.me].contains(&id(&request[10..]));
+        let answerer = Channel::ALL.get(usize::from(request[0])).filter(|_| welcome).map(|&channel| {
+            let (theirs, ours) = noise.dangerously_get_raw_split();
+            Answerer {
+                session: session(id(&request[2..]), channel, credentials.encrypt, [ours, theirs], &[]),
+                key: proof_key(&theirs),
+                transcript: noise.get_handshake_hash().to_vec(),
+            }
+        });
+        (reply, answerer)
+    }
+
+    pub fn finish(self, proof: &[u8; PROOF]) -> Option<Session> {
+        hmac::verify(&self.key, &self.transcript, proof).ok().map(|()| self.session)
+    }
+}
+
+/// A message that is arriving. It never reads past its end, where frames begin.
+pub(crate) struct Arriving<const N: usize> {
+    bytes: [u8; N],
+    count: usize,
+}
+
+impl<const N: usize> Arriving<N> {
+    pub fn new() -> Self {
+        Arriving { bytes: [0; N], count: 0 }
+    }
+
+    pub fn read_from(&mut self, mut source: impl Read) -> Result<Option<&[u8; N]>, Error> {
+        while self.count < N {
+            let Some(count) = moved(source.read(&mut self.bytes[self.count..]))? else { return Ok(None) };
+            self.count += count;
+        }
+        Ok(Some(&self.bytes))
+    }
+
+    /// Judges what has come so far, because another version's message may be shorter than ours.
+    pub fn check_preamble(&self) -> Result<(), Error> {
+        if self.count < PREAMBLE { Ok(()) } else { check_preamble(&self.bytes) }
+    }
+}
+
+/// A message with only its preamble filled in. As a reply, it turns the dialler away.
+pub(crate) fn blank<const N: usize>() -> [u8; N] {
+    let mut message = [0; N];
+    message[..MAGIC.len()].copy_from_slice(MAGIC);
+    message[MAGIC.len()..PREAMBLE].copy_from_slice(&VERSION.to_le_bytes());
+    message
+}
+
+fn check_preamble(message: &[u8]) -> Result<(), Error> {
+    let version = message.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).ok_or(Error::NotRegrow)?;
+    match u16::from_le_bytes(*version) {
+        VERSION => Ok(()),
+        theirs => Err(Error::Version { ours: VERSION, theirs }),
+    }
+}
+
+fn noise(
+    credentials: &Credentials,
+    build: impl FnOnce(snow::Builder<'static>) -> Result<HandshakeState, snow::Error>,
+) -> HandshakeState {
+    static PROLOGUE: std::sync::LazyLock<[u8; PREAMBLE]> = std::sync::LazyLock::new(blank);
+    let made = PATTERN.parse().and_then(|pattern| {
+        let mut noise = build(snow::Builder::new(pattern).prologue(&*PROLOGUE)?)?;
+        noise.set_psk(0, &credentials.key.derive("handshake"))?;
+        Ok(noise)
+    });
+    made.expect("the pattern's algorithms are compiled in")
+}
+
+fn proof_key(secret: &[u8; 32]) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, secret)
+}
+
+fn session(
+    peer: MachineId,
+    channel: Channel,
+    encrypt: bool,
+    secrets: [[u8; 32]; 2],
+    preface: &[u8],
+) -> Session {
+    let [ours, theirs] = secrets.map(|secret| Protection::new(encrypt, &secret));
+    let limit = channel.max_frame();
+    Session { peer, channel, inbox: Inbox::new(theirs, limit), outbox: Outbox::new(ours, limit, preface) }
+}
+
+fn id(bytes: &[u8]) -> MachineId {
+    MachineId(u64::from_le_bytes(*bytes.first_chunk().expect("messages have fixed sizes")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    /// Whether the listener accepts a call whose bytes, counted across all three messages, pass
+    /// through `meddle`.
+    fn accepted(mut meddle: impl FnMut(usize, &mut u8)) -> bool {
+        let key = Key::generate();
+        let [dialler, listener] = [(); 2].map(|()| Credentials::fresh(key.clone(), false));
+        let mut position = 0..;
+        let mut carry =
+            |bytes: &mut [u8]| bytes.iter_mut().zip(&mut position).for_each(|(b, at)| meddle(at, b));
+
+        let (mut dialler, mut greeting) = Dialler::greet(&dialler, Channel::Data, Some(listener.me));
+        carry(&mut greeting);
+        let (mut reply, answerer) = Answerer::reply(&listener, &greeting);
+        carry(&mut reply);
+        let Ok(mut session) = dialler.finish(&reply) else { return false };
+        let mut proof = [0; PROOF];
+        assert!(session.outbox.write_to(&mut proof[..]).unwrap());
+        carry(&mut proof);
+        answerer.and_then(|answerer| answerer.finish(&proof)).is_some()
+    }
+
+    #[test]
+    fn an_untouched_handshake_is_accepted() {
+        assert!(accepted(|_, _| {}));
+    }
+
+    #[test]
+    fn channels_are_numbered_as_they_are_listed() {
+        assert!(Channel::ALL.into_iter().enumerate().all(|(number, channel)| channel as usize == number));
+    }
+
+    proptest! {
+        #[test]
+        fn every_byte_of_a_handshake_counts(at: Index, change in 1..=u8::MAX) {
+            let target = at.index(GREETING + REPLY + PROOF);
+            let accepted = accepted(|at, byte| *byte ^= if at == target { change } else { 0 });
+            prop_assert!(!accepted);
+        }
+
+        #[test]
+        fn garbage_behind_a_good_preamble_is_refused(mut greeting: [u8; GREETING], mut reply: [u8; REPLY]) {
+            let credentials = Credentials::fresh(Key::generate(), false);
+            greeting[..PREAMBLE].copy_from_slice(&blank::<PREAMBLE>());
+            reply[..PREAMBLE].copy_from_slice(&blank::<PREAMBLE>());
+            prop_assert!(matches!(Answerer::reply(&credentials, &greeting), (reply, None) if reply == blank()));
+            prop_assert!(Dialler::greet(&credentials, Channel::Data, None).0.finish(&reply).is_err());
+        }
+    }
+}

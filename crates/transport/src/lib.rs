@@ -1,0 +1,33 @@
+//! Authenticated connections between daemons, and from clients to daemons.
+//!
+//! A [`Listener`] and [`dial`] make a [`Connection`] once both ends have proved that they hold the
+//! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`]. Gossip goes through
+//! [`protect`] and [`open`]. What this does and does not stop is in `docs/security.md`.
+#![deny(unsafe_code)]
+
+mod bare;
+mod connection;
+mod credentials;
+mod datagram;
+mod dial;
+mod error;
+mod frame;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
+mod handshake;
+mod listener;
+mod mesh;
+#[expect(unsafe_code, reason = "asks the kernel for TCP_INFO")]
+mod route;
+#[expect(unsafe_code, reason = "sets options that rustix lacks")]
+mod socket;
+
+pub use bare::Bare;
+pub use connection::Connection;
+pub use credentials::{Channel, Credentials, Key, MAX_FRAME};
+pub use datagram::{DATAGRAM_OVERHEAD, open, protect};
+pub use dial::dial;
+pub use error::Error;
+pub use listener::{Listener, Serving};
+pub use mesh::{Failure, Idleness, MAX_QUEUED, Mesh};
+pub use route::Route;
