@@ -5,7 +5,8 @@ use crate::{decode_all, encode};
 use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::{
-    Config, Exit, Limits, Machine, Manifest, Peer, RankEvent, Task, VaultEvent, World,
+    ArchiveStore, Config, Consensus, Exit, Limits, Machine, Manifest, Network, Peer, RankEvent,
+    RankProcesses, SenderLogs, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
@@ -176,7 +177,7 @@ impl Alone {
     }
 }
 
-impl World for Alone {
+impl Network for Alone {
     fn send(&mut self, _: Peer, message: &Message, body: &[u8]) {
         self.answers.push_back(Answer::Message(message.clone(), body.to_vec()));
     }
@@ -184,7 +185,9 @@ impl World for Alone {
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &vec![0; range.count()]);
     }
+}
 
+impl SenderLogs for Alone {
     fn digest(&mut self, _: Rank, _: Destination, start: Mark, end: u64) -> Option<Mark> {
         Some(start.after(&vec![0; (start.position..end).count()]))
     }
@@ -193,6 +196,10 @@ impl World for Alone {
         true
     }
 
+    fn free(&mut self, _: Rank, _: Destination, _: u64) {}
+}
+
+impl RankProcesses for Alone {
     fn deliver(&mut self, _: Rank, _: Rank, _: &[u8], _: Mark) -> bool {
         true
     }
@@ -202,6 +209,14 @@ impl World for Alone {
         true
     }
 
+    fn stop(&mut self, _: Rank) {}
+
+    fn permit_effect(&mut self, _: Rank, _: Time) {}
+
+    fn request_capture(&mut self, _: Rank) {}
+}
+
+impl Vaults for Alone {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         self.vault.insert(id, manifest.clone());
     }
@@ -218,17 +233,19 @@ impl World for Alone {
         self.answers.push_back(Answer::Fetched(id));
     }
 
-    fn archive(&mut self, _: Task) {}
+    fn unpin(&mut self, _: Rank) {}
 
+    fn forward(&mut self, _: CheckpointId, _: MachineId) {}
+
+    fn remove(&mut self, _: CheckpointId) {}
+}
+
+impl ArchiveStore for Alone {
+    fn archive(&mut self, _: Task) {}
+}
+
+impl Consensus for Alone {
     fn propose(&mut self, proposal: Proposal) {
         self.ledger.apply(0, [&Command::Propose(proposal)]);
     }
-
-    fn free(&mut self, _: Rank, _: Destination, _: u64) {}
-    fn stop(&mut self, _: Rank) {}
-    fn permit_effect(&mut self, _: Rank, _: Time) {}
-    fn request_capture(&mut self, _: Rank) {}
-    fn unpin(&mut self, _: Rank) {}
-    fn forward(&mut self, _: CheckpointId, _: MachineId) {}
-    fn remove(&mut self, _: CheckpointId) {}
 }

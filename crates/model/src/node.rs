@@ -1,9 +1,12 @@
-//! One daemon: the real [`Machine`], in a [`World`] that is plain data.
+//! One daemon: the real [`Machine`], in a `World` that is plain data.
 
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
-use regrow_protocol::machine::{Config, Limits, Machine, Manifest, Peer, RankEvent, Task, VaultEvent, World};
+use regrow_protocol::machine::{
+    ArchiveStore, Config, Consensus, Limits, Machine, Manifest, Network, Peer, RankEvent, RankProcesses,
+    SenderLogs, Task, VaultEvent, Vaults,
+};
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Proposal, Roster};
@@ -241,7 +244,7 @@ impl DaemonIo<'_> {
     }
 }
 
-impl World for DaemonIo<'_> {
+impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         let Peer::Machine(to) = to else { unreachable!("no rank prints") };
         let mut message = message.clone();
@@ -261,7 +264,9 @@ impl World for DaemonIo<'_> {
         }
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &body);
     }
+}
 
+impl SenderLogs for DaemonIo<'_> {
     fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
         Some(start.after(&self.read(rank, stream, start.position..end)))
     }
@@ -273,7 +278,9 @@ impl World for DaemonIo<'_> {
     fn leave_output(&mut self, _: Rank, _: Destination, _: Range<u64>) -> bool {
         unreachable!("no rank prints")
     }
+}
 
+impl RankProcesses for DaemonIo<'_> {
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
         self.process(rank).deliver(source, bytes, end);
         true
@@ -308,7 +315,9 @@ impl World for DaemonIo<'_> {
     fn request_capture(&mut self, rank: Rank) {
         self.process(rank).is_capture_wanted = true;
     }
+}
 
+impl Vaults for DaemonIo<'_> {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let mut checkpoint =
             Checkpoint { manifest: manifest.clone(), memory: self.process(id.rank).memory.clone() };
@@ -348,9 +357,13 @@ impl World for DaemonIo<'_> {
     fn remove(&mut self, id: CheckpointId) {
         self.site.vault.remove(&id);
     }
+}
 
+impl ArchiveStore for DaemonIo<'_> {
     fn archive(&mut self, _: Task) {}
+}
 
+impl Consensus for DaemonIo<'_> {
     fn propose(&mut self, proposal: Proposal) {
         // The others only inform the user.
         if let Proposal::Settled { .. } | Proposal::Commit { .. } | Proposal::Halt { .. } = proposal {

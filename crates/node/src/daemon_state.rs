@@ -1,4 +1,4 @@
-//! The real [`World`] that the protocol acts on: sockets, processes, pages and the vault.
+//! The real `World` that the protocol acts on: sockets, processes, pages and the vault.
 
 use crate::archivist::{Archivist, Fence};
 use crate::blocking::{Job, Workers, drop_elsewhere};
@@ -16,7 +16,9 @@ use crate::stops::StopDetector;
 use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
 use regrow_job::{Reply, Sent};
-use regrow_protocol::machine::{Manifest, Peer, Task, World};
+use regrow_protocol::machine::{
+    ArchiveStore, Consensus, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
+};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
@@ -149,7 +151,7 @@ fn log_of(rank_processes: &mut BTreeMap<Rank, RankProcess>, rank: Rank) -> &mut 
         .log
 }
 
-impl World for DaemonIo<'_> {
+impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         if to == Peer::Machine(self.state.me) {
             return self.state.loopback.push(message.clone(), Part::Elsewhere(body));
@@ -162,10 +164,6 @@ impl World for DaemonIo<'_> {
         let has_room = self.peers.queued(peer) < MOST_QUEUED * if len <= SHORT_PAYLOAD { 2 } else { 1 };
         self.state.full_links.extend((!has_room).then_some(peer));
         has_room
-    }
-
-    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
-        self.rank_process(rank).is_some_and(|rank_process| rank_process.log.is_in_memory(stream, range))
     }
 
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
@@ -181,6 +179,12 @@ impl World for DaemonIo<'_> {
             log_of(rank_processes, from.rank)
                 .visit(stream, range, |part| frame.extend_from_slice(part.bytes()));
         });
+    }
+}
+
+impl SenderLogs for DaemonIo<'_> {
+    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        self.rank_process(rank).is_some_and(|rank_process| rank_process.log.is_in_memory(stream, range))
     }
 
     fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
@@ -210,7 +214,9 @@ impl World for DaemonIo<'_> {
         }
         false
     }
+}
 
+impl RankProcesses for DaemonIo<'_> {
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
         let Some(rank_process) = self.rank_process(rank) else { return false };
         let is_delivered = rank_process.link.deliver(source, bytes, end);
@@ -286,7 +292,9 @@ impl World for DaemonIo<'_> {
         }
         is_isolated
     }
+}
 
+impl Vaults for DaemonIo<'_> {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         tracing::debug!(
             "captured {id:?}: {} bytes of image, {} in all",
@@ -352,7 +360,9 @@ impl World for DaemonIo<'_> {
     fn remove(&mut self, id: CheckpointId) {
         self.state.vault.remove(id);
     }
+}
 
+impl ArchiveStore for DaemonIo<'_> {
     fn archive(&mut self, task: Task) {
         tracing::debug!("archive: {task:?}");
         let state = &mut *self.state;
@@ -379,7 +389,9 @@ impl World for DaemonIo<'_> {
             Task::Load(incarnation_id) => state.archivist.load(incarnation_id),
         }
     }
+}
 
+impl Consensus for DaemonIo<'_> {
     fn propose(&mut self, proposal: Proposal) {
         tracing::debug!("proposes {proposal:?}");
         self.state.member.propose(proposal);

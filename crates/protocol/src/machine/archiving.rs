@@ -27,7 +27,7 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(4 * 3600);
 /// The rest between two attempts is at least this fraction of the interval. It grows to all of it with failures.
 const REST: u32 = 4;
 
-/// What [`World::archive`] is asked to do in the job directory.
+/// What [`ArchiveStore::archive`](super::ArchiveStore::archive) is asked to do in the job directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
     /// Copies a durable checkpoint from a vault. Answered by `Machine::handle_copy`, or by proposing to give up.

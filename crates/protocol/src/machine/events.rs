@@ -17,13 +17,13 @@ pub enum RankEvent {
         to: Destination,
         len: u64,
     },
-    /// It is about to affect the world outside, and waits for [`World::permit_effect`].
+    /// It is about to affect the world outside, and waits for [`permit_effect`](super::RankProcesses::permit_effect).
     Effect,
-    /// Comes before a capture, if the rank has used a file or a child since [`World::isolate`].
+    /// Comes before a capture, if the rank has used a file or a child since [`isolate`](super::RankProcesses::isolate).
     UsedOutside,
     /// Comes just before a capture that could not be restored on another machine, and says why.
     Rooted(String),
-    /// It answered [`World::request_capture`].
+    /// It answered [`request_capture`](super::RankProcesses::request_capture).
     Captured {
         capture: Capture,
         image_len: u64,

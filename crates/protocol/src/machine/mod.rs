@@ -27,7 +27,9 @@ pub use archiving::Task;
 pub use events::{RankEvent, RankStatus, VaultEvent, diverged};
 pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
-pub use world::{Config, Limits, Peer, World};
+pub use world::{
+    ArchiveStore, Config, Consensus, Limits, Network, Peer, RankProcesses, SenderLogs, Vaults, World,
+};
 
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, IncarnationId, ORIGIN, Rank, Time};
@@ -218,7 +220,7 @@ impl Machine {
         }
     }
 
-    /// A checkpoint has been fetched. Says whether the driver must keep it for [`World::start`].
+    /// A checkpoint has been fetched. Says whether the driver must keep it for [`RankProcesses::start`].
     pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
         match self.slots.get_mut(&id.rank) {
             Some((_, RankSlot::Recovering(recovery))) => recovery.handle_fetched(id, manifest),

@@ -1,4 +1,4 @@
-//! What a [`Machine`](super::Machine) asks of its surroundings, and the settings that it runs with.
+//! What a [`Machine`](super::Machine) asks of its driver, and the settings that it runs with.
 
 use super::{Manifest, Task};
 use crate::message::Message;
@@ -14,11 +14,15 @@ pub enum Peer {
     Console,
 }
 
-/// No method blocks, and none calls back: what takes time is answered later, by a `handle_` call.
+/// All the resources that a machine acts on. A driver implements a trait for each.
 ///
-/// The older bytes of a sender log may be on a disk. Those of a `RankEvent::Appended` stay in memory until that event
-/// has been handled, and the rank is not [congested](super::Machine::is_congested).
-pub trait World {
+/// No method blocks, and none calls back: what takes time is answered later, by a `handle_` call.
+pub trait World: Network + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus {}
+
+impl<W: Network + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus> World for W {}
+
+/// Messages to other daemons, to this one, and to the console.
+pub trait Network {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]);
 
     /// Whether a payload of `len` bytes may be shipped now. What is shipped is a second copy until it has left,
@@ -27,14 +31,20 @@ pub trait World {
         true
     }
 
+    /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
+    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>);
+}
+
+/// The bytes of the hosted ranks' sender logs, of which the protocol knows only positions.
+///
+/// The older bytes may be on a disk. Those of a `RankEvent::Appended` stay in memory until that event has been
+/// handled, and the rank is not [congested](super::Machine::is_congested).
+pub trait SenderLogs {
     /// Whether this range of a stream in the sender log may be shipped now. If not, the driver reads it in the
     /// background, and then calls [`flush`](super::Machine::flush).
     fn is_in_memory(&mut self, _rank: Rank, _stream: Destination, _range: Range<u64>) -> bool {
         true
     }
-
-    /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
-    fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>);
 
     /// The mark at `end` of a stream in the sender log, given an earlier one. If that needs the disk, the driver works
     /// it out in the background, calls [`flush`](super::Machine::flush), and has it when it is asked again.
@@ -46,7 +56,10 @@ pub trait World {
     /// Keeps output of an exited rank where a later console will look for it, which need not be done while a console
     /// is at work. Says whether it has been done, and is asked again after each flush until it has.
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool;
+}
 
+/// The processes of the ranks on this machine.
+pub trait RankProcesses {
     /// Puts a piece of a stream in a rank's inbox. After a refusal, report `RankEvent::InboxHasRoom`.
     /// An empty piece answers [`Report::Awaiting`](crate::rank::Report::Awaiting).
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool;
@@ -76,7 +89,10 @@ pub trait World {
     fn isolate(&mut self, _rank: Rank) -> bool {
         false
     }
+}
 
+/// Checkpoints: those that are pinned here, and their copies in this machine's vault and in others.
+pub trait Vaults {
     /// Keeps the latest capture, and the tails that `manifest` names, even if they are freed.
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest);
 
@@ -104,10 +120,16 @@ pub trait World {
 
     /// Deletes this vault's copy.
     fn remove(&mut self, id: CheckpointId);
+}
 
+/// The archives in the job's directory.
+pub trait ArchiveStore {
     /// Does something about an archive, in the background.
     fn archive(&mut self, task: Task);
+}
 
+/// The consensus group, which decides the roster.
+pub trait Consensus {
     /// Asks the consensus group for a change, until it is decided or void.
     fn propose(&mut self, proposal: Proposal);
 }

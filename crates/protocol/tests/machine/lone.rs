@@ -1,7 +1,8 @@
 //! One real [`Machine`]. The test plays its ranks, its disk, the consensus group and every other machine.
 
 use regrow_protocol::machine::{
-    Config, Limits, Machine, Manifest, Peer, RankEvent, TICK, Task, VaultEvent, World,
+    ArchiveStore, Config, Consensus, Limits, Machine, Manifest, Network, Peer, RankEvent, RankProcesses,
+    SenderLogs, TICK, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
@@ -21,7 +22,7 @@ pub const E: MachineId = MachineId(5);
 
 pub const WAIT_FOR_MACHINES: Duration = Duration::from_secs(30);
 
-/// One call of [`World`].
+/// One call of `World`.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Act {
     Send(Peer, Message, Vec<u8>),
@@ -183,7 +184,7 @@ pub struct Acts {
     disk_hangs: bool,
 }
 
-impl World for Acts {
+impl Network for Acts {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         self.done.push(Act::Send(to, message.clone(), body.to_vec()));
     }
@@ -196,7 +197,9 @@ impl World for Acts {
         self.room -= 1;
         self.done.push(Act::Ship(to, stream, range));
     }
+}
 
+impl SenderLogs for Acts {
     fn digest(&mut self, _rank: Rank, _stream: Destination, start: Mark, end: u64) -> Option<Mark> {
         Some(start.after(&vec![0; (end - start.position) as usize]))
     }
@@ -209,7 +212,9 @@ impl World for Acts {
         self.done.push(Act::LeaveOutput(rank, stream, range));
         true
     }
+}
 
+impl RankProcesses for Acts {
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], _end: Mark) -> bool {
         self.done.push(Act::Deliver { rank, source, bytes: bytes.to_vec() });
         true
@@ -240,7 +245,9 @@ impl World for Acts {
     fn isolate(&mut self, _rank: Rank) -> bool {
         self.is_computing
     }
+}
 
+impl Vaults for Acts {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         self.done.push(Act::Pin(id, manifest.clone()));
     }
@@ -272,11 +279,15 @@ impl World for Acts {
     fn remove(&mut self, id: CheckpointId) {
         self.done.push(Act::Remove(id));
     }
+}
 
+impl ArchiveStore for Acts {
     fn archive(&mut self, task: Task) {
         self.done.push(Act::Archive(task));
     }
+}
 
+impl Consensus for Acts {
     fn propose(&mut self, proposal: Proposal) {
         self.done.push(Act::Propose(proposal));
     }

@@ -1,4 +1,4 @@
-//! The [`World`] of a simulated machine. Each call is carried out, and shown to the checkers.
+//! The `World` of a simulated machine. Each call is carried out, and shown to the checkers.
 
 use super::Premises;
 use super::process::{Process, State};
@@ -6,7 +6,9 @@ use super::vault::Checkpoint;
 use crate::checkers::Fact;
 use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
-use regrow_protocol::machine::{LEASE, Manifest, Peer, Task, World};
+use regrow_protocol::machine::{
+    ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
+};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
@@ -49,7 +51,7 @@ impl DaemonIo<'_> {
     }
 }
 
-impl World for DaemonIo<'_> {
+impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         match *message {
             Message::Saved { writer, end, .. } => {
@@ -76,10 +78,6 @@ impl World for DaemonIo<'_> {
         !is_full
     }
 
-    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
-        !self.must_wait(rank, stream, range)
-    }
-
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         if self.env.checkers.is_replaced(from) && matches!(stream, Destination::Rank(_)) {
             self.env.count("payloads shipped by zombies");
@@ -88,6 +86,12 @@ impl World for DaemonIo<'_> {
         let body = self.expose(from.rank, stream, range);
         self.env.transmit(self.here.peer(), to, message, body);
         self.reach(Moment::Ship, from.rank);
+    }
+}
+
+impl SenderLogs for DaemonIo<'_> {
+    fn is_in_memory(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
+        !self.must_wait(rank, stream, range)
     }
 
     fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark> {
@@ -116,7 +120,9 @@ impl World for DaemonIo<'_> {
         }
         !self.here.vault.is_full
     }
+}
 
+impl RankProcesses for DaemonIo<'_> {
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
         let process = hosted(self.here, rank);
         let fits = process.link.deliver(source, bytes, end);
@@ -219,7 +225,9 @@ impl World for DaemonIo<'_> {
         self.env.count("isolated ranks");
         true
     }
+}
 
+impl Vaults for DaemonIo<'_> {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let Process { link, program, .. } = hosted(self.here, id.rank);
         let (mut manifest, mut tails) = (manifest.clone(), Vec::new());
@@ -290,11 +298,15 @@ impl World for DaemonIo<'_> {
             self.here.vault.copies.remove(&id);
         }
     }
+}
 
+impl ArchiveStore for DaemonIo<'_> {
     fn archive(&mut self, task: Task) {
         self.here.take_on(task, self.env);
     }
+}
 
+impl Consensus for DaemonIo<'_> {
     fn propose(&mut self, proposal: Proposal) {
         match proposal {
             Proposal::Exited { incarnation_id, .. } => {
