@@ -35,7 +35,7 @@ the message. So a stream gets *runs* of doubling length from a common page, unti
 A capture starts all runs afresh, so that a stream that has fallen silent pins nothing.
 
 **Connections** were never closed, and each costs two keep-alive packets every 2 s. A bare close looks like a death, and loses what
-crosses it, so both ends say goodbye first (`wire/src/mesh/parting.rs`). With checkpoints every 8 s and a machine killed after the
+crosses it, so both ends say goodbye first (`transport/src/mesh/parting.rs`). With checkpoints every 8 s and a machine killed after the
 all-to-all, the most sockets went from 160 to 24, and a daemon's share of a core back to between 1.3 and 1.9%. The wait is two checkpoint
 intervals, because the tree of a round is used only once in each. The last 16 are kept, so nothing changes in a small job.
 

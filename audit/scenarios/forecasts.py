@@ -48,7 +48,7 @@ def forecast_losses(job, every):
 
 @scenario("forecast-storm", [30, 32], waves=30, seed=7)
 def forecast_storm(job, waves, seed):
-    """A row of ranks dies, up to all of them. Every other time one more does while they retrace their forecasts."""
+    """A row of ranks dies, up to all of them. Every other time one more does while they replay their forecasts."""
     choose = random.Random(seed)
     load_regularly(job, "--machines 6", every="400ms")
     for wave in range(waves):

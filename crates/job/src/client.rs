@@ -1,4 +1,4 @@
-//! What `regrow attach`, `status` and `events` say to a daemon, on the client lane.
+//! What `regrow attach`, `status` and `events` say to a daemon, on the client channel.
 //!
 //! A frame is one encoded [`Request`] or [`Reply`]. After `Output` comes an encoded
 //! [`Message`], and then that message's body. A [`Route`](crate::Route) may come before it all.

@@ -47,7 +47,7 @@ pub enum Bug {
     IgnoreForeseen,
     /// A source says that a wait is in vain, however much it has sent.
     OverlookSent,
-    /// A source says that a wait is in vain, though it has steps left to retrace.
+    /// A source says that a wait is in vain, though it has steps left to replay.
     AnswerDuringReplay,
     /// A source says that a wait is in vain, and goes on shipping to the asker's predecessor.
     SkipTheFence,

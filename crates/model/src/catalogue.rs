@@ -63,7 +63,7 @@ catalogue! {
     FORECAST_LOST = Scenario::new(&[ANSWERER, ASKER], &[Die(HomeOf(0))]).replicas(2, 3).brisk();
     /// A zombie runs on by its forecast, fed by a source that has not heard of its successor.
     FORECAST_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..FORECAST_LOST }.calm(1);
-    /// Both retrace at once, and their forecasts may wait for each other.
+    /// Both replay at once, and their forecasts may wait for each other.
     FORECAST_CYCLE = Scenario::new(BOTH_FORETELL, &[Crash(0), Crash(1)]).calm(1).replicas(1, 2).brisk();
 
     // These take up to a few minutes each.

@@ -1,4 +1,4 @@
-//! A rank that runs the real [`Engine`], so that what it forecasts, corrects and retraces is the real thing.
+//! A rank that runs the real [`Engine`], so that what it forecasts, corrects and replays is the real thing.
 
 use crate::Step;
 use crate::process::{MOST_RANKS, Streams};

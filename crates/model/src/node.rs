@@ -34,12 +34,12 @@ pub enum Input {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Node {
     pub machine: Machine,
-    pub site: Site,
+    pub state: DaemonState,
     now: Time,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Site {
+pub struct DaemonState {
     me: MachineId,
     pub processes: BTreeMap<Rank, Process>,
     /// `None` for a copy that has rotted.
@@ -60,7 +60,7 @@ pub struct Output {
 }
 
 struct DaemonIo<'a> {
-    site: &'a mut Site,
+    state: &'a mut DaemonState,
     output: &'a mut Output,
     scenario: &'a Scenario,
 }
@@ -86,14 +86,14 @@ impl Node {
             wait_for_machines: never,
             limits,
         };
-        let site = Site {
+        let state = DaemonState {
             me,
             processes: BTreeMap::new(),
             vault: BTreeMap::new(),
             pinned: BTreeMap::new(),
             fetched: BTreeMap::new(),
         };
-        Node { machine: Machine::new(config), site, now: RECEIPT_TIME }
+        Node { machine: Machine::new(config), state, now: RECEIPT_TIME }
     }
 
     /// Does one round of the daemon's loop, in which it also hears all that it says to itself.
@@ -103,26 +103,26 @@ impl Node {
             Input::Packet(packet) => self.receive(Packet::clone(packet), scenario, &mut output),
             Input::Roster(roster) => self.learn(roster, scenario, &mut output),
             &Input::Step(rank) => self.step(rank, scenario, &mut output),
-            &Input::Rot(id) => drop(self.site.vault.insert(id, None)),
+            &Input::Rot(id) => drop(self.state.vault.insert(id, None)),
             Input::Timeout => self.now += TIMEOUT,
         }
         loop {
-            let world = &mut DaemonIo { site: &mut self.site, output: &mut output, scenario };
+            let world = &mut DaemonIo { state: &mut self.state, output: &mut output, scenario };
             self.machine.flush(self.now, world);
-            for (rank, process) in world.site.processes.clone() {
+            for (rank, process) in world.state.processes.clone() {
                 if process.memory.driver.is_none() && !process.is_replaying_receipts() {
                     self.machine.handle_rank(rank, RankEvent::Report(Report::CaughtUp), self.now, world);
                 }
             }
             self.machine.tick(self.now, world);
-            let is_looped = |packet: &Packet| packet.to == self.site.me && packet.message().is_some();
+            let is_looped = |packet: &Packet| packet.to == self.state.me && packet.message().is_some();
             let Some(index) = output.packets.iter().position(is_looped) else { return output };
             self.receive(output.packets.remove(index), scenario, &mut output);
         }
     }
 
     fn step(&mut self, rank: Rank, scenario: &Scenario, output: &mut Output) {
-        let process = self.site.processes.get_mut(&rank);
+        let process = self.state.processes.get_mut(&rank);
         let events = process.map_or_else(Vec::new, |process| process.step(scenario));
         if events.iter().any(|event| matches!(event, RankEvent::Report(Report::Receipt(_)))) {
             self.now += RECEIPT_TIME;
@@ -133,7 +133,7 @@ impl Node {
     fn relay(&mut self, rank: Rank, mut event: RankEvent, scenario: &Scenario, output: &mut Output) {
         let mut now = self.now;
         match &mut event {
-            // So that the inquest begins at once.
+            // So that the wait-for probe begins at once.
             RankEvent::Report(Report::Awaiting { .. }) => now = now.saturating_sub(RECEIPT_TIME),
             RankEvent::Report(Report::Foreseen { forecasts, .. })
                 if scenario.bug == Some(Bug::IgnoreForeseen) =>
@@ -142,7 +142,7 @@ impl Node {
             }
             _ => {}
         }
-        let world = &mut DaemonIo { site: &mut self.site, output, scenario };
+        let world = &mut DaemonIo { state: &mut self.state, output, scenario };
         if let (Some(Bug::SendUnsaved), &RankEvent::Appended { to, .. }) = (scenario.bug, &event) {
             let process = world.process(rank).clone();
             let home = self.machine.roster().ranks[process.peer() as usize].machine;
@@ -155,11 +155,11 @@ impl Node {
     fn learn(&mut self, roster: &Arc<Roster>, scenario: &Scenario, output: &mut Output) {
         let mut sets = roster.ranks.iter().flat_map(|rank| &rank.sets);
         if scenario.bug == Some(Bug::RetireOnStaleRoster)
-            && !sets.any(|set| set.members.contains(&self.site.me))
+            && !sets.any(|set| set.members.contains(&self.state.me))
         {
-            *self = Node::new(self.site.me, scenario);
+            *self = Node::new(self.state.me, scenario);
         }
-        let world = &mut DaemonIo { site: &mut self.site, output, scenario };
+        let world = &mut DaemonIo { state: &mut self.state, output, scenario };
         self.machine.handle_roster(roster.clone(), self.now, world);
         if scenario.bug == Some(Bug::SettleEarly) {
             for (rank, placement) in (0..).zip(roster.ranks.iter()) {
@@ -174,7 +174,7 @@ impl Node {
             Some(bug) => bug.forge(packet, self.machine.roster()),
             None => vec![packet],
         };
-        let world = &mut DaemonIo { site: &mut self.site, output, scenario };
+        let world = &mut DaemonIo { state: &mut self.state, output, scenario };
         for packet in packets {
             world.dispatch(&mut self.machine, packet, self.now);
         }
@@ -204,15 +204,15 @@ impl DaemonIo<'_> {
                 machine.handle_message(Peer::Machine(from), &message, &body, now, self);
             }
             Content::Deposit(id, checkpoint) => {
-                let is_written = self.scenario.bug != Some(Bug::SkipTheSync) || from == self.site.me;
-                self.site.vault.insert(id, is_written.then_some(checkpoint));
+                let is_written = self.scenario.bug != Some(Bug::SkipTheSync) || from == self.state.me;
+                self.state.vault.insert(id, is_written.then_some(checkpoint));
                 machine.handle_vault(VaultEvent::Arrived(id), now, self);
             }
             Content::DepositFailed(id) => {
                 machine.handle_vault(VaultEvent::DepositFailed { id, to: from, reason }, now, self);
             }
             Content::Fetch(id) => {
-                let copy = self.site.vault.get(&id).cloned();
+                let copy = self.state.vault.get(&id).cloned();
                 if copy == Some(None) {
                     machine.handle_vault(VaultEvent::Damaged(id), now, self);
                 }
@@ -220,7 +220,7 @@ impl DaemonIo<'_> {
             }
             Content::Fetched(id, Some(checkpoint)) => {
                 if machine.handle_fetched(id, &checkpoint.manifest) {
-                    self.site.fetched.insert(id.rank, checkpoint);
+                    self.state.fetched.insert(id.rank, checkpoint);
                 }
             }
             Content::Fetched(id, None) => {
@@ -230,11 +230,11 @@ impl DaemonIo<'_> {
     }
 
     fn post(&mut self, to: MachineId, content: Content) {
-        self.output.packets.push(Packet { from: self.site.me, to, content });
+        self.output.packets.push(Packet { from: self.state.me, to, content });
     }
 
     fn process(&mut self, rank: Rank) -> &mut Process {
-        self.site.processes.get_mut(&rank).expect("the machine acts only on ranks that it has started")
+        self.state.processes.get_mut(&rank).expect("the machine acts only on ranks that it has started")
     }
 
     fn read(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> Vec<u8> {
@@ -250,7 +250,7 @@ impl Network for DaemonIo<'_> {
         let mut message = message.clone();
         if let (Some(Bug::HideDamage), Message::Sealed { checkpoint, .. }) = (self.scenario.bug, &mut message)
         {
-            checkpoint.take_if(|id| self.site.vault.get(id) == Some(&None));
+            checkpoint.take_if(|id| self.state.vault.get(id) == Some(&None));
         }
         self.post(to, Content::Message(message, body.to_vec()));
     }
@@ -292,20 +292,20 @@ impl RankProcesses for DaemonIo<'_> {
         checkpoint: Option<CheckpointId>,
         receipts: &[u8],
     ) -> bool {
-        let fetched = self.site.fetched.remove(&incarnation_id.rank);
+        let fetched = self.state.fetched.remove(&incarnation_id.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
-        self.site.processes.insert(
+        self.state.processes.insert(
             incarnation_id.rank,
             Process::start(incarnation_id, fetched.as_ref(), receipts, self.scenario),
         );
-        self.site.pinned.extend(fetched.map(|fetched| (incarnation_id.rank, fetched)));
+        self.state.pinned.extend(fetched.map(|fetched| (incarnation_id.rank, fetched)));
         true
     }
 
     fn stop(&mut self, rank: Rank) {
-        self.site.processes.remove(&rank);
-        self.site.pinned.remove(&rank);
-        self.site.fetched.remove(&rank);
+        self.state.processes.remove(&rank);
+        self.state.pinned.remove(&rank);
+        self.state.fetched.remove(&rank);
     }
 
     fn permit_effect(&mut self, _: Rank, _: Time) {
@@ -324,28 +324,28 @@ impl Vaults for DaemonIo<'_> {
         if self.scenario.bug == Some(Bug::LeaveTheTailOut) {
             bug::leave_the_tail_out(&mut checkpoint);
         }
-        self.site.pinned.insert(id.rank, checkpoint);
+        self.state.pinned.insert(id.rank, checkpoint);
     }
 
     fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {
         if self.scenario.bug != Some(Bug::FallBackWithShortTails) || id.basis != Basis::SelfContained {
-            self.site.pinned.get_mut(&id.rank).expect("what is repinned was pinned").manifest =
+            self.state.pinned.get_mut(&id.rank).expect("what is repinned was pinned").manifest =
                 manifest.clone();
         }
     }
 
     fn unpin(&mut self, rank: Rank) {
-        let checkpoint = self.site.pinned.remove(&rank).expect("what is unpinned was pinned");
+        let checkpoint = self.state.pinned.remove(&rank).expect("what is unpinned was pinned");
         let incarnation_id = self.process(rank).incarnation_id;
         self.output.durable.push((incarnation_id, checkpoint.memory.step));
     }
 
     fn deposit(&mut self, id: CheckpointId, to: MachineId) {
-        self.post(to, Content::Deposit(id, self.site.pinned[&id.rank].clone()));
+        self.post(to, Content::Deposit(id, self.state.pinned[&id.rank].clone()));
     }
 
     fn forward(&mut self, id: CheckpointId, to: MachineId) {
-        if let Some(Some(checkpoint)) = self.site.vault.get(&id).cloned() {
+        if let Some(Some(checkpoint)) = self.state.vault.get(&id).cloned() {
             self.post(to, Content::Deposit(id, checkpoint));
         }
     }
@@ -355,7 +355,7 @@ impl Vaults for DaemonIo<'_> {
     }
 
     fn remove(&mut self, id: CheckpointId) {
-        self.site.vault.remove(&id);
+        self.state.vault.remove(&id);
     }
 }
 

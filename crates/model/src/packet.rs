@@ -23,11 +23,11 @@ pub enum Content {
 }
 
 /// Packets of one kind between two machines. They keep their order among themselves, barring mishaps.
-/// Each question of an inquest has a lane to itself, where it may wait for its answer.
-pub type Lane = (MachineId, MachineId, Discriminant<Content>, Option<Discriminant<Message>>, Option<Message>);
+/// Each question of a wait-for probe has a flow to itself, where it may wait for its answer.
+pub type Flow = (MachineId, MachineId, Discriminant<Content>, Option<Discriminant<Message>>, Option<Message>);
 
 impl Packet {
-    pub fn lane(&self) -> Lane {
+    pub fn flow(&self) -> Flow {
         (
             self.from,
             self.to,

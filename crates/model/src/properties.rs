@@ -47,14 +47,14 @@ pub struct Claims {
 impl Claims {
     pub fn of(node: &Node, durable: Vec<(IncarnationId, usize)>) -> Claims {
         let saved = node.machine.statuses().map(|status| {
-            let history = node.site.processes[&status.incarnation_id.rank].history();
-            let has_engine = node.site.processes[&status.incarnation_id.rank].memory.driver.is_some();
+            let history = node.state.processes[&status.incarnation_id.rank].history();
+            let has_engine = node.state.processes[&status.incarnation_id.rank].memory.driver.is_some();
             (
                 status.incarnation_id,
                 history[..if has_engine { 0 } else { status.receipts_saved as usize }].to_vec(),
             )
         });
-        let processes = node.site.processes.values();
+        let processes = node.state.processes.values();
         let shipped = processes.clone().filter(|process| process.shipped != [0; MOST_RANKS]).map(|process| {
             (
                 process.incarnation_id,

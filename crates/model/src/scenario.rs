@@ -72,7 +72,7 @@ pub struct Scenario {
     pub bystanders_learn: bool,
     /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
     pub in_rounds: bool,
-    /// Only payloads, receipts, inquests and rosters take time. All else arrives, or is decided, at once.
+    /// Only payloads, receipts, wait-for probes and rosters take time. All else arrives, or is decided, at once.
     pub is_brisk: bool,
     /// In a brisk scenario, the only machine that hears of rosters late. Without one, any may.
     pub laggard: Option<usize>,

@@ -4,7 +4,7 @@
 //! step of the search is a look-up.
 
 use crate::node::{Input, Node};
-use crate::packet::{Lane, Packet};
+use crate::packet::{Flow, Packet};
 use crate::properties::{Claims, Promised};
 use crate::table::{Id, Table};
 use crate::{Property, Scenario};
@@ -15,11 +15,11 @@ use regrow_protocol::{MachineId, Rank};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
 
-/// A packet, as an [`Input`], with the numbers of its lane and its destination.
+/// A packet, as an [`Input`], with the numbers of its flow and its destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Flight {
     pub input: Id,
-    pub lane: u16,
+    pub flow: u16,
     pub to: u16,
 }
 
@@ -50,7 +50,7 @@ pub struct Steps {
     pub consensus: Table<Consensus>,
     pub promised: Table<Promised>,
     claims: Table<Claims>,
-    lanes: Table<Lane>,
+    flows: Table<Flow>,
     outcomes: FxHashMap<(Id, Id), Rc<Outcome>>,
     decisions: FxHashMap<(Id, Id), Id>,
     promises: FxHashMap<(Id, Id), Result<Id, Property>>,
@@ -74,7 +74,7 @@ impl Steps {
             consensus: Table::new(),
             promised: Table::new(),
             claims: Table::new(),
-            lanes: Table::new(),
+            flows: Table::new(),
             outcomes: FxHashMap::default(),
             decisions: FxHashMap::default(),
             promises: FxHashMap::default(),
@@ -153,8 +153,8 @@ impl Steps {
     }
 
     pub fn flight(&mut self, packet: Packet) -> Flight {
-        let (lane, to) = (self.lanes.id(packet.lane()) as u16, index_of(packet.to) as u16);
-        Flight { input: self.inputs.id(Input::Packet(Box::new(packet))), lane, to }
+        let (flow, to) = (self.flows.id(packet.flow()) as u16, index_of(packet.to) as u16);
+        Flight { input: self.inputs.id(Input::Packet(Box::new(packet))), flow, to }
     }
 
     pub fn packet(&self, flight: Flight) -> &Packet {

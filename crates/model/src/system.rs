@@ -19,7 +19,7 @@ const MOST_TIMEOUTS: usize = 8;
 pub struct System {
     /// `None` once dead.
     nodes: [Option<Id>; MOST_MACHINES],
-    /// By lane, and then oldest first.
+    /// By flow, and then oldest first.
     network: Vec<Flight>,
     proposed: Vec<Id>,
     consensus: Id,
@@ -56,7 +56,7 @@ pub enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
-    /// It passes older packets of its lane, which may come later or never.
+    /// It passes older packets of its flow, which may come later or never.
     Overtakes,
     Repeated,
     /// Its answers join the network, to come later or never.
@@ -90,9 +90,9 @@ impl System {
     /// What can happen if nothing more goes wrong, with programs stopping short of step `until`.
     pub fn ordinary_actions(&self, until: usize, steps: &mut Steps) -> Vec<Action> {
         let mut actions = Vec::new();
-        for lane in self.network.chunk_by(|a, b| a.lane == b.lane) {
-            if !self.is_idle(lane[0], steps) {
-                actions.push(Action::Deliver { flight: lane[0], mishap: None });
+        for flow in self.network.chunk_by(|a, b| a.flow == b.flow) {
+            if !self.is_idle(flow[0], steps) {
+                actions.push(Action::Deliver { flight: flow[0], mishap: None });
             }
         }
         actions.extend(self.proposed.iter().map(|&command| Action::Decide { command }));
@@ -105,7 +105,7 @@ impl System {
             }
             for rank in 0..steps.scenario.programs.len() as Rank {
                 if steps.nodes[node]
-                    .site
+                    .state
                     .processes
                     .get(&rank)
                     .is_some_and(|process| process.memory.step < until)
@@ -126,7 +126,7 @@ impl System {
         }
         for (index, &flight) in self.network.iter().enumerate() {
             let mut add = |mishap| actions.push(Action::Deliver { flight, mishap: Some(mishap) });
-            if index > 0 && self.network[index - 1].lane == flight.lane {
+            if index > 0 && self.network[index - 1].flow == flight.flow {
                 add(Mishap::Overtakes);
                 continue;
             }
@@ -162,7 +162,7 @@ impl System {
             }
             Fault::Damage => {
                 for (machine, node) in self.live() {
-                    for &id in steps.nodes[node].site.vault.keys() {
+                    for &id in steps.nodes[node].state.vault.keys() {
                         actions.push(Action::Befall { machine, input: steps.inputs.id(Input::Rot(id)) });
                     }
                 }
@@ -236,7 +236,7 @@ impl System {
     }
 
     pub fn check(&self, steps: &Steps) -> Result<(), Property> {
-        let processes = self.live().flat_map(|(_, node)| steps.nodes[node].site.processes.values());
+        let processes = self.live().flat_map(|(_, node)| steps.nodes[node].state.processes.values());
         steps.promised[self.promised].check(&processes.collect::<Vec<_>>(), self.roster(steps))
     }
 
@@ -266,7 +266,7 @@ impl System {
             let status = node.machine.statuses().find(|status| status.incarnation_id == incarnation_id);
             placement.sets.len() == 1
                 && status.is_some_and(|status| status.receipts_saved == status.deliveries)
-                && node.site.processes[&rank].memory.step == steps.scenario.programs[rank as usize].len()
+                && node.state.processes[&rank].memory.step == steps.scenario.programs[rank as usize].len()
         })
     }
 
@@ -305,7 +305,7 @@ impl System {
 
     fn launch(&mut self, flight: Flight) {
         if !self.network.contains(&flight) {
-            self.network.insert(self.network.partition_point(|other| other.lane <= flight.lane), flight);
+            self.network.insert(self.network.partition_point(|other| other.flow <= flight.flow), flight);
         }
     }
 
@@ -330,7 +330,7 @@ impl System {
             return false;
         };
         let is_question = steps.packet(flight).question().is_some();
-        let (roster, process) = (self.roster(steps), steps.nodes[node].site.processes.get(&rank));
+        let (roster, process) = (self.roster(steps), steps.nodes[node].state.processes.get(&rank));
         roster.ranks[rank as usize].machine == machine_id(flight.to.into())
             && (is_question || process.is_none_or(|process| roster.has_replaced(process.incarnation_id)))
     }

@@ -1,5 +1,5 @@
 //! The rule that keeps disks and file servers off the event loops: whatever may wait for one needs a [`Blocking`], and the
-//! courier and the member thread never have one.
+//! event loop and the member thread never have one.
 //!
 //! `clippy.toml` refuses every call that may wait. A function that takes a `&Blocking` may lift that refusal, and so
 //! may a call on memory, a pipe or `/proc`, which says so. The job directory is reached only through [`Job::directory`].
@@ -16,7 +16,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 pub struct Blocking(PhantomData<*const ()>);
 
 impl Blocking {
-    /// For the vault's threads, and for the courier's own before and after it serves.
+    /// For the vault's threads, and for the event loop's own before and after it serves.
     pub fn outside_the_loop() -> Blocking {
         Blocking(PhantomData)
     }
@@ -34,7 +34,8 @@ pub fn drop_elsewhere(value: impl Send + 'static) {
     let _ = spawn("dropper", move |_| drop(value));
 }
 
-/// Does work for the courier, and wakes it afterwards. Each piece has a thread of its own, so one that hangs delays no other.
+/// Does work for the event loop, and wakes it afterwards. Each piece has a thread of its own, so one that hangs delays
+/// no other.
 #[derive(Clone)]
 pub struct Workers(Arc<dyn Fn() + Send + Sync>);
 

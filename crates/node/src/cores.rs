@@ -6,7 +6,7 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cores {
-    /// One for every rank, and two for every daemon: for its courier, and for what it does in the background.
+    /// One for every rank, and two for every daemon: for its event loop, and for what it does in the background.
     ToSpare,
     Shared,
 }
@@ -27,7 +27,7 @@ impl Cores {
         if ranks + 2 * daemons <= cores { Cores::ToSpare } else { Cores::Shared }
     }
 
-    /// How long a rank or a courier keeps looking for work, and offering its core to others, before it sleeps.
+    /// How long a rank or an event loop keeps looking for work, and offering its core to others, before it sleeps.
     ///
     /// Being woken costs as much as a whole exchange. But on shared cores, whatever only looks keeps the
     /// scheduler from seeing where there is room.

@@ -69,7 +69,7 @@ pub struct DaemonState {
     pub full_links: Vec<MachineId>,
 }
 
-/// The site with its two meshes, which are lent out separately while their frames are handled.
+/// The daemon's state with its two meshes, which are lent out separately while their frames are handled.
 pub struct DaemonIo<'a> {
     pub state: &'a mut DaemonState,
     pub peers: &'a mut Mesh,

@@ -2,17 +2,17 @@
 //!
 //! | Thread | Does |
 //! |---|---|
-//! | courier | the data path: ranks, payloads, receipts, and every decision about checkpoints |
+//! | event loop | the data path: ranks, payloads, receipts, and every decision about checkpoints |
 //! | member | gossip and consensus, apart so that a busy machine is never taken for a dead one |
 //! | listener | authenticates callers |
 //! | spiller, and the vault's | write and read the store |
-//! | workers | whatever else the courier needs that may wait: see `blocking` |
+//! | workers | whatever else the event loop needs that may wait: see `blocking` |
 //! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | code | tells the processes of ranks where the kept copies of their programs and libraries are |
 //! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
-//! | watchdog | ends the daemon if the courier is stuck |
+//! | watchdog | ends the daemon if the event loop is stuck |
 #![deny(unsafe_code)]
 
 mod archivist;

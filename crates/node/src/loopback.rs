@@ -13,7 +13,7 @@ pub struct Loopback(VecDeque<(Message, Body)>);
 pub enum Body {
     Copied(Vec<u8>),
     /// The page may be freed or spilled meanwhile. It keeps its bytes until the rank is given it again, so the
-    /// courier empties the loopback before it hands out pages.
+    /// event loop empties the loopback before it hands out pages.
     Logged(Pages, Span),
 }
 

@@ -32,7 +32,7 @@ pub struct Launcher {
     descriptors: Rlimit,
 }
 
-/// The files that a rank inherits, apart from its bell.
+/// The files that a rank inherits, apart from its doorbell.
 pub struct Inherited<'a> {
     pub link: &'a File,
     pub staging: &'a File,
@@ -176,7 +176,7 @@ impl Launcher {
         for source in [process.pidfd.as_fd(), process.pipes[0].as_fd(), process.pipes[1].as_fd()] {
             registry.register(&mut SourceFd(&source.as_raw_fd()), token, Interest::READABLE)?;
         }
-        // Each write to an eventfd is an edge, so the bell never has to be read.
+        // Each write to an eventfd is an edge, so the doorbell never has to be read.
         registry.register(
             &mut SourceFd(&process.doorbell.as_raw_fd()),
             crate::event_loop::DOORBELL,
@@ -271,7 +271,7 @@ impl Process {
 }
 
 impl Drop for Process {
-    #[expect(clippy::disallowed_methods, reason = "the courier drops it elsewhere")]
+    #[expect(clippy::disallowed_methods, reason = "the event loop drops it elsewhere")]
     fn drop(&mut self) {
         self.kill();
         if let Some(mut child) = self.child.take() {

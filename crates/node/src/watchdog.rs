@@ -1,7 +1,7 @@
-//! Ends a daemon whose courier is stuck: in the kernel, as when it clears up a dead disk after the job, or in a loop.
+//! Ends a daemon whose event loop is stuck: in the kernel, as when it clears up a dead disk after the job, or in a loop.
 //!
 //! The member thread would go on answering for the machine, so nobody else would ever replace it. Busy
-//! is not dead, so the courier is judged by its own CPU time. It is blocked while it uses none at all, for it
+//! is not dead, so the event loop is judged by its own CPU time. It is blocked while it uses none at all, for it
 //! uses some on every tick even when idle. It spins if it uses a great deal without ending a tick. The
 //! watchdog counts its own looks, so a pause of the whole daemon is one look.
 
@@ -60,7 +60,7 @@ struct Watch {
 }
 
 impl Watch {
-    /// `used` is the courier's CPU time. Says how it is stuck, if it is.
+    /// `used` is the event loop's CPU time. Says how it is stuck, if it is.
     fn look(&mut self, used: Duration, ticks: u64, patience: Duration) -> Option<&'static str> {
         self.blocked_for = if used == self.used { self.blocked_for + LOOK_EVERY } else { Duration::ZERO };
         if ticks != self.ticks {
@@ -106,7 +106,7 @@ fn read(clock: libc::clockid_t) -> Option<Duration> {
 mod tests {
     use super::*;
 
-    /// The verdict on a courier that uses `share` of a core, and ends a tick once in `looks_per_tick`.
+    /// The verdict on an event loop that uses `share` of a core, and ends a tick once in `looks_per_tick`.
     fn verdict(share: f64, looks_per_tick: u32) -> Option<&'static str> {
         let mut watch = Watch::default();
         (0..1000).find_map(|look| {

@@ -153,7 +153,7 @@ pub struct Ack {
     pub rewind: bool,
 }
 
-/// A restarted rank can retrace its steps no further without more of `source`'s stream.
+/// A restarted rank can replay its steps no further without more of `source`'s stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wait {
     pub by: IncarnationId,

@@ -1,6 +1,6 @@
 //! Lets a thread use files while another waits inside MPI, perhaps for what those files will bring about.
 //!
-//! The waiting thread keeps its turn, and lends the runtime to one *guest* at a time. It does so where it could also
+//! The waiting thread keeps its lock, and lends the runtime to one *guest* at a time. It does so where it could also
 //! take a checkpoint. Timing decides where that is, so replay is unlikely to agree, and then the job halts.
 
 use crate::owner_lock::{NAP, OwnerLock, Taken};

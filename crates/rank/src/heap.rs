@@ -34,7 +34,7 @@ struct Heap {
     small: UnsafeCell<Dlmalloc<Arena>>,
 }
 
-// SAFETY: `small` is used only by the thread that has the turn.
+// SAFETY: `small` is used only by the thread that holds the lock.
 unsafe impl Sync for Heap {}
 
 /// True if a signal has interrupted this thread inside the allocator.
@@ -43,7 +43,7 @@ pub fn is_entered() -> bool {
 }
 
 /// Gives the pages of free blocks back to the kernel, so that no checkpoint has to carry what one burst of
-/// unmatched messages once needed. The allocator cannot list those blocks, so they are all allocated for a moment.
+/// unexpected messages once needed. The allocator cannot list those blocks, so they are all allocated for a moment.
 pub fn release_unused() {
     type Link = (*mut u8, usize);
     HEAP.with_small(|small| {
@@ -76,7 +76,7 @@ impl Heap {
     #[inline]
     fn with_small<T>(&self, action: impl FnOnce(&mut Dlmalloc<Arena>) -> T) -> T {
         let _lock = self.lock.take();
-        // SAFETY: this thread has the turn.
+        // SAFETY: this thread holds the lock.
         action(unsafe { &mut *self.small.get() })
     }
 }

@@ -15,7 +15,7 @@ use std::cell::UnsafeCell;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
-/// Beyond this many bytes of unmatched messages, sources that the program is not waiting for are slowed.
+/// Beyond this many bytes of unexpected messages, sources that the program is not waiting for are slowed.
 const UNEXPECTED_LIMIT: usize = 8 << 20;
 
 /// A rank that has missed this many polls in a row offers its core at each further one.
@@ -83,7 +83,7 @@ pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
 
 #[inline]
 fn under_lock<T>(_lock: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
-    // SAFETY: this thread has the turn, which it cannot take twice.
+    // SAFETY: this thread holds the lock, which it cannot take twice.
     run(unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start), action)
 }
 

@@ -23,7 +23,7 @@ mod ring;
 mod runs;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
-#[allow(unsafe_code, reason = "borrows the descriptor of the bell")]
+#[allow(unsafe_code, reason = "borrows the descriptor of the doorbell")]
 mod sync;
 
 pub use board::{Board, CODE_SERVER_AT, Turn};

@@ -136,7 +136,7 @@ impl RankEnd {
     pub fn wake_daemon(&mut self) {
         self.has_stamped = false;
         if std::mem::take(&mut self.has_taken) && !self.has_news {
-            // As with a bell: either the daemon sees the room when it dozes, or we see its flag.
+            // As with a doorbell: either the daemon sees the room when it dozes, or we see its flag.
             sync::fence(SeqCst);
             self.has_news = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
         }

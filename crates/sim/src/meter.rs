@@ -23,7 +23,7 @@ pub struct Traffic {
     pub checkpoints_received: u64,
     /// Those that it has sent anything to.
     pub peers: BTreeSet<Node>,
-    pub connections: BTreeSet<(Lane, Node)>,
+    pub connections: BTreeSet<(Channel, Node)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,7 +33,7 @@ pub struct Flow {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum Channel {
     Data,
     Vault,
     Control,
@@ -61,7 +61,7 @@ impl Meter {
         let sender = &mut self.machines[from];
         sender.payloads += u64::from(is_payload);
         sender.protocol.add(self.scratch.len() + if is_payload { 0 } else { packet.body.len() });
-        self.connect(Lane::Data, from, to);
+        self.connect(Channel::Data, from, to);
     }
 
     pub fn count_control(&mut self, from: Node, to: Node, bytes: usize, is_frame: bool) {
@@ -69,20 +69,20 @@ impl Meter {
         self.machines[to].control_received.add(bytes);
         self.machines[from].peers.insert(to);
         if is_frame {
-            self.connect(Lane::Control, from, to);
+            self.connect(Channel::Control, from, to);
         }
     }
 
     pub fn count_checkpoint(&mut self, from: Node, to: Node, bytes: u64) {
         self.machines[from].checkpoints_sent += bytes;
         self.machines[to].checkpoints_received += bytes;
-        self.connect(Lane::Vault, from, to);
+        self.connect(Channel::Vault, from, to);
     }
 
-    fn connect(&mut self, lane: Lane, from: Node, to: Node) {
+    fn connect(&mut self, channel: Channel, from: Node, to: Node) {
         for (one, other) in [(from, to), (to, from)] {
             self.machines[one].peers.insert(other);
-            self.machines[one].connections.insert((lane, other));
+            self.machines[one].connections.insert((channel, other));
         }
     }
 }

@@ -119,7 +119,7 @@ fn circle(bug: Option<Bug>) -> Story {
 fn ranks_whose_forecasts_wait_for_each_other_are_freed() {
     let mut job = circle(None);
     job.crash(0).crash(1).crash(2).finish().assert_same_as_failure_free();
-    assert!(job.count("inquests that came round") > 0);
+    assert!(job.count("wait-for probes that came round") > 0);
 }
 
 /// Rank 1 passes on the question of rank 0's successor, of which its roster knows nothing.

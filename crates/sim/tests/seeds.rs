@@ -73,10 +73,10 @@ fn every_promise_holds_whatever_is_forecast() {
         "corrected choices",
         "choices that held out in vain",
         "captures while following forecasts",
-        "crashes while retracing",
+        "crashes while replaying",
         "payloads shipped by zombies",
         "verdicts",
-        "inquests that came round",
+        "wait-for probes that came round",
     ] {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");
     }

@@ -30,7 +30,7 @@ pub enum Bare<'a> {
 impl Connection {
     /// Sends what is queued, and then `bare`.
     pub fn send_bare(&mut self, bare: Bare<'_>, timeout: Duration) -> Result<(), Error> {
-        assert_eq!(self.channel(), Channel::Bulk, "other lanes read beyond the end of a frame");
+        assert_eq!(self.channel(), Channel::Bulk, "other channels read beyond the end of a frame");
         let deadline = deadline(timeout);
         if self.session.outbox.is_encrypted() {
             return self.send_as_frame(bare, deadline);

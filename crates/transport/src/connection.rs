@@ -122,7 +122,7 @@ pub(crate) fn deadline(timeout: Duration) -> Option<Instant> {
 
 impl fmt::Debug for Connection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Connection({:?} lane, with {:?})", self.channel(), self.peer())
+        write!(f, "Connection({:?} channel, with {:?})", self.channel(), self.peer())
     }
 }
 

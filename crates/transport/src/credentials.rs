@@ -7,7 +7,7 @@ use ring::rand::{SecureRandom, SystemRandom};
 use std::fmt;
 use std::net::IpAddr;
 
-/// The longest frame that every lane carries. See [`Channel::max_frame`].
+/// The longest frame that every channel carries. See [`Channel::max_frame`].
 pub const MAX_FRAME: usize = (1 << 20) + (4 << 10);
 
 /// A job's secret. Whoever holds it is part of the job.
@@ -61,7 +61,7 @@ impl Credentials {
     }
 }
 
-/// What a connection is for. Lanes have separate connections, so that none queues behind another.
+/// What a connection is for. Channels have separate connections, so that none queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Channel {
     /// Payloads and receipts.
@@ -77,7 +77,7 @@ pub enum Channel {
 impl Channel {
     pub(crate) const ALL: [Channel; 4] = [Channel::Data, Channel::Control, Channel::Bulk, Channel::Client];
 
-    /// The longest frame on this lane. A whole roster or status report must fit in one.
+    /// The longest frame on this channel. A whole roster or status report must fit in one.
     pub const fn max_frame(self) -> usize {
         match self {
             Channel::Data | Channel::Bulk => MAX_FRAME,

@@ -1,7 +1,7 @@
 //! The three messages that open a connection. They have fixed sizes, so a stranger chooses nothing.
 //!
 //! ```text
-//! greeting  -> | "regrow" | version: u16 | Noise: lane, encrypt, dialler's id, expected id or 0 |
+//! greeting  -> | "regrow" | version: u16 | Noise: channel, encrypt, dialler's id, expected id or 0 |
 //! reply     <- | "regrow" | version: u16 | Noise: encrypt, listener's id |   or zeros, for a wrong key
 //! proof     -> | HMAC of the transcript, under the new session's key |
 //! ```

@@ -1,4 +1,4 @@
-//! TCP sockets with the options that each lane needs. All are non-blocking and close-on-exec.
+//! TCP sockets with the options that each channel needs. All are non-blocking and close-on-exec.
 
 use crate::{Channel, Error};
 use mio::net::{TcpListener, TcpStream};

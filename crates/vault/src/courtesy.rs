@@ -1,4 +1,4 @@
-//! How background work keeps out of the way of ranks and the courier.
+//! How background work keeps out of the way of ranks and the event loop.
 //!
 //! A step ends only when every rank has done its part, so one rank that loses its core for a time slice
 //! stops the job for as long. Priorities do not prevent that, because a waiting rank offers its core to
@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 /// About a third of a rank's share of a contended core. Much less, and busy ranks would starve
-/// the checkpoints that free their own logs, and the holder of a lock that the courier needs.
+/// the checkpoints that free their own logs, and the holder of a lock that the event loop needs.
 const NICENESS: i32 = 5;
 
 /// A vault's background threads get one core among them for every so many that the machine has.

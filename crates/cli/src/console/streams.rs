@@ -35,7 +35,7 @@ pub struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     /// Streams that have received more than is covered.
     unsynced: BTreeSet<StreamId>,
-    /// Streams whose senders are owed a want.
+    /// Streams whose senders are owed an ack.
     owed: BTreeSet<StreamId>,
     /// Streams that have been offered more than they have received, and up to where.
     behind: BTreeMap<StreamId, u64>,

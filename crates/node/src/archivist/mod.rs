@@ -1,4 +1,4 @@
-//! The daemon's work on archives. The job directory may be slow or stuck, so the courier never touches it for them.
+//! The daemon's work on archives. The job directory may be slow or stuck, so the event loop never touches it for them.
 
 #[expect(clippy::disallowed_methods, reason = "all that it offers needs a `Blocking`")]
 mod desk;

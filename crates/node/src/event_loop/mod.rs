@@ -56,7 +56,7 @@ pub struct EventLoop {
     pub last_cleared: Time,
 }
 
-/// Borrows the courier's world, leaving its machine free.
+/// Borrows the event loop's world, leaving its machine free.
 macro_rules! world {
     ($event_loop:ident) => {
         &mut DaemonIo {

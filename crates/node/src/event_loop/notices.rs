@@ -1,4 +1,4 @@
-//! What the daemon's other threads tell the courier, and what it does about that.
+//! What the daemon's other threads tell the event loop, and what it does about that.
 
 use super::{EventLoop, world};
 use crate::archivist::{Done, Fence};

@@ -39,7 +39,7 @@ pub struct Block {
     _slot: Option<Slot>,
 }
 
-/// Only the courier changes the place of a page. So one that it finds in memory stays there until it looks again.
+/// Only the event loop changes the place of a page. So one that it finds in memory stays there until it looks again.
 pub enum Place {
     Shared(Borrowed),
     Heap(Vec<u8>),

@@ -1,7 +1,7 @@
 //! Gives a growing log its memory before the rank gets there, on a thread of its own.
 //!
 //! Until its first trim a log writes only pages that have never been touched. Left to fault them in, the rank
-//! and then the courier would each stop for every 4 KiB, in the middle of an exchange. This is only for
+//! and then the event loop would each stop for every 4 KiB, in the middle of an exchange. This is only for
 //! computers with cores to spare: on a rank's core, one long stop costs the job more than many short ones.
 
 use regrow_shm::{HUGE_PAGE, Pages};

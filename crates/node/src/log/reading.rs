@@ -1,4 +1,4 @@
-//! Reads the parts of one sender log that are on disk, on workers, so that the courier never has to.
+//! Reads the parts of one sender log that are on disk, on workers, so that the event loop never has to.
 //!
 //! The protocol asks, is told to wait, and asks again after each flush. So what has been read is kept only until it has
 //! been used, or until nobody has asked for a while.

@@ -96,7 +96,7 @@ impl Member {
         self.request(Request::Propose(proposal));
     }
 
-    /// Takes an accepted connection of the control lane.
+    /// Takes an accepted connection of the control channel.
     pub fn adopt(&self, connection: Connection) {
         self.request(Request::Adopt(Box::new(connection)));
     }

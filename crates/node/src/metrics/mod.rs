@@ -1,7 +1,7 @@
 //! This machine's metrics, for Prometheus.
 //!
-//! The courier leaves a reading on a shelf once a second, and never waits for the shelf. A thread of its own
-//! answers from that. So whatever strangers ask, and however often, the courier does the same.
+//! The event loop leaves a reading on a shelf once a second, and never waits for the shelf. A thread of its own
+//! answers from that. So whatever strangers ask, and however often, the event loop does the same.
 
 mod families;
 #[expect(clippy::disallowed_methods, reason = "it runs on the thread for metrics")]

@@ -41,7 +41,7 @@ enum Phase {
     Accounted,
 }
 
-/// What all tenants of a daemon are started with.
+/// What all of a daemon's ranks are started with.
 pub struct SpawnConfig<'a> {
     pub job: &'a Job,
     pub machine: &'a str,

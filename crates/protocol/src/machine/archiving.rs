@@ -39,7 +39,7 @@ pub enum Task {
     /// Deletes the archives that the roster no longer keeps.
     Prune,
     /// Reads a rank's checkpoint from the archive that the job went on from. Answered by
-    /// `Machine::handle_loaded`, or by a proposal about that life.
+    /// `Machine::handle_loaded`, or by a proposal about that incarnation.
     Load(IncarnationId),
 }
 

@@ -26,7 +26,7 @@ struct Stream {
     covered: Mark,
     limit: u64,
     window: Window,
-    /// The rank is sure to take this much, and not into its unmatched messages.
+    /// The rank is sure to take this much, and not into its unexpected messages.
     needed: u64,
     throttled: Option<Time>,
     /// Where a gap was last reported.
@@ -111,7 +111,7 @@ impl Incoming {
         }
     }
 
-    /// Answers an offer. Says whether the sender needs a checkpoint that would do it good.
+    /// Answers a stream status. Says whether the sender needs a checkpoint that would do it good.
     pub fn handle_stream_status(
         &mut self,
         peer: Peer,

@@ -47,9 +47,9 @@ pub struct Outgoing {
     /// When the limit was last raised or drawn on.
     limit_used: Time,
     covered: Mark,
-    /// Who last answered an offer, unless that one has been replaced since.
+    /// Who last answered a stream status, unless that one has been replaced since.
     receiver: Option<Peer>,
-    /// Wants from earlier incarnations of the receiver are stale.
+    /// Acks from earlier incarnations of the receiver are stale.
     receiver_incarnation: Incarnation,
     answered: bool,
     /// The furthest position that this incarnation has transmitted, or has been told to check.
@@ -189,7 +189,7 @@ impl Outgoing {
         self.released = end;
     }
 
-    /// Nothing may be released on the strength of a want that has not been checked, so it counts wholly or not at all.
+    /// Nothing may be released on the strength of an ack that has not been checked, so it counts wholly or not at all.
     pub fn handle_ack(
         &mut self,
         peer: Peer,
@@ -294,7 +294,7 @@ impl Outgoing {
             || self.backlog() > 0 && (pressure > Pressure::None || !matches!(self.to, Destination::Rank(_)))
     }
 
-    /// Repeats the offer while anything is unsettled. This repairs every kind of lost message.
+    /// Repeats the stream status while anything is unsettled. This repairs every kind of lost message.
     pub fn remind(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
         if self.is_unsettled(pressure)
             && self.status_sent.is_none_or(|status_sent| cx.now >= status_sent + self.reminder)

@@ -2,13 +2,13 @@
 //!
 //! They reach tens of MiB for each of dozens of ranks. One buffer for each would stop the daemon to be copied
 //! whenever it doubled, and would never give memory back. So they lie in segments. Those that are trimmed are
-//! used again, since all tapes are trimmed at once, and to free that much would stop the daemon too.
+//! used again, since all buffers are trimmed at once, and to free that much would stop the daemon too.
 
 use std::collections::VecDeque;
 
 /// Segments end at multiples of this, so equal contents are laid out alike.
 const SEGMENT: u64 = 256 << 10;
-/// A tape that has needed no spent segment for this many ticks frees one in each.
+/// A buffer that has needed no spent segment for this many ticks frees one in each.
 const PATIENCE: u32 = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,7 +55,7 @@ impl ReceiptBuffer {
         }
     }
 
-    /// Forgets what comes before `position`. One beyond the end leaves the tape empty, and starting there.
+    /// Forgets what comes before `position`. One beyond the end leaves the buffer empty, and starting there.
     pub fn trim(&mut self, position: u64) {
         while self.base < position
             && let Some(first) = self.segments.front_mut()
@@ -77,7 +77,7 @@ impl ReceiptBuffer {
         }
     }
 
-    /// Up to `most` bytes from `at`. They are none only if the tape has none there.
+    /// Up to `most` bytes from `at`. They are none only if the buffer has none there.
     pub fn run(&self, at: u64, most: u64) -> &[u8] {
         if !(self.base..self.end).contains(&at) {
             return &[];

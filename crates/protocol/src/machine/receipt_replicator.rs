@@ -53,7 +53,7 @@ pub struct ReceiptReplicator {
     /// Where each forecast ends that is not yet needed, and how many came before those.
     forecasts: VecDeque<u64>,
     forecasts_passed: u64,
-    /// When the tape was last trimmed. Loggers free their copies when they next get a batch.
+    /// When the buffer was last trimmed. Loggers free their copies when they next get a batch.
     trimmed: Option<Time>,
     loggers: Vec<Logger>,
     scratch: Vec<u8>,

@@ -25,7 +25,7 @@ pub struct SenderLog {
     stalled: BTreeMap<Peer, VecDeque<Destination>>,
     /// Streams whose next bytes are being read from a disk.
     on_disk: BTreeSet<Destination>,
-    /// Wants whose check waits for the disk likewise. A later one replaces an earlier, as if that had been lost.
+    /// Acks whose check waits for the disk likewise. A later one replaces an earlier, as if that had been lost.
     unchecked: BTreeMap<Destination, (Peer, Ack)>,
     /// Streams that may need a reminder, in the order of their turns.
     watched: VecDeque<Destination>,

@@ -1,7 +1,7 @@
 //! Finds out whether a forecast that a restarted rank is waiting on can ever have come true.
 //!
 //! The rank needs more of a source's stream than it has taken. No predecessor can have had more if that
-//! source has written no more, now ships to no predecessor, and has nothing left to retrace. A source that
+//! source has written no more, now ships to no predecessor, and has nothing left to replay. A source that
 //! is itself waiting in this way passes the question on. If it comes round to where it began, each rank on
 //! the way would have had to get its message before the next, so none did.
 //!

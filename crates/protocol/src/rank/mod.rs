@@ -111,7 +111,7 @@ pub enum Report {
         forecasts: u64,
         deliveries: u64,
     },
-    /// A restarted rank cannot retrace its steps without more than it has `taken` from `source`. If no
+    /// A restarted rank cannot replay its steps without more than it has `taken` from `source`. If no
     /// predecessor can have had more, the daemon says so with an empty piece of that stream.
     Awaiting {
         source: Rank,

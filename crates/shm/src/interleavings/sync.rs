@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use loom::sync::atomic::{AtomicU64, fence};
 
-/// Both sides write a bell. Loom leaves a store unordered against a concurrent swap, so that each side
+/// Both sides write a doorbell. Loom leaves a store unordered against a concurrent swap, so that each side
 /// may read its own value for ever, which C11 forbids. Making stores swaps gives them their one order.
 #[derive(Default)]
 pub struct AtomicU32(loom::sync::atomic::AtomicU32);

@@ -16,7 +16,7 @@ pub struct Ground {
 struct Streams {
     shipped: BTreeMap<Rank, u64>,
     /// Stands still once the ground is new.
-    retraced: BTreeMap<Destination, u64>,
+    replayed: BTreeMap<Destination, u64>,
     is_on_new_ground: bool,
 }
 
@@ -25,12 +25,12 @@ impl Ground {
         match *fact {
             _ if common.diverges => {}
             Fact::Started { incarnation_id, tails, .. } => {
-                self.of(incarnation_id).retraced = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
+                self.of(incarnation_id).replayed = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
             }
             Fact::Appended { incarnation_id, to, at, bytes }
                 if incarnation_id.incarnation > 0 && !self.of(incarnation_id).is_on_new_ground =>
             {
-                self.of(incarnation_id).retraced.insert(to, at + bytes.len() as u64);
+                self.of(incarnation_id).replayed.insert(to, at + bytes.len() as u64);
             }
             Fact::NewGround(incarnation_id) => {
                 self.of(incarnation_id).is_on_new_ground = true;
@@ -57,10 +57,10 @@ impl Ground {
             .skip(1)
             .take_while(|(later, _)| later.rank == incarnation_id.rank);
         for (later, streams) in later.filter(|(_, streams)| streams.is_on_new_ground) {
-            let retraced = *streams.retraced.get(&Destination::Rank(to)).unwrap_or(&ORIGIN);
+            let replayed = *streams.replayed.get(&Destination::Rank(to)).unwrap_or(&ORIGIN);
             ensure!(
-                shipped <= retraced,
-                "{incarnation_id:?} shipped up to {shipped} to rank {to}, and {later:?} broke new ground at {retraced}"
+                shipped <= replayed,
+                "{incarnation_id:?} shipped up to {shipped} to rank {to}, and {later:?} broke new ground at {replayed}"
             );
         }
         Ok(())

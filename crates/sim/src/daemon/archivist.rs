@@ -1,7 +1,7 @@
 //! The job directory's archives, and a daemon's work on them.
 
 use super::vault::Checkpoint;
-use super::{Daemon, Premises};
+use super::{Daemon, DaemonState};
 use crate::checkers::Fact;
 use crate::env::{self, Env};
 use crate::network::node;
@@ -26,7 +26,7 @@ pub enum Event {
     Loaded(IncarnationId),
 }
 
-impl Premises {
+impl DaemonState {
     pub(super) fn take_on(&mut self, task: Task, env: &mut Env) {
         match task {
             Task::Copy { archive, id, from } => {

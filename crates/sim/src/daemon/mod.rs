@@ -51,7 +51,7 @@ pub enum Event {
 
 pub struct Daemon {
     pub machine: Machine,
-    pub here: Premises,
+    pub here: DaemonState,
     pub description: roster::Machine,
     /// The real control plane, unless consensus is modelled.
     pub member: Option<Box<Member>>,
@@ -62,7 +62,7 @@ pub struct Daemon {
 }
 
 /// All of a daemon that its `Machine` acts on.
-pub struct Premises {
+pub struct DaemonState {
     pub id: MachineId,
     pub node: Node,
     /// How far this machine's clock is ahead of the simulator's.
@@ -92,7 +92,7 @@ impl Daemon {
         let (processes, vault) = (BTreeMap::new(), Vault::default());
         Daemon {
             machine: Machine::new(config),
-            here: Premises {
+            here: DaemonState {
                 id,
                 node,
                 clock,
@@ -203,7 +203,7 @@ impl Daemon {
             Message::Seal { .. } if env.has(Bug::SkipSeal) => return self.answer_and_forget(packet, env),
             Message::Awaited { .. } if env.has(Bug::SkipFence) => return self.answer_and_forget(packet, env),
             Message::Awaited { first, last, .. } if first.by.rank == last.source && first != last => {
-                env.count("inquests that came round");
+                env.count("wait-for probes that came round");
             }
             _ => {}
         }
@@ -231,7 +231,7 @@ impl Daemon {
     }
 }
 
-impl Premises {
+impl DaemonState {
     pub fn process(&mut self, incarnation_id: IncarnationId) -> Option<&mut Process> {
         self.processes
             .get_mut(&incarnation_id.rank)

@@ -117,7 +117,7 @@ impl Process {
     pub fn kill(&mut self, signal: i32, env: &mut Env) {
         self.state = State::Dead;
         if self.program.engine.is_in_replay() {
-            env.count("crashes while retracing");
+            env.count("crashes while replaying");
         }
         self.link.events.retain(|event| !matches!(event, RankEvent::Captured { .. }));
         env.observe(Fact::Crashed(self.incarnation_id));

@@ -1,6 +1,6 @@
 //! A machine's disk, and checkpoints on their way to and from it.
 
-use super::{Daemon, Premises};
+use super::{Daemon, DaemonState};
 use crate::checkers::{Fact, Taken};
 use crate::env::{Env, trace};
 use crate::network::{Node, Plane, node};
@@ -93,7 +93,7 @@ impl Vault {
     }
 }
 
-impl Premises {
+impl DaemonState {
     /// Says whether there was any such copy.
     pub fn damage(&mut self, unlucky: impl Fn(CheckpointId) -> bool, env: &mut Env) -> bool {
         let delay = env.dice.millis(1, 2000);

@@ -1,6 +1,6 @@
 //! The `World` of a simulated machine. Each call is carried out, and shown to the checkers.
 
-use super::Premises;
+use super::DaemonState;
 use super::process::{Process, State};
 use super::vault::Checkpoint;
 use crate::checkers::Fact;
@@ -17,11 +17,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub struct DaemonIo<'a> {
-    pub here: &'a mut Premises,
+    pub here: &'a mut DaemonState,
     pub env: &'a mut Env,
 }
 
-fn hosted(here: &mut Premises, rank: Rank) -> &mut Process {
+fn hosted(here: &mut DaemonState, rank: Rank) -> &mut Process {
     here.processes.get_mut(&rank).expect("the protocol names only ranks that it has started")
 }
 

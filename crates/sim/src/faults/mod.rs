@@ -174,7 +174,7 @@ pub(crate) fn assortment(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
     (0..count).map(draw).collect()
 }
 
-/// Restarts and zombies in quick succession, aimed at ranks that are retracing their steps.
+/// Restarts and zombies in quick succession, aimed at ranks that are replaying their steps.
 pub(crate) fn in_mid_forecast(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
     use Fault::*;
     let kinds =

@@ -25,7 +25,7 @@ pub struct Workload {
     /// Whether all that a rank sends and prints depends on every earlier outcome of timing.
     /// Otherwise the answer is the same in every run.
     pub sensitive: bool,
-    /// Beyond this many bytes of unmatched messages, the engine throttles.
+    /// Beyond this many bytes of unexpected messages, the engine throttles.
     pub unexpected_limit: usize,
     pub prediction: Prediction,
 }

@@ -160,7 +160,7 @@ fn append(buffer: &mut Vec<u8>, limit: usize, fill: impl FnOnce(&mut Vec<u8>)) {
     buffer.extend_from_slice(&[0; HEADER]);
     fill(buffer);
     let length = buffer.len().checked_sub(start + HEADER).expect("a frame is only appended to");
-    assert!(length <= limit, "a frame of {length} bytes is over its lane's limit of {limit}");
+    assert!(length <= limit, "a frame of {length} bytes is over its channel's limit of {limit}");
     buffer[start..][..HEADER].copy_from_slice(&(length as u32).to_le_bytes());
 }
 

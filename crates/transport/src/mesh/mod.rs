@@ -1,4 +1,4 @@
-//! All of an event loop's connections on one lane.
+//! All of an event loop's connections on one channel.
 //!
 //! ```text
 //! loop {
@@ -226,7 +226,7 @@ impl Mesh {
 
     /// Takes a connection that a [`Listener`](crate::Listener) accepted, to use in both directions.
     pub fn adopt(&mut self, mut connection: Connection) {
-        assert_eq!(connection.channel(), self.channel, "a mesh carries one lane");
+        assert_eq!(connection.channel(), self.channel, "a mesh carries one channel");
         match self.register(&mut connection.stream) {
             Ok(()) => {
                 let peer = connection.peer();

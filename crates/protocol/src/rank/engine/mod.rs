@@ -1,4 +1,4 @@
-//! Sends, waits and polls: each decides and records while live, and retraces its steps after a restart.
+//! Sends, waits and polls: each decides and records while live, and replays its steps after a restart.
 
 mod readings;
 mod recording;
@@ -66,7 +66,7 @@ pub struct Engine<B> {
 }
 
 impl<B: Buffer> Engine<B> {
-    /// Beyond `unexpected_limit` bytes of unmatched messages, sources that nobody awaits are throttled.
+    /// Beyond `unexpected_limit` bytes of unexpected messages, sources that nobody awaits are throttled.
     pub fn new(ranks: u32, unexpected_limit: usize) -> Self {
         Engine {
             mailbox: Mailbox::new(ranks),

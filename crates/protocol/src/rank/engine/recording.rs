@@ -38,7 +38,7 @@ impl<B: Buffer> Engine<B> {
         [self.mailbox.next_receive, self.choices.next]
     }
 
-    /// Writes a forecast, unless the rank is retracing. The engine makes its own; a test may add wild ones.
+    /// Writes a forecast, unless the rank is replaying. The engine makes its own; a test may add wild ones.
     pub fn forecast(&mut self, port: &mut impl Port, forecast: Forecast) {
         let [receive, choice] = self.next_numbers();
         let next = match forecast.outcomes {

@@ -1,4 +1,4 @@
-//! A restarted rank retraces its predecessors' steps: by their receipts, and then by their forecasts.
+//! A restarted rank replays its predecessors' steps: by their receipts, and then by their forecasts.
 //!
 //! Forecasts do not say how far they came true, and anything that fitted them may have left the rank. So
 //! it follows them for as long as that is possible at all. It breaks new ground only where a predecessor
@@ -73,7 +73,7 @@ impl<B: Buffer> Engine<B> {
         self.replay.is_some()
     }
 
-    /// Replays up to the receipt of a call that no forecast answers, and leaves that at the head of the script.
+    /// Replays up to the receipt of a call that no forecast answers, and leaves that at the head of the replay log.
     pub(super) fn recorded(&mut self, port: &mut impl Port) -> Result<Recorded, Stall> {
         loop {
             let missing = self.progress(port)?;
@@ -208,7 +208,7 @@ impl<B: Buffer> Engine<B> {
     /// the rest of `request`'s, or its acknowledgement.
     ///
     /// The daemon hears of every such wait, even if receipts prove that it ended. Forecasts leave no tally
-    /// of sends, so a source whose replay has diverged may be found out only by an inquest through here.
+    /// of sends, so a source whose replay has diverged may be found out only by a wait-for probe through here.
     pub(super) fn take_needed(
         &mut self,
         port: &mut impl Port,

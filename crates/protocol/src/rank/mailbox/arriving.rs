@@ -1,4 +1,4 @@
-//! Cuts a stream into messages, and takes each payload to its receive or keeps it as unmatched.
+//! Cuts a stream into messages, and takes each payload to its receive or keeps it as unexpected.
 
 use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::rank::envelope::{self, Header};
@@ -14,7 +14,7 @@ pub(super) enum Cursor {
         bytes: [u8; envelope::SIZE],
         filled: usize,
     },
-    /// In a payload, which goes to a receive, or else to the last unmatched message.
+    /// In a payload, which goes to a receive, or else to the last unexpected message.
     Payload {
         receive: Option<Request>,
         filled: u64,

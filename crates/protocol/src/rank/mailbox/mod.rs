@@ -15,7 +15,7 @@ use crate::{Mark, ORIGIN, Rank};
 use arriving::{AT_HEADER, Cursor};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// What an unmatched message costs beyond its payload, so that empty ones count too.
+/// What an unexpected message costs beyond its payload, so that empty ones count too.
 const OVERHEAD: usize = size_of::<Unexpected>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,9 +47,9 @@ pub struct Mailbox<B> {
     peers: Vec<Option<Box<Peer>>>,
     /// Receives from any source, in the order of posting.
     wildcards: VecDeque<Request>,
-    /// Those of either kind that an unmatched message may be for, likewise.
+    /// Those of either kind that an unexpected message may be for, likewise.
     deferred: VecDeque<Request>,
-    /// The source of each unmatched message and what it is matched by, in the order of arrival.
+    /// The source of each unexpected message and what it is matched by, in the order of arrival.
     by_arrival: BTreeMap<i64, (Rank, u64, i32)>,
     pub next_receive: u64,
     arrivals: i64,
@@ -61,7 +61,7 @@ pub struct Mailbox<B> {
     pub matches: Vec<Match>,
     /// Synchronous sends that have been matched here, and not yet acknowledged.
     pub owed: Vec<(Rank, u64)>,
-    /// The source of the latest unmatched message that found its receive.
+    /// The source of the latest unexpected message that found its receive.
     pub drawn_from: Option<Rank>,
 }
 
@@ -175,7 +175,7 @@ impl<B: Buffer> Mailbox<B> {
             // The engine sees to that only for the latest probe, and not for a probe that is repeated.
             self.arrivals += 1;
             let earlier = std::mem::replace(&mut unexpected[index].arrival, -self.arrivals);
-            let listed = self.by_arrival.remove(&earlier).expect("an unmatched message is listed");
+            let listed = self.by_arrival.remove(&earlier).expect("an unexpected message is listed");
             self.by_arrival.insert(-self.arrivals, listed);
         }
         Some(status(source, unexpected[index].envelope))
@@ -256,7 +256,7 @@ impl<B: Buffer> Mailbox<B> {
         }
     }
 
-    /// The earliest unmatched message that `pattern` accepts, as its source and its place there.
+    /// The earliest unexpected message that `pattern` accepts, as its source and its place there.
     fn find(&self, pattern: Pattern) -> Option<(Rank, usize)> {
         let first = |source: Rank| {
             let unexpected = &self.peers[source as usize].as_ref()?.unexpected;
