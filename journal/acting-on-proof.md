@@ -73,8 +73,8 @@ A program counts as unwatched if its own code has a `syscall` instruction that m
 One wrong guess was that Regrow's own calls in a child bypass the C library. Its `close` does not, and ended each claim as soon as it was made.
 
 `tests/random-files --children --seed 1 --programs 3000 --batch 50` at 4dee31c ran 3,039 programs with 449 kills, and no wrong answer. Of 66 jobs ordered by
-messages, 38 were right and 21 halted because a rank died with its own child. The other 7 halted for memory shared with a child, and count as failures. The likely
-cause is a read-only shared mapping of a deleted file, since none of 34 did so with `--without map-shared`. Earlier runs had found that a program with a thousand
+messages, 38 were right and 21 halted because a rank died with its own child. The other 7 halted for memory shared with a child, and count as failures. The
+cause was a read-only shared mapping of a deleted file. That no longer counts, since a child that makes it writable now claims everything. Earlier runs had found that a program with a thousand
 descriptors lost its stdout to a child's board, and that calls which failed with `EBADF` were claimed.
 
 ## What it costs
@@ -109,7 +109,10 @@ Wrong guesses:
 - That the offset after an append says where the bytes landed. With four machines on GlusterFS it was wrong in 221 of 400 writes.
 - That a rank may wait for a lock inside the kernel. It could not be captured there, so `regrow stop` deadlocked.
 - That a call fails if its directory was missing a moment before. A rank that polled with `unlink` claimed a name in no directory, and then removed a file whose
-  creator was in doubt and made it again. Such a call now claims the name in every directory. A test found this once it stopped the creator within its call.
+  creator was in doubt and made it again. A test found this once it stopped the creator within its call. Claiming the name in every directory still missed a
+  directory that was replaced in between. So the call is now made through a descriptor of the directory that was claimed, and a rank looks again if the path leads to another.
+- That a child which cannot be watched needs claims only on the descriptors that it inherits. It can open any file, so it now claims everything. That is less code,
+  and the price is a halt when a rank fails with a change in doubt while such a child lives.
 - That equal bytes prove a mapping unchanged, and that emptying an empty file is harmless.
 
 ## On GlusterFS, with a client for each machine

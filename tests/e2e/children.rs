@@ -97,6 +97,11 @@ fn memory_that_a_child_could_change_halts_a_replay() {
 }
 
 #[test]
+fn a_mapping_of_a_deleted_file_that_a_child_leaves_alone_halts_nothing() {
+    assert_replayed("deleted");
+}
+
+#[test]
 fn system_v_shared_memory_halts_a_replay() {
     assert_not_replayed("segment", "it used System V shared memory");
 }
@@ -122,6 +127,21 @@ fn a_childs_change_through_a_descriptor_is_not_written_over() {
 #[test]
 fn nor_is_one_by_a_child_that_cannot_be_watched() {
     assert_halts_for_answer("child_writes.c", "unwatched");
+}
+
+#[test]
+fn nor_is_one_that_such_a_child_makes_by_name() {
+    assert_halts_for_answer("child_writes.c", "by-name");
+}
+
+#[test]
+fn nor_is_one_by_a_static_interpreter() {
+    assert_halts_for_answer("child_writes.c", "interpreted");
+}
+
+#[test]
+fn nor_is_one_through_a_mapping_that_a_child_has_made_writable() {
+    assert_halts_for_answer("child_writes.c", "protecting");
 }
 
 #[test]

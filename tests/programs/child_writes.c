@@ -15,6 +15,7 @@
 enum { DATA = 9, WATCHER = 90 };
 
 static const char *way;
+static char *inherited;
 
 static int is(const char *name) { return !strcmp(way, name); }
 
@@ -56,12 +57,15 @@ static void run_unwatched(const char *command) { execle("/bin/sh", "sh", "-c", c
 static void answer(int ready) {
     int file = is("opened") || is("lingering") ? open("data", O_RDWR) : DATA;
     char *mapped = is("mapping") ? mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, DATA, 0) : NULL;
+    if (is("protecting")) mapped = inherited, mprotect(mapped, 1, PROT_READ | PROT_WRITE);
     if (is("lingering")) put(file, "0", 0);
     write(ready, "", 1);
     await_byte('1');
     if (is("unwatched")) run_unwatched("printf 2 >&9");
+    else if (is("by-name")) closefrom(3), run_unwatched("printf 2 1<>data");
+    else if (is("interpreted")) closefrom(3), execl("./script", "script", NULL);
     else if (is("grandchild")) system("sh -c 'printf 2 >&9'");
-    else if (is("mapping")) *mapped = '2';
+    else if (mapped) *mapped = '2';
     else if (is("truncating")) ftruncate(file, 0), ftruncate(file, 1), put(file, "2", 1);
     else put(file, "2", 0);
     if (is("lingering") || is("mapping")) await("stop");
@@ -70,6 +74,10 @@ static void answer(int ready) {
 
 static void answered(void) {
     int ends[2];
+    if (rank == 0 && is("protecting")) inherited = mmap(NULL, 1, PROT_READ, MAP_SHARED, DATA, 0);
+    if (rank == 0 && is("interpreted"))
+        system("echo 'int main(void) { return write(open(\"data\", 1), \"2\", 1) != 1; }' | "
+               "cc -w -static -include fcntl.h -include unistd.h -o static -x c - && echo '#!./static' >script && chmod +x script");
     if (rank == 0) {
         pipe(ends);
         if (!fork()) answer(ends[1]);
@@ -153,8 +161,11 @@ static void crowded(void) {
     struct rlimit limit;
     getrlimit(RLIMIT_NOFILE, &limit), limit.rlim_cur = limit.rlim_max, setrlimit(RLIMIT_NOFILE, &limit);
     int copies[1010];
-    for (int index = 0; index < 1010; index++) copies[index] = dup(DATA);
-    system("true"), system("true");
+    for (int index = 0; index < 1010; index++) {
+        int copy = copies[index] = dup(DATA);
+        REQUIRE(copy < 1000 || (copy > 1009 && copy != 1020 && copy != 1021), "descriptor %d is Regrow's", copy);
+    }
+    REQUIRE(system("true") == 0 && system("true") == 0, "a child failed");
     for (int index = 0; index < 1010; index++)
         REQUIRE(pread(copies[index], &(char){0}, 1, 0) == 1, "descriptor %d is lost", copies[index]);
 }

@@ -126,6 +126,17 @@ static char spawned(void) {
     return *data;
 }
 
+/* The child inherits a mapping of a file that has since been deleted, and leaves it alone. */
+static char deleted(void) {
+    close(holding_zero(creat("mapped", 0666)));
+    int file = open("mapped", O_RDONLY);
+    char *data = map(file, PROT_READ), byte = *data;
+    close(file), unlink("mapped");
+    IN_CHILD((void)0);
+    munmap(data, 1);
+    return byte + 1;
+}
+
 /* The rank attaches the segment only when the child has gone. */
 static char segment(void) {
     int segment = shmget(IPC_PRIVATE, 1, 0600);
@@ -141,7 +152,7 @@ int main(int argc, char **argv) {
         char (*learn)(void);
     } ways[] = {{"memfd", memfd}, {"posix", posix}, {"stored", stored}, {"appended", appended}, {"early", early},
                 {"command", command}, {"counter", counter}, {"reused", reused}, {"anonymous", anonymous},
-                {"spawned", spawned}, {"segment", segment}};
+                {"spawned", spawned}, {"deleted", deleted}, {"segment", segment}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;

@@ -155,6 +155,19 @@ fn execute(call: Syscall, path: &[u8], argument: usize, mut words: Vec<Vec<u8>>)
 
 fn run_kept(call: Syscall) -> Option<Returned> {
     let _lifted = crate::lift_limits();
+    // A rank, and a copy of one, have these numbers taken by copies of the board.
+    let board = crate::files::path_of(regrow_shm::fd::BOARD);
+    let mut reserved = vec![regrow_shm::fd::LOADER, regrow_shm::fd::PROGRAM_DIRECTORY];
+    reserved.retain(|&fd| !board.is_empty() && crate::files::path_of(fd) == board);
+    for &fd in &reserved {
+        Syscall { number: SYS_close, args: [fd as usize, 0, 0, 0, 0, 0] }.execute();
+    }
+    let result = launch_kept(call);
+    reserved.into_iter().for_each(crate::undoing::others::reserve_number);
+    result
+}
+
+fn launch_kept(call: Syscall) -> Option<Returned> {
     let runnable = unless_repeating(Client::inherited()?.run(call.path(0)))?;
     let launch = unless_repeating(runnable.prepare().map(Some).map_err(|errno| {
         format!("the kept copy of {} cannot be opened: {errno}", String::from_utf8_lossy(call.path(0)))

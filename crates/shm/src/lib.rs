@@ -60,12 +60,16 @@ pub mod fd {
     pub const IMAGE: RawFd = 1008;
     /// The board again, as a rank's children have it once the job has passed a cut.
     pub const LENT_BOARD: RawFd = 1009;
-    /// What a capture leaves out. A rank keeps [`LENT_BOARD`] taken between children, so that the program is never given it.
-    pub const UNCAPTURED: [RawFd; 8] =
-        [LINK, DOORBELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1], LENT_BOARD];
     /// The kept dynamic loader, and the directory of a kept program. They are open only while that is being started.
     pub const LOADER: RawFd = 1020;
     pub const PROGRAM_DIRECTORY: RawFd = 1021;
+    /// A rank keeps these taken while it has no use for them, so that the program is never given one.
+    pub const RESERVED: [RawFd; 5] = [CHECKPOINT, IMAGE, LENT_BOARD, LOADER, PROGRAM_DIRECTORY];
+    /// What a capture leaves out: [`ALL`] and [`RESERVED`].
+    pub const UNCAPTURED: [RawFd; 12] = {
+        let ([a, b, c, d, e, f, g], [h, i, j, k, l]) = (ALL, RESERVED);
+        [a, b, c, d, e, f, g, h, i, j, k, l]
+    };
     /// A lower limit on open files would leave no room for these.
     pub const LEAST_LIMIT: u64 = 1024;
 }

@@ -192,10 +192,12 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
     String::from_utf8_lossy(&maps).lines().filter(|line| !line.contains("memfd:regrow-")).any(|line| {
         let mut fields = line.split_whitespace();
         let (access, inode) = (fields.nth(1).unwrap_or(""), fields.nth(2).and_then(|it| it.parse().ok()));
-        // The child may make its copy writable.
+        // The child may make its copy writable. It claims that only for a file that had a name when it was mapped.
+        let start = line.split('-').next().and_then(|it| usize::from_str_radix(it, 16).ok()).unwrap_or(0);
         let is_nameless = line.ends_with(" (deleted)");
+        let is_unclaimed = is_nameless && !crate::files::has_file(start..start + 1);
         let is_scratch = is_nameless && scratch.iter().any(|file| Some(file.1) == inode);
-        is_scratch || is_a_copy && access.ends_with('s') && (is_nameless || access.contains('w'))
+        is_scratch || is_a_copy && access.ends_with('s') && (is_unclaimed || access.contains('w'))
     })
 }
 
@@ -221,6 +223,8 @@ impl Session<'_> {
             }
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
             self.outside.children.before_start = (Offsets::now(), frames);
+            // Replay takes both receipts of a start at once, so no look at the mappings may come between them.
+            self.outside.files.has_learnt = false;
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }

@@ -9,7 +9,9 @@
 
 use super::claims::{Action, Claim, Rival, Stage, Tick, key};
 use super::location::{Location, proc_path, reopen};
+use super::names::Name;
 use super::paths::Place;
+use super::pinned::{LOOK_AGAIN, Pinned};
 use super::read::Asked;
 use super::table::State;
 use super::{show, sleep};
@@ -181,13 +183,17 @@ impl Session<'_> {
             .halt(format!("it failed while {doing}, and a process that is no rank has changed that since"))
     }
 
-    /// Live, within [`once`](Self::once).
-    pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
+    /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
+    pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call);
         self.claim(Stage::Begun, claims.to_vec(), None);
+        let pinned = names.first().and_then(|_| Pinned::of(call));
+        if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
+            return LOOK_AGAIN;
+        }
         self.recorder.await_lease();
-        call.execute()
+        pinned.map_or_else(|| call.execute(), |pinned| pinned.answer(pinned.call.execute()))
     }
 
     /// A change to a file's length, its contents or its attributes, other than by writing.
@@ -198,7 +204,7 @@ impl Session<'_> {
         let result = self.once(asked, in_doubt, &claims, |session| {
             let is_made =
                 in_doubt && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
-            let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
+            let result = if is_made { 0 } else { session.execute_claimed(call, &claims, &[]) };
             resized.into_iter().for_each(|fd| session.sync_run(fd));
             // Even one that fails may have changed the file's times, unless it had no right to.
             let is_barred = resized.is_some_and(|fd| !session.outside.files.table[fd].is_writable());

@@ -7,21 +7,20 @@
 //!
 //! A thread claims each change before its call, and ends its claims when it next closes a descriptor, calls `exec` or exits.
 //! A change that passes no call is claimed for the family, as soon as it becomes possible: before a shared mapping, and
-//! before a writable descriptor gets to code that cannot be watched. The rank ends whatever is left once the family has gone.
+//! before code runs that cannot be watched, for which everything is claimed. The rank ends whatever is left once the family has gone.
 
 use super::change::Edit;
-use super::claims::{Action, Claim, Log};
+use super::claims::{Action, Claim, EVERYTHING, Log};
 use super::location::{Location, path_of};
 use super::names::Name;
 use super::table::Inode;
-use super::{Place, bytes_written_by, flags_of, parts, second_place, writing_through};
+use super::{Place, bytes_written_by, flags_of, parts, second_place};
 use crate::patch::program_bypasses_library;
-use crate::syscall::{Returned, Syscall, borrow};
+use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::{changed_through_descriptor, is_writable};
 use libc::*;
 use regrow_shm::{Board, fd};
-use rustix::fs::{Dir, Mode, OFlags};
-use rustix::io::{Errno, FdFlags, Result};
+use rustix::io::Result;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
@@ -88,7 +87,7 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
     if matches!(call.number, SYS_execve | SYS_execveat) {
         claim_before_exec(call)
     } else if matches!(call.number, SYS_io_setup | SYS_io_uring_setup) {
-        claim_descriptors(|_| true)
+        claim_everything()
     } else if let Some(place) = crate::route::place_of(call) {
         claim_for_thread(&claims_by_path(call, place)?)
     } else {
@@ -198,41 +197,22 @@ fn appended(call: Syscall) -> Option<Action> {
     (1..=LONGEST_DIGESTED).contains(&len).then(|| Action::Append { len: len as u64, digest: digest() })
 }
 
-/// Claims the whole of each file that this process can write through a descriptor that `wanted` picks.
-fn claim_descriptors(wanted: impl Fn(RawFd) -> bool) -> Result<()> {
-    let listing = rustix::fs::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-    let mut claims = Vec::new();
-    for entry in Dir::new(listing)? {
-        let Ok(fd) = entry?.file_name().to_string_lossy().parse() else { continue };
-        if wanted(fd) && is_writable(fd) && shareable(fd).is_some() {
-            match Location::of(borrow(fd)) {
-                // Another thread has just closed it.
-                Err(Errno::BADF) => {}
-                file => claims.push(Claim::whole(file?.key(), Action::Write)),
-            }
-        }
-    }
-    claim_for_family(&claims)
+pub fn claim_everything() -> Result<()> {
+    claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
 }
 
 /// In a child, or in a rank that has lent the board to the program that is to take its place.
 pub fn claim_before_exec(call: Syscall) -> Result<()> {
-    if call.number == SYS_execve && !crate::script::cannot_be_watched(call) {
-        return Ok(());
+    if call.number != SYS_execve || crate::script::cannot_be_watched(call) {
+        claim_everything()
+    } else {
+        Ok(())
     }
-    claim_descriptors(|fd| rustix::io::fcntl_getfd(borrow(fd)) == Ok(FdFlags::empty()))
 }
 
 /// Call as a child's program starts, and in a rank that has lent the board to a copy of itself.
 pub fn claim_for_program() -> Result<()> {
-    if program_bypasses_library() { claim_descriptors(|_| true) } else { Ok(()) }
-}
-
-/// In a child: makes the call, if it opens a file that the program could then write unseen. Claim it afterwards.
-pub fn open_for_program(call: Syscall) -> Option<Returned> {
-    let flags = flags_of(call, crate::route::place_of(call)?)?;
-    (flags & O_ACCMODE != O_RDONLY && program_bypasses_library())
-        .then(|| writing_through::open(call).unwrap_or_else(|| call.execute()))
+    if program_bypasses_library() { claim_everything() } else { Ok(()) }
 }
 
 /// In the rank: ends the claims of those of its families that `has_gone` picks.

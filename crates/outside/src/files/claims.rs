@@ -34,6 +34,8 @@ pub const CHILDREN: u32 = 1 << 31;
 
 /// A digest of what is changed: a file's bytes, one of its attributes, or a name in a directory.
 pub type Key = u64;
+/// Stands for every key, in the claim of a child that cannot be watched.
+pub const EVERYTHING: Key = 0;
 /// A reading of `claims/clock`.
 pub type Tick = u64;
 
@@ -76,7 +78,9 @@ impl Claim {
     }
 
     pub fn overlaps(&self, other: &Claim) -> bool {
-        self.key == other.key && self.range.start < other.range.end && other.range.start < self.range.end
+        (self.key == other.key || [self.key, other.key].contains(&EVERYTHING))
+            && self.range.start < other.range.end
+            && other.range.start < self.range.end
     }
 }
 
@@ -377,13 +381,15 @@ impl Session<'_> {
 
     /// Whether any rank, this one included, has claimed any of `what` at `since` or later.
     pub(super) fn is_claimed(&mut self, what: &[Claim], since: Tick) -> bool {
+        // A child that cannot be watched respects no record of a lock, so its claim explains nothing.
+        let is_exact = |claim: &Claim| claim.key != EVERYTHING;
         self.in_job_directory(|log| {
-            if !log.open_rivals(what)?.is_empty() {
+            if log.open_rivals(what)?.iter().any(is_exact) {
                 return Ok(true);
             }
             for (rank, parts) in log.parts()? {
                 let entries = log.entries(rank, &parts, since)?.unwrap_or_default();
-                if entries.iter().any(|entry| entry.overlapping(what, since).next().is_some()) {
+                if entries.iter().any(|entry| entry.overlapping(what, since).any(is_exact)) {
                     return Ok(true);
                 }
             }

@@ -23,8 +23,7 @@ const SETTABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
 /// Whether Regrow has this descriptor, or needs it to restore the rank or to start a program.
 pub(super) fn is_reserved(fd: RawFd) -> bool {
-    fd::ALL.contains(&fd)
-        || matches!(fd, fd::CHECKPOINT | fd::IMAGE | fd::LENT_BOARD | fd::LOADER | fd::PROGRAM_DIRECTORY)
+    fd::UNCAPTURED.contains(&fd)
 }
 
 /// Whether this descriptor is the program's, and calls on it go straight to the kernel.
@@ -259,9 +258,8 @@ impl Session<'_> {
                 .for_each(|fd| self.close(fd));
         }
         let result = close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1]);
-        if (first..=last).contains(&(fd::LENT_BOARD as u32)) {
-            crate::undoing::others::reserve_number();
-        }
+        let closed = fd::RESERVED.into_iter().filter(|&fd| (first..=last).contains(&(fd as u32)));
+        closed.for_each(crate::undoing::others::reserve_number);
         result
     }
 

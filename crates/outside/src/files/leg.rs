@@ -29,7 +29,7 @@ impl Session<'_> {
     /// Call as each incarnation begins.
     pub(crate) fn join_leg(&mut self) {
         let Some(board) = Board::inherited() else { return };
-        crate::undoing::others::reserve_number();
+        regrow_shm::fd::RESERVED.into_iter().for_each(crate::undoing::others::reserve_number);
         board.set_rank(self.outside.files.claims.rank);
         let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
         if last != board.claims() {

@@ -17,6 +17,7 @@ use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::threads::{self, Patience};
+use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use rustix::fs::{MemfdFlags, OFlags};
@@ -128,10 +129,21 @@ fn slots_in(range: Range<usize>) -> impl Iterator<Item = usize> {
     })
 }
 
+/// Whether a file is mapped there whose changes are noticed, by its version or by the claims.
+pub fn has_file(range: Range<usize>) -> bool {
+    slots_in(range).next().is_some()
+}
+
 /// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
 pub fn before_remapping(call: Syscall) {
     let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
-    if !is_advice && slots_in(addresses(call)).next().is_some() && threads::is_rank() {
+    if is_advice || !has_file(addresses(call)) {
+        return;
+    }
+    if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
+        // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
+        others::insist_on(super::child_claims::claim_everything);
+    } else if threads::is_rank() {
         threads::enter(Patience::Endless, |session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call))
         });

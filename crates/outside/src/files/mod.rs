@@ -35,6 +35,7 @@ mod names;
 mod open;
 mod own_disk;
 mod paths;
+pub mod pinned;
 mod read;
 mod scratch;
 mod sync;
@@ -42,9 +43,7 @@ mod table;
 mod write;
 pub mod writing_through;
 
-pub use child_claims::{
-    claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread, open_for_program,
-};
+pub use child_claims::{claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread};
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
 };
@@ -52,6 +51,7 @@ pub use lending::{Lent, sync_working_directory};
 pub use location::{path_of, reopen};
 pub use locks::lock_for_child;
 pub use mapping::before_remapping;
+pub use mapping::has_file;
 pub use open::{flags_of, without_openat2};
 pub use paths::{Place, on_path, second_place};
 

@@ -20,7 +20,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 #[derive(Default, Serialize, Deserialize)]
 pub struct Name {
     /// The default, if there is no such directory.
-    directory: Location,
+    pub directory: Location,
     last: Vec<u8>,
     /// What it stands for, and what the program is told that that is.
     pub file: Option<(FileId, Inode)>,
@@ -31,7 +31,7 @@ impl Name {
         while let [rest @ .., b'/'] = path {
             path = rest;
         }
-        let (above, last) = path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
+        let (above, last) = path.split_at(super::pinned::start_of_last(path));
         let opened = rustix::fs::openat(
             at(directory),
             [above, b"."].concat(),
@@ -52,12 +52,8 @@ impl Name {
         join(&self.directory.path, &self.last)
     }
 
-    /// The range stands for the directory. If there was none, one may appear before the call is made, so the name is
-    /// claimed in all. That proves nothing of what became of it in any one.
+    /// The range stands for the directory.
     pub fn claim(&self, action: Action) -> Claim {
-        if self.directory.path.is_empty() {
-            return Claim::whole(key(&self.last), Action::Write);
-        }
         let directory = key(&self.directory.id) / 2;
         Claim { key: key(&self.last), range: directory..directory + 1, action }
     }
@@ -189,7 +185,7 @@ impl Session<'_> {
         let (since, names) = &intent.before;
         self.once(asked, intent.in_doubt, &claims, |session| {
             let is_made = intent.in_doubt && session.was_made(&names[0], effect, *since, true);
-            let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
+            let result = if is_made { 0 } else { session.execute_claimed(call, &claims, names) };
             (result, if result < 0 { Vec::new() } else { claims.clone() })
         })
     }
@@ -244,16 +240,6 @@ mod tests {
 
     fn rival(action: Action, is_made: bool) -> [Rival; 1] {
         [Rival { rank: 0, claim: Claim::whole(1, action), is_made }]
-    }
-
-    #[test]
-    fn a_name_whose_directory_is_not_there_yet_is_claimed_in_every_directory() {
-        let claim = |path: &[u8]| Name::of(AT_FDCWD, path).unwrap().claim(Action::MakeName);
-        let (early, own) = (claim(b"absent/token"), claim(b"src/token"));
-        assert!(
-            early.overlaps(&own) && !claim(b"token").overlaps(&own) && !claim(b"absent/other").overlaps(&own)
-        );
-        assert_eq!(judge(Effect::Make, None, ONE, &rival(early.action, true)), None);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags};
-use rustix::io::FdFlags;
+use rustix::io::{Errno, FdFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
 
@@ -85,8 +85,8 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
 #[derive(Serialize, Deserialize)]
 enum Target {
     Nothing,
-    /// With whether the path is a symbolic link to it.
-    New(Name, bool),
+    /// With its own path and a zero, if the call's is a symbolic link to it.
+    New(Name, Option<Vec<u8>>),
     Emptied(Edit),
 }
 
@@ -192,9 +192,7 @@ impl Session<'_> {
         });
         let (made_with, claims) = match &target {
             Target::Nothing => (flags, Vec::new()),
-            Target::New(name, is_link) => {
-                (if *is_link { flags } else { flags | O_EXCL }, vec![name.claim(Action::MakeName)])
-            }
+            Target::New(name, _) => (flags | O_EXCL, vec![name.claim(Action::MakeName)]),
             Target::Emptied(edit) => (flags, vec![edit.claim.clone()]),
         };
         let is_new = matches!(target, Target::New(..));
@@ -216,7 +214,11 @@ impl Session<'_> {
                     call.with(2, call.args[2] & !O_TRUNC as usize).execute()
                 }
                 Target::Nothing => call.execute(),
-                _ => session.execute_claimed(call, &claims),
+                Target::New(name, path) => {
+                    let call = path.as_ref().map_or(call, |path| call.with(1, path.as_ptr() as usize));
+                    session.execute_claimed(call, &claims, std::slice::from_ref(name))
+                }
+                Target::Emptied(_) => session.execute_claimed(call, &claims, &[]),
             };
             session.opened(result, inode)
         };
@@ -246,17 +248,22 @@ impl Session<'_> {
         );
         if flags & O_CREAT != 0 && (flags & O_EXCL != 0 || status.is_err()) {
             let mut name = self.look_up(place.directory, path);
-            let mut links = 0;
+            let (mut links, mut last) = (0, path.to_vec());
             while follows
+                && name.file.is_some()
+                && !last.ends_with(b"/")
                 && links < MOST_LINKS
                 && let Ok(next) = rustix::fs::readlink(name.path(), Vec::new())
             {
                 let next = next.into_bytes();
-                let next =
-                    if next.starts_with(b"/") { next } else { super::join(parent(&name.path()), &next) };
-                (name, links) = (self.look_up(AT_FDCWD, &next), links + 1);
+                last = if next.starts_with(b"/") { next } else { super::join(parent(&name.path()), &next) };
+                (name, links) = (self.look_up(AT_FDCWD, &last), links + 1);
             }
-            return Target::New(name, links > 0);
+            // What the kernel refuses to follow is not followed for it.
+            if links == MOST_LINKS || links > 0 && matches!(status, Err(Errno::LOOP | Errno::ACCESS)) {
+                return Target::Nothing;
+            }
+            return Target::New(name, (links > 0).then(|| [&last[..], b"\0"].concat()));
         }
         let is_emptied =
             flags & O_TRUNC != 0 && status.is_ok_and(|status| status.st_mode & S_IFMT == S_IFREG);

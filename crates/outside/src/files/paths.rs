@@ -175,7 +175,7 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
             }
         }
         let asked = Asked { question: Question::new(call.number, path), fds };
-        match (call.number, filled, flags, second) {
+        let attempt = || match (call.number, filled, flags, second) {
             (_, Some(filled), ..) => session.ask(call, asked, filled),
             (_, _, Some(flags), _) => session.open(call, place, flags, asked),
             (SYS_chdir, ..) => session.change_directory(Some(call), asked),
@@ -190,7 +190,10 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
             ) => session.make_name(call, place, second, asked),
             _ if session.is_scratch(descriptor_named(call, place)) => call.execute(),
             _ => session.edit(call, Some(place), asked),
-        }
+        };
+        std::iter::repeat_with(attempt)
+            .find(|&result| result != super::pinned::LOOK_AGAIN)
+            .expect("it has no end")
     })
 }
 

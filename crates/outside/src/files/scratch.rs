@@ -311,7 +311,7 @@ impl Session<'_> {
         let (result, at) = self.once(asked, intent.in_doubt, &claims, |session| {
             let _ = rustix::fs::fsync(borrow(fd));
             let is_made = intent.in_doubt && session.was_made(name, Effect::Make, intent.before.0, true);
-            let result = if is_made { 0 } else { session.execute_claimed(call, &claims) };
+            let result = if is_made { 0 } else { session.execute_claimed(call, &claims, &intent.before.1) };
             if result == failure(EXDEV) && FileId::of(borrow(fd)) != Ok(original) {
                 session.recorder.halt("a file that it had opened with O_TMPFILE could not be made again on the same file system".into());
             }

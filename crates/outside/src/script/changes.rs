@@ -120,16 +120,33 @@ fn check_write(call: Syscall) {
     }
 }
 
-/// A program is watched only if it loads this library.
-pub fn cannot_be_watched(call: Syscall) -> bool {
-    let path = call.path(0);
-    let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return false };
+/// Whether the file, or the interpreter that it names, would run without this library whatever the environment says.
+fn ignores_preload(path: &[u8], interpreters: u32) -> bool {
+    let Ok(status) = rustix::fs::stat(path) else { return false };
+    let (user, group) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
+    let is_privileged = status.st_mode & libc::S_ISUID != 0 && status.st_uid != user
+        || status.st_mode & libc::S_ISGID != 0 && status.st_gid != group
+        || user != 0 && rustix::fs::getxattr(path, "security.capability", &mut [0; 0]).is_ok();
+    let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return true };
     let mut head = [0; 4096];
     let len = rustix::io::read(file, &mut head[..]).unwrap_or(0);
-    let is_static = head.starts_with(b"\x7fELF") && !head[..len].windows(8).any(|part| part == b"ld-linux");
+    if let Some(line) = head[..len].strip_prefix(b"#!") {
+        let interpreter = line.split(u8::is_ascii_whitespace).find(|word| !word.is_empty());
+        return interpreters > 0 && interpreter.is_some_and(|path| ignores_preload(path, interpreters - 1));
+    }
+    let has = |wanted: &[u8]| head[..len].windows(wanted.len()).any(|part| part == wanted);
     // Go makes its system calls without the C library. Its linker leaves a note near the start.
-    let is_go =
-        head.starts_with(b"\x7fELF") && head[..len].windows(8).any(|part| part == b"\x04\0\0\0Go\0\0");
+    head.starts_with(b"\x7fELF") && (is_privileged || !has(b"ld-linux") || has(b"\x04\0\0\0Go\0\0"))
+}
+
+/// A program is watched only if it loads this library.
+pub fn cannot_be_watched(call: Syscall) -> bool {
+    /// The kernel's limit on scripts that are each other's interpreters.
+    const MOST_INTERPRETERS: u32 = 5;
+    let path = call.path(0);
+    if rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_err() {
+        return false;
+    }
     let variables = (0..).map_while(|index| {
         let variable = call.with(2, call.args[2] + index * size_of::<usize>());
         variable.input::<usize>(2).filter(|&address| address != 0).map(|address| call.with(2, address))
@@ -140,7 +157,7 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     };
     let is_preloaded = call.args[2] != 0 && variables.into_iter().any(preloads);
     // Python finds libraries with `ldconfig -p`.
-    (is_static || is_go || !is_preloaded) && !path.ends_with(b"bin/ldconfig")
+    (!is_preloaded || ignores_preload(path, MOST_INTERPRETERS)) && !path.ends_with(b"bin/ldconfig")
 }
 
 fn check_program(call: Syscall) {

@@ -2,6 +2,7 @@
 //! No cut passes while a rank waits for one of them, since an archive could not bring it back.
 
 use super::{calls, complaint, with_keeper};
+use crate::files::pinned::Pinned;
 use crate::files::writing_through;
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, failure};
@@ -46,13 +47,13 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         HAS_LOAN.store(false, Relaxed);
-        reserve_number();
+        reserve_number(fd::LENT_BOARD);
     }
 }
 
-/// A loan replaces whatever has its number, so that must never be a descriptor of the program's.
-pub fn reserve_number() {
-    let args = [fd::BOARD as usize, fd::LENT_BOARD as usize, O_CLOEXEC as usize, 0, 0, 0];
+/// Keeps one of [`fd::RESERVED`] from being given to the program.
+pub fn reserve_number(number: RawFd) {
+    let args = [fd::BOARD as usize, number as usize, O_CLOEXEC as usize, 0, 0, 0];
     Syscall { number: SYS_dup3, args }.execute_for_regrow();
 }
 
@@ -137,10 +138,15 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
             let board = Board(borrow(fd::LENT_BOARD));
+            if let Some(pinned) = Pinned::of(call) {
+                if pinned.failure.is_none() {
+                    insist_on(|| crate::files::claim_for_child(pinned.call));
+                }
+                let result = keep_for(&board, call).or_else(|| writing_through::open(pinned.call));
+                return Some(pinned.answer(result.unwrap_or_else(|| pinned.call.execute())));
+            }
             insist_on(|| crate::files::claim_for_child(call));
-            let claim_opened = |_: &Returned| insist_on(crate::files::claim_for_program);
             keep_for(&board, call)
-                .or_else(|| crate::files::open_for_program(call).inspect(claim_opened))
                 .or_else(|| writing_through::open(call))
                 .or_else(|| crate::files::lock_for_child(&board, call))
         }

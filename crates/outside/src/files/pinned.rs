@@ -1,0 +1,124 @@
+//! A claim on a name holds for one directory, and a path may lead to another at any moment. So a call that makes, moves
+//! or removes a name is made through a descriptor of that directory.
+
+use super::flags_of;
+use super::names::Name;
+use crate::syscall::{Returned, Syscall, failure};
+use libc::*;
+use regrow_undo::identity::FileId;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+
+/// The result of a call that was not made, because its path leads elsewhere than it did. No program gets it from the kernel.
+pub const LOOK_AGAIN: Returned = -512;
+
+pub struct Pinned {
+    pub call: Syscall,
+    directories: Vec<OwnedFd>,
+    /// Why a directory could not be opened. The call has no descriptor for it, and so is sure to fail.
+    pub failure: Option<Returned>,
+}
+
+/// Where the last part of a path starts. Slashes at the end belong to it.
+pub fn start_of_last(path: &[u8]) -> usize {
+    let len = path.iter().rposition(|&byte| byte != b'/').unwrap_or(0);
+    path[..len].iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1)
+}
+
+/// The form of the call in which a directory comes before each path, and the arguments whose names it changes.
+fn with_directories(call: Syscall) -> Option<(Syscall, &'static [usize])> {
+    let (place, here, [a, b, c, ..]) = (crate::route::place_of(call)?, AT_FDCWD as usize, call.args);
+    let form = |number, [a, b, c, d]: [usize; 4]| Syscall { number, args: [a, b, c, d, 0, 0] };
+    let flags = flags_of(call, place);
+    if flags.is_some_and(|flags| flags & O_CREAT == 0 || call.path(place.argument) == b"/dev/null") {
+        return None;
+    }
+    Some(match call.number {
+        SYS_open => (form(SYS_openat, [here, a, b, c]), &[1]),
+        SYS_creat => (form(SYS_openat, [here, a, flags? as usize, b]), &[1]),
+        SYS_mkdir => (form(SYS_mkdirat, [here, a, b, 0]), &[1]),
+        SYS_mknod => (form(SYS_mknodat, [here, a, b, c]), &[1]),
+        SYS_unlink => (form(SYS_unlinkat, [here, a, 0, 0]), &[1]),
+        SYS_rmdir => (form(SYS_unlinkat, [here, a, AT_REMOVEDIR as usize, 0]), &[1]),
+        SYS_symlink => (form(SYS_symlinkat, [a, here, b, 0]), &[2]),
+        SYS_link => (form(SYS_linkat, [here, a, here, b]), &[3]),
+        SYS_rename => (form(SYS_renameat, [here, a, here, b]), &[1, 3]),
+        SYS_openat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat => (call, &[1]),
+        SYS_symlinkat => (call, &[2]),
+        SYS_linkat => (call, &[3]),
+        SYS_renameat | SYS_renameat2 => (call, &[1, 3]),
+        _ => return None,
+    })
+}
+
+fn open_directory(from: usize, above: &[u8]) -> Result<OwnedFd, Returned> {
+    let path = [above, b".\0"].concat();
+    let args = [from, path.as_ptr() as usize, (O_PATH | O_CLOEXEC) as usize, 0, 0, 0];
+    let lowest = match (Syscall { number: SYS_openat, args }).execute_for_regrow() {
+        // SAFETY: the kernel has just given this descriptor out.
+        fd @ 0.. => unsafe { OwnedFd::from_raw_fd(fd as i32) },
+        failure => return Err(failure),
+    };
+    // The lowest number is the program's, if the call opens a file.
+    rustix::io::fcntl_dupfd_cloexec(lowest, 3).map_err(|errno| failure(errno.raw_os_error()))
+}
+
+impl Pinned {
+    /// `None` if the call cannot change a name.
+    pub fn of(call: Syscall) -> Option<Pinned> {
+        let (call, arguments) = with_directories(call)?;
+        let _lifted = crate::lift_limits();
+        let mut pinned = Pinned { call, directories: Vec::new(), failure: None };
+        for &argument in arguments {
+            let path = Some(call.path(argument)).filter(|path| path.len() < PATH_MAX as usize)?;
+            let above = &path[..start_of_last(path)];
+            let fd = match open_directory(call.args[argument - 1], above) {
+                Ok(directory) => pinned.directories.push_mut(directory).as_raw_fd(),
+                Err(failure) => {
+                    pinned.failure.get_or_insert(failure);
+                    -1
+                }
+            };
+            pinned.call =
+                pinned.call.with(argument - 1, fd as usize).with(argument, call.args[argument] + above.len());
+        }
+        Some(pinned)
+    }
+
+    /// Whether the call can change nothing but `names`.
+    pub fn keeps_to(&self, names: &[Name]) -> bool {
+        let is_same =
+            |(directory, name): (&OwnedFd, &Name)| FileId::of(directory.as_fd()) == Ok(name.directory.id);
+        self.failure.is_some() || self.directories.iter().zip(names).all(is_same)
+    }
+
+    /// The program's result, given that of [`call`](Self::call). The kernel still decides which of two errors comes first.
+    pub fn answer(&self, result: Returned) -> Returned {
+        self.failure.filter(|_| result == failure(EBADF)).unwrap_or(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn a_name_is_made_only_in_the_directory_that_was_looked_up() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |name: &str| home.path().join(name);
+        let path = format!("{}\0", at("box/token").display());
+        let call = Syscall { number: SYS_mkdir, args: [path.as_ptr() as usize, 0o777, 0, 0, 0, 0] };
+        let look = || ([Name::of(AT_FDCWD, call.path(0)).unwrap()], Pinned::of(call).unwrap());
+        let make = |pinned: &Pinned| pinned.answer(pinned.call.execute());
+
+        let (absent, early) = look();
+        fs::create_dir(at("box")).unwrap();
+        assert_eq!(make(&early), failure(ENOENT));
+
+        let (first, pinned) = look();
+        assert!(pinned.keeps_to(&first) && !pinned.keeps_to(&absent));
+        fs::rename(at("box"), at("old")).and_then(|()| fs::create_dir(at("box"))).unwrap();
+        assert!(!look().1.keeps_to(&first));
+        assert_eq!((make(&pinned), at("old/token").exists(), at("box/token").exists()), (0, true, false));
+    }
+}
