@@ -3,8 +3,8 @@
 use crate::archivist::{Archivist, Fence};
 use crate::blocking::{Job, Workers, drop_elsewhere};
 use crate::checkpoint::{Fetched, Pinned};
-use crate::clients::{self, Console};
 use crate::clock::Clock;
+use crate::console::Console;
 use crate::cores::Cores;
 use crate::gauges::Totals;
 use crate::log::{Log, Part};
@@ -12,6 +12,7 @@ use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
 use crate::rank_process::{RankProcess, SpawnConfig, cannot_start};
+use crate::relay;
 use crate::stops::StopDetector;
 use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
@@ -130,7 +131,7 @@ impl DaemonIo<'_> {
                     if matches!(message, Message::Payload { .. }) {
                         state.last_output = now;
                     }
-                    clients::send(self.clients, &state.roster, &console.route, |frame| {
+                    relay::send(self.clients, &state.roster, &console.route, |frame| {
                         Reply::Output.encode(frame);
                         fill(frame);
                     });

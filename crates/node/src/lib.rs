@@ -22,6 +22,7 @@ mod clients;
 mod clock;
 #[expect(clippy::disallowed_methods, reason = "none of it runs on the event loop")]
 mod code;
+mod console;
 mod cores;
 mod counters;
 mod daemon_state;
@@ -42,12 +43,14 @@ mod lookout;
 mod loopback;
 mod member;
 mod metrics;
+mod notice;
 mod oom;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
 mod rank_process;
 #[expect(unsafe_code, reason = "sets a kernel timer")]
 mod rehearsal;
+mod relay;
 #[expect(unsafe_code, reason = "locks memory")]
 mod resident;
 #[expect(unsafe_code, reason = "forks, and takes inherited descriptors")]
@@ -56,6 +59,7 @@ mod start;
 #[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
 mod time_to_saved;
+mod tokens;
 mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;

@@ -179,7 +179,7 @@ impl Launcher {
         // Each write to an eventfd is an edge, so the doorbell never has to be read.
         registry.register(
             &mut SourceFd(&process.doorbell.as_raw_fd()),
-            crate::event_loop::DOORBELL,
+            crate::tokens::DOORBELL,
             Interest::READABLE,
         )?;
         Ok(process)

@@ -5,32 +5,24 @@
 
 mod notices;
 
-pub use notices::Notice;
-
 use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::daemon_state::{DaemonIo, DaemonState};
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::metrics::Metrics;
+use crate::notice::Notice;
 use crate::rank_process::News;
-use mio::{Events, Poll, Token};
+use crate::tokens;
+use mio::{Events, Poll};
 use regrow_control::{JobState, View};
 use regrow_protocol::machine::{Machine, Peer, TICK};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Rank, Time};
 use regrow_transport::Mesh;
 use std::io;
-use std::ops::Range;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-
-pub const WAKER: Token = Token(0);
-pub const DOORBELL: Token = Token(1);
-pub const PEERS: Range<usize> = 1 << 10..1 << 20;
-pub const CLIENTS: Range<usize> = 1 << 20..1 << 21;
-/// Plus the rank.
-pub const RANKS: usize = 1 << 21;
 
 /// How long the loop sleeps while a logger is being waited for, and may have to be passed over.
 const DOZE: Duration = Duration::from_millis(4);
@@ -199,8 +191,8 @@ impl EventLoop {
         for event in &self.events {
             if !self.peers.ready(event)
                 && !self.clients.mesh.ready(event)
-                && let Some(rank) = event.token().0.checked_sub(RANKS)
-                && let Some(rank_process) = self.state.rank_processes.get_mut(&(rank as Rank))
+                && let Some(rank) = tokens::rank_of(event.token())
+                && let Some(rank_process) = self.state.rank_processes.get_mut(&rank)
             {
                 rank_process.stirred = true;
             }

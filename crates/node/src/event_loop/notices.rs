@@ -1,29 +1,14 @@
-//! What the daemon's other threads tell the event loop, and what it does about that.
+//! What the event loop does about each [`Notice`].
 
 use super::{EventLoop, world};
 use crate::archivist::{Done, Fence};
-use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use crate::cores::Cores;
 use crate::daemon_state::DaemonIo;
+use crate::notice::Notice;
 use regrow_protocol::machine::VaultEvent;
 use regrow_protocol::{CheckpointId, MachineId, Time};
-use regrow_transport::{Channel, Connection};
-use regrow_vault::Event;
-use std::path::Path;
-
-pub enum Notice {
-    Accepted(Box<Connection>),
-    Vault(VaultEvent),
-    /// A fetch has ended. `from` is `None` for this machine.
-    Fetch {
-        id: CheckpointId,
-        from: Option<MachineId>,
-        outcome: Result<Fetched, String>,
-    },
-    ViewChanged,
-    Archive(Done),
-}
+use regrow_transport::Channel;
 
 impl EventLoop {
     pub(super) fn handle_notice(&mut self, notice: Notice, now: Time) {
@@ -99,30 +84,6 @@ impl EventLoop {
             (Err(reason), None) => {
                 let failure = VaultEvent::FetchFailed { id, from: from.unwrap_or(self.state.me), reason };
                 self.machine.handle_vault(failure, now, world!(self));
-            }
-        }
-    }
-}
-
-impl Notice {
-    /// Runs on the vault's thread that had the event.
-    pub fn of_vault(event: Event, me: MachineId, store: &Path) -> Notice {
-        tracing::debug!("vault: {event:?}");
-        match event {
-            Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id)),
-            Event::Damaged { id, reason } => {
-                let (number, rank, store) = (id.number, id.rank, store.display());
-                tracing::warn!("the copy of checkpoint {number} of rank {rank} in {store} is lost: {reason}");
-                Notice::Vault(VaultEvent::Damaged(id))
-            }
-            Event::DepositFailed { id, to, reason } => {
-                Notice::Vault(VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason })
-            }
-            Event::FetchFailed { id, from, reason } => Notice::Fetch { id, from, outcome: Err(reason) },
-            Event::Fetched { id, from, file } => {
-                #[expect(clippy::disallowed_methods, reason = "this is the thread that fetched it")]
-                let opened = Fetched::open(file, &Blocking::outside_the_loop());
-                Notice::Fetch { id, from, outcome: opened.map_err(|error| error.to_string()) }
             }
         }
     }

@@ -1,7 +1,8 @@
 //! Turns what a rank does, through three different channels, into one ordered list of events.
 
-use super::{Phase, RankProcess, token};
+use super::{Phase, RankProcess};
 use crate::process::{Death, Process};
+use crate::tokens;
 use mio::Registry;
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
@@ -161,7 +162,7 @@ impl RankProcess {
                 // Until then a failure would run the script again, and that would halt the job.
                 news.events.extend(self.board.has_changed_files().then_some(RankEvent::WantsCheckpoint));
                 if let Some(process) = &mut self.process {
-                    process.follow(pid, registry, token(incarnation_id));
+                    process.follow(pid, registry, tokens::of_rank(incarnation_id.rank));
                 }
             }
             Record::Finalized => self.enter(Phase::Finalized),

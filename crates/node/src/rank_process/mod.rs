@@ -12,8 +12,9 @@ use crate::log::{LargeFile, Log, Spiller};
 use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
 use crate::time_to_saved::Unsaved;
+use crate::tokens;
 use crate::warming::Warming;
-use mio::{Registry, Token};
+use mio::Registry;
 use regrow_job::Pauses;
 use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
@@ -168,7 +169,7 @@ impl RankProcess {
                     &inherited,
                     outputs,
                     &registry,
-                    token(incarnation_id),
+                    tokens::of_rank(incarnation_id.rank),
                     blocking,
                 )?;
                 board.set_first_process(process.pid().unwrap_or(0));
@@ -338,10 +339,6 @@ fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io:
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
 fn open_input(job: &Job, blocking: &Blocking) -> Option<File> {
     File::open(job.directory(blocking).input()).ok()
-}
-
-fn token(incarnation_id: IncarnationId) -> Token {
-    Token(crate::event_loop::RANKS + incarnation_id.rank as usize)
 }
 
 pub fn private_memory(name: &str) -> io::Result<File> {

@@ -1,20 +1,15 @@
 //! Serves `regrow status`, `events` and `attach`.
 
-mod console;
-mod relay;
-
-pub use console::Console;
-pub use relay::send;
-
+use crate::console::Console;
 use crate::counters::{costs, reports};
 use crate::daemon_state::{DaemonIo, DaemonState};
+use crate::relay::{self, Relay, send};
 use regrow_control::View;
 use regrow_job::{Arrival, Headline, Reply, Request, Route};
 use regrow_protocol::machine::{Machine, Peer};
 use regrow_protocol::message::Message;
 use regrow_protocol::{MachineId, Time};
 use regrow_transport::Mesh;
-use relay::Relay;
 use std::collections::BTreeSet;
 use std::time::Instant;
 

@@ -1,0 +1,47 @@
+//! What the daemon's other threads tell the event loop.
+
+use crate::archivist::Done;
+use crate::blocking::Blocking;
+use crate::checkpoint::Fetched;
+use regrow_protocol::machine::VaultEvent;
+use regrow_protocol::{CheckpointId, MachineId};
+use regrow_transport::Connection;
+use regrow_vault::Event;
+use std::path::Path;
+
+pub enum Notice {
+    Accepted(Box<Connection>),
+    Vault(VaultEvent),
+    /// A fetch has ended. `from` is `None` for this machine.
+    Fetch {
+        id: CheckpointId,
+        from: Option<MachineId>,
+        outcome: Result<Fetched, String>,
+    },
+    ViewChanged,
+    Archive(Done),
+}
+
+impl Notice {
+    /// Runs on the vault's thread that had the event.
+    pub fn of_vault(event: Event, me: MachineId, store: &Path) -> Notice {
+        tracing::debug!("vault: {event:?}");
+        match event {
+            Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id)),
+            Event::Damaged { id, reason } => {
+                let (number, rank, store) = (id.number, id.rank, store.display());
+                tracing::warn!("the copy of checkpoint {number} of rank {rank} in {store} is lost: {reason}");
+                Notice::Vault(VaultEvent::Damaged(id))
+            }
+            Event::DepositFailed { id, to, reason } => {
+                Notice::Vault(VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason })
+            }
+            Event::FetchFailed { id, from, reason } => Notice::Fetch { id, from, outcome: Err(reason) },
+            Event::Fetched { id, from, file } => {
+                #[expect(clippy::disallowed_methods, reason = "this is the thread that fetched it")]
+                let opened = Fetched::open(file, &Blocking::outside_the_loop());
+                Notice::Fetch { id, from, outcome: opened.map_err(|error| error.to_string()) }
+            }
+        }
+    }
+}
