@@ -45,6 +45,11 @@ the child's end, and replay halts there.
 
 `posix_spawn` reports a failed `exec` through the caller's stack. Wrapping it would miss `popen` and `vfork`, so the bytes that changed
 there are recorded instead. That is done only if the child exits before `exec`, since other threads may write to the same frames.
+Other stores by a child of `vfork` are not recorded, and POSIX leaves them undefined. To find them would take a comparison of all memory
+at each start, and to halt at every `vfork` would give up Python's `subprocess`.
+
+A file of the operating system's is not recorded, but a child shares its offset. To halt whenever the rank reads one during a child's life
+would punish a program that only reads beside a `popen`. So those reads are receipts until the last child has ended.
 
 ## Scripts
 

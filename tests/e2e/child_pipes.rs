@@ -67,6 +67,21 @@ fn a_file_of_the_system_keeps_the_offset_that_a_child_left() {
 }
 
 #[test]
+fn a_file_of_the_system_that_a_child_reads_too_is_replayed() {
+    assert_replayed("turns");
+}
+
+#[test]
+fn the_flags_and_capacity_that_a_child_gave_a_pipe_are_replayed() {
+    assert_replayed("fcntl");
+}
+
+#[test]
+fn select_is_replayed_for_high_descriptors() {
+    assert_replayed("high");
+}
+
+#[test]
 fn a_splice_between_pipes_halts_a_replay() {
     assert_halts("spliced");
 }

@@ -19,6 +19,7 @@ mod files;
 mod forecasts;
 mod install;
 mod kill;
+mod late_names;
 mod limits;
 mod locks;
 mod models;

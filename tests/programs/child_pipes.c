@@ -9,6 +9,7 @@
 #include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/select.h>
 #include <sys/wait.h>
 
@@ -108,6 +109,37 @@ static void share_a_file_of_the_system(void) {
     is_right = system("head -c 100 <&9 >/dev/null") == 0 && lseek(file, 0, SEEK_CUR) == 100;
 }
 
+/* The child takes the first byte, the rank the next three, and the child goes back to the start. */
+static void take_turns_at_a_file_of_the_system(void) {
+    int file = open("/bin/sh", O_RDONLY), back[2];
+    REQUIRE(!pipe(ends) && !pipe(back), "no pipes");
+    if (!fork()) _exit(read(file, text, 1) + write(ends[1], text, 1) + read(back[0], text, 1) + lseek(file, 0, SEEK_SET));
+    is_right = read(ends[0], text[1], 1) == 1 && read(file, text[0], 3) == 3 && !strcmp(text[0], "ELF");
+    is_right &= lseek(file, 0, SEEK_CUR) == 4 && write(back[1], "", 1) == 1;
+    wait(NULL);
+    is_right &= lseek(file, 0, SEEK_CUR) == 0;
+}
+
+/* The child changes a pipe, and then says so through it. */
+static void ask_about_a_pipe(void) {
+    REQUIRE(!pipe(ends), "no pipe");
+    if (!fork()) _exit(fcntl(ends[0], F_SETFL, O_NONBLOCK) + fcntl(ends[0], F_SETPIPE_SZ, 8192) + write(ends[1], "", 1));
+    poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1);
+    is_right = fcntl(ends[0], F_GETFL) & O_NONBLOCK && fcntl(ends[0], F_GETPIPE_SZ) == 8192;
+    wait(NULL);
+}
+
+/* Asks about a pipe, and about a descriptor that no `fd_set` has room for, which is never ready. */
+static void select_a_high_descriptor(void) {
+    struct rlimit limit;
+    getrlimit(RLIMIT_NOFILE, &limit), limit.rlim_cur = limit.rlim_max, setrlimit(RLIMIT_NOFILE, &limit);
+    REQUIRE(!pipe(ends) && dup2(epoll_create1(0), 1100) == 1100, "no descriptors");
+    if (!fork()) _exit(write(ends[1], "", 1));
+    uint64_t set[18] = {[0] = 1UL << ends[0], [1100 / 64] = 1UL << 1100 % 64};
+    is_right = select(1101, (fd_set *)set, NULL, NULL, NULL) == 1 && !set[1100 / 64];
+    wait(NULL);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     way = argv[1];
@@ -115,6 +147,9 @@ int main(int argc, char **argv) {
     else if (is("select") || is("poll") || is("epoll")) read_two_streams();
     else if (is("spawn") || is("vfork")) fail_to_start();
     else if (is("offset")) share_a_file_of_the_system();
+    else if (is("turns")) take_turns_at_a_file_of_the_system();
+    else if (is("fcntl")) ask_about_a_pipe();
+    else if (is("high")) select_a_high_descriptor();
     else read_a_part();
     Length length = length_of("20+", 1);
     for (long round = 0; has_more(&length, round); round++) {

@@ -175,6 +175,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
             Start::Replayed(result) => Some(result),
             Start::Live => return Routed::StartsChild,
         },
+        Kind::Descriptor if let Some(result) = children::use_shared_offset(call) => Some(result),
         Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
         _ => answer(call, kind),
     };

@@ -41,7 +41,7 @@ impl Session<'_> {
             self.halt_for_child();
         }
         let (lent, mut printed) = (self.lend_files(), None);
-        let offsets = (!in_doubt).then(Offsets::now);
+        let offsets = Some(Offsets::share()).filter(|_| !in_doubt);
         let status = self.remember(question, |session| {
             if in_doubt {
                 session.recorder.halt(format!(

@@ -1,6 +1,5 @@
 //! Calls on a pipe that a child has. Each answer is a receipt, and replay writes nothing.
 
-use super::pipes;
 use crate::files::{self, MOST_RECORDED};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, buffer};
@@ -14,6 +13,8 @@ pub enum Kind {
     Write,
     /// `FIONREAD`.
     Count,
+    /// An `fcntl` whose answer a child can change.
+    Query,
     Poll,
     Select,
     Epoll,
@@ -26,6 +27,7 @@ pub fn kind(call: Syscall) -> Option<Kind> {
         SYS_read | SYS_readv => Kind::Read,
         SYS_write | SYS_writev => Kind::Write,
         SYS_ioctl if call.int(1) == FIONREAD as i32 => Kind::Count,
+        SYS_fcntl if matches!(call.int(1), F_GETFL | F_GETPIPE_SZ | F_SETPIPE_SZ) => Kind::Query,
         SYS_poll | SYS_ppoll => Kind::Poll,
         SYS_select | SYS_pselect6 => Kind::Select,
         SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => Kind::Epoll,
@@ -57,7 +59,12 @@ pub fn descriptors(call: Syscall, kind: Kind) -> Vec<RawFd> {
 /// How many descriptors `select` looks at. Programs pass more than their sets hold, since the kernel stops at the end of
 /// its table.
 fn selected(call: Syscall) -> usize {
-    (call.int(0).max(0) as usize).min(FD_SETSIZE.max(pipes::end()))
+    let asked = call.int(0).max(0) as usize;
+    if asked <= FD_SETSIZE {
+        return asked;
+    }
+    let highest = files::open_descriptors().ok().and_then(|open| open.last().copied()).unwrap_or(0);
+    asked.min(FD_SETSIZE.max(highest as usize + 1))
 }
 
 /// The program's memory that the call reads or fills.
@@ -76,7 +83,7 @@ fn buffers<'call>(call: Syscall, kind: Kind) -> Vec<&'call mut [u8]> {
             vec![at(1, len), at(2, len), at(3, len), at(4, size_of::<timeval>())]
         }
         Kind::Epoll => vec![at(1, call.int(2).max(0) as usize * size_of::<epoll_event>())],
-        Kind::Transfer => Vec::new(),
+        Kind::Query | Kind::Transfer => Vec::new(),
     }
 }
 

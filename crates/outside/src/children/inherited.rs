@@ -5,19 +5,42 @@ use super::pipes;
 use crate::Session;
 use crate::files::{self, MOST_RECORDED};
 use crate::session::Question;
-use crate::syscall::{borrow, buffer};
-use crate::threads;
+use crate::syscall::{Returned, Syscall, borrow, buffer};
+use crate::threads::{self, Patience};
+use libc::{
+    SYS_copy_file_range, SYS_getdents64, SYS_lseek, SYS_preadv2, SYS_read, SYS_readv, SYS_sendfile,
+    SYS_splice,
+};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use std::os::fd::RawFd;
+use std::sync::RwLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The inodes of the [`Offsets`] that children have been given, until the last child has ended. It is written only in a session.
+static SHARED: RwLock<Vec<u64>> = RwLock::new(Vec::new());
+/// Whether that has any. A forked process may have copied the lock while it was held.
+static IS_SHARING: AtomicBool = AtomicBool::new(false);
+/// Whether the rank has used one of those. Replay then moves its offset, and must be told if a child has moved it back.
+static HAS_USED_SHARED: AtomicBool = AtomicBool::new(false);
 
 /// The open files whose reads are not recorded, each with its inode and its offset.
 #[derive(Default)]
 pub struct Offsets(Vec<(RawFd, u64, u64)>);
 
 impl Offsets {
-    pub fn now() -> Offsets {
+    /// A child is about to start, or did so here the first time.
+    pub fn share() -> Offsets {
+        let (offsets, mut shared) = (Offsets::now(), SHARED.write().expect("no holder panics"));
+        shared.extend(offsets.0.iter().map(|offset| offset.1));
+        shared.sort_unstable();
+        shared.dedup();
+        IS_SHARING.store(!shared.is_empty(), Relaxed);
+        offsets
+    }
+
+    fn now() -> Offsets {
         // The C library's way to list a directory would use the program's heap, which `fork` has locked.
         let directory =
             rustix::fs::open(c"/proc/thread-self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
@@ -36,11 +59,61 @@ impl Offsets {
     }
 
     fn moved(&self) -> Vec<(RawFd, u64)> {
-        let moved = |&(fd, inode, offset): &(RawFd, u64, u64)| {
-            Offsets::of(fd).filter(|now| now.1 == inode && now.2 != offset).map(|now| (fd, now.2))
-        };
-        self.0.iter().filter_map(moved).collect()
+        if !IS_SHARING.load(Relaxed) {
+            return Vec::new();
+        }
+        let has_moved = |now: &_| HAS_USED_SHARED.load(Relaxed) || !self.0.contains(now);
+        let moved = Offsets::now().0.into_iter().filter(|now| is_shared(now.1) && has_moved(now));
+        moved.map(|(fd, _, offset)| (fd, offset)).collect()
     }
+}
+
+fn is_shared(inode: u64) -> bool {
+    SHARED.read().expect("no holder panics").contains(&inode)
+}
+
+/// Answers a call that depends on an offset that a child may be moving, with a receipt.
+pub fn use_shared_offset(call: Syscall) -> Option<Returned> {
+    let fd = match call.number {
+        _ if !IS_SHARING.load(Relaxed) => return None,
+        SYS_read | SYS_lseek | SYS_getdents64 | SYS_readv | SYS_preadv2 | SYS_splice
+        | SYS_copy_file_range => call.int(0),
+        SYS_sendfile => call.int(1),
+        _ => return None,
+    };
+    let is_programs = files::is_unrecorded(fd) && threads::is_rank() && !threads::is_inside();
+    if !is_programs || !is_shared(Offsets::of(fd)?.1) {
+        return None;
+    } else if !threads::is_recorded_thread() || !matches!(call.number, SYS_read | SYS_lseek | SYS_getdents64)
+    {
+        pipes::miss_a_call();
+        return None;
+    }
+    HAS_USED_SHARED.store(true, Relaxed);
+    let record = |call: Syscall| {
+        threads::enter(Patience::Endless, |session| {
+            let (question, mut is_live) = (Question::about(SYS_lseek, fd as usize), false);
+            let result = match call.number {
+                SYS_lseek => session.remember(question, |_| call.execute()),
+                _ => session.observe_counted(call, 1),
+            };
+            // The rank may go on alone from here, if only a process in the background had it too.
+            let offset = session.remember(question, |_| {
+                is_live = true;
+                rustix::fs::tell(borrow(fd)).ok()
+            });
+            if let Some(offset) = offset.filter(|_| !is_live) {
+                let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(offset));
+            }
+            result
+        })
+    };
+    if call.number != SYS_read {
+        return record(call);
+    }
+    files::in_pieces(call.args[2], MOST_RECORDED, |done, len| {
+        record(call.with(1, call.args[1] + done).with(2, len))
+    })
 }
 
 /// The innermost frames of a thread that calls `vfork` or `posix_spawn`. A child that fails to `exec` says why in them.
@@ -152,6 +225,9 @@ impl Session<'_> {
         }
         if is_last {
             pipes::take_back();
+            SHARED.write().expect("no holder panics").clear();
+            IS_SHARING.store(false, Relaxed);
+            HAS_USED_SHARED.store(false, Relaxed);
         }
     }
 }

@@ -15,6 +15,7 @@ mod printing;
 mod relay;
 mod waiting;
 
+pub use inherited::use_shared_offset;
 pub use waiting::wait;
 
 use crate::Session;
@@ -222,7 +223,7 @@ impl Session<'_> {
                 insist_on(crate::files::claim_for_program);
             }
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
-            self.outside.children.before_start = (Offsets::now(), frames);
+            self.outside.children.before_start = (Offsets::share(), frames);
             // Replay takes both receipts of a start at once, so no look at the mappings may come between them.
             self.outside.files.has_learnt = false;
             IS_STARTING.store(true, Relaxed);
@@ -235,6 +236,7 @@ impl Session<'_> {
             self.remember(Question::about(START, 1), |session| session.halt_for_child());
         Frames::change(stack, &changes);
         pipes::hand_over(true, Given::Any);
+        Offsets::share();
         self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None });
         self.outside.files.expect_attaching();
         Start::Replayed(result)
@@ -301,7 +303,8 @@ impl Session<'_> {
     pub(crate) fn halt_for_unseen_exchange(&mut self) -> ! {
         self.recorder.halt(
             "it shared memory, a socket or an eventfd with a child process, or used a pipe to one from a second thread \
-             or with `splice` or `EPOLLONESHOT`. That was not recorded. Read and write pipes on the main thread, or use files"
+             or with `splice` or `EPOLLONESHOT`, or read a system file that it shared with one other than by `read` on the \
+             main thread. That was not recorded. Read and write pipes on the main thread, or use files"
                 .into(),
         )
     }

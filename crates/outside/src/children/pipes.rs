@@ -35,10 +35,6 @@ static END: AtomicUsize = AtomicUsize::new(0);
 /// Whether a call on a lent pipe has gone unrecorded.
 static HAS_MISSED: AtomicBool = AtomicBool::new(false);
 
-pub fn end() -> usize {
-    END.load(Relaxed)
-}
-
 fn state(fd: RawFd) -> u8 {
     STATES.get(fd as usize).map_or(UNLISTED, |state| state.load(Relaxed))
 }
@@ -64,6 +60,10 @@ pub fn is_ranks_own(fd: RawFd) -> bool {
 
 pub fn copy_to_logs(fd: RawFd) {
     set(fd, COPIED);
+}
+
+pub fn has_copied() -> bool {
+    all(COPIED).next().is_some()
 }
 
 pub fn is_copied_to_logs(fd: RawFd) -> bool {
@@ -114,6 +114,10 @@ pub fn take_back() {
     [LIVE, REPLAYED].into_iter().for_each(|from| change_all(from, OWN));
 }
 
+pub fn miss_a_call() {
+    HAS_MISSED.store(true, Relaxed);
+}
+
 /// The answer is forgotten with the last child.
 pub fn has_missed_a_call(is_last: bool) -> bool {
     HAS_MISSED.fetch_and(!is_last, Relaxed)
@@ -129,7 +133,7 @@ pub fn concerns_us(call: Syscall) -> bool {
         _ if END.load(Relaxed) == 0 => false,
         SYS_dup2 | SYS_dup3 => is_listed(call.int(0)) || is_listed(call.int(1)),
         SYS_close_range => true,
-        SYS_fcntl => is_listed(call.int(0)) && matches!(call.int(1), F_DUPFD | F_DUPFD_CLOEXEC),
+        SYS_fcntl if matches!(call.int(1), F_DUPFD | F_DUPFD_CLOEXEC) => is_listed(call.int(0)),
         SYS_close | SYS_dup => is_listed(call.int(0)),
         SYS_epoll_ctl => is_listed(call.int(2)),
         _ => match exchange::kind(call) {
@@ -179,7 +183,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
             }
             Some(make())
         }
-        SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl => {
+        SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl if exchange::kind(call).is_none() => {
             let copy = make();
             set(copy as RawFd, state(fd));
             Some(copy)
@@ -191,7 +195,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
                 set(fd, if is_recorded(fd) || is_recorded(watched) { RECORDED_EPOLL } else { EPOLL });
                 // Replay could not tell whether such a watch has been used up.
                 if call.input::<i32>(3).is_some_and(|events| events & EPOLLONESHOT != 0) {
-                    HAS_MISSED.store(true, Relaxed);
+                    miss_a_call();
                 }
             }
             Some(result)
@@ -212,7 +216,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
         } else if is_replayed {
             threads::enter(Patience::Endless, |session| session.halt_for_unseen_exchange());
         }
-        HAS_MISSED.store(true, Relaxed);
+        miss_a_call();
         return None;
     }
     let fd = *fds.first()?;

@@ -9,7 +9,7 @@
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
 
 use super::claims::{Action, Claim, Tick};
-use super::location::{THOROUGH, reopen};
+use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, show};
@@ -20,7 +20,7 @@ use crate::threads::{self, Patience};
 use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use rustix::fs::{MemfdFlags, OFlags};
+use rustix::fs::{MemfdFlags, Mode, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
@@ -156,7 +156,55 @@ pub fn recorded(mappings: &Mappings) -> Vec<Range<u64>> {
     recorded.map(|range| range.start as u64..range.end as u64).collect()
 }
 
+/// The calls that would make the mappings of a scratch file again, but for their descriptor. Only the kernel keeps a list of those.
+pub(super) fn mappings_of_scratch(fd: RawFd) -> Vec<Syscall> {
+    let inode = examine(borrow(fd), b"").map_or(0, |status| status.stx_ino).to_string();
+    let parse = |line: &str| {
+        let [range, access, offset, _, number] = *Vec::from_iter(line.split_whitespace()).first_chunk()?;
+        let hexadecimal = |text| usize::from_str_radix(text, 16).ok();
+        let (start, end) = range.split_once('-')?;
+        let (start, end, offset) = (hexadecimal(start)?, hexadecimal(end)?, hexadecimal(offset)?);
+        let flag = |letter, flag: i32| if access.contains(letter) { flag as usize } else { 0 };
+        let protection = flag('r', PROT_READ) | flag('w', PROT_WRITE) | flag('x', PROT_EXEC);
+        let flags = flag('s', MAP_SHARED) | flag('p', MAP_PRIVATE) | MAP_FIXED as usize;
+        let is_of_file = number == inode && line.ends_with(&*show(&path_of(fd)));
+        is_of_file
+            .then_some(Syscall { number: SYS_mmap, args: [start, end - start, protection, flags, 0, offset] })
+    };
+    show(&std::fs::read("/proc/self/maps").unwrap_or_default()).lines().filter_map(parse).collect()
+}
+
 impl Session<'_> {
+    /// A scratch file has been given a name, so others can reach it. One of its mappings is made again, as one of any other file.
+    pub(super) fn map_linked(&mut self, call: Syscall, descriptions: &[RawFd]) {
+        let table = &self.outside.files.table;
+        let access = |fd: &RawFd| {
+            [O_RDONLY, O_RDWR].iter().position(|&it| it == table[*fd].found.flags & (O_ACCMODE | O_PATH))
+        };
+        let fd = descriptions.iter().copied().max_by_key(access).expect("one was linked");
+        // What the program has stored in a private mapping stays. This way to it ignores the protection.
+        let len = if call.int(3) & MAP_SHARED == 0 { call.args[1] } else { 0 };
+        let memory =
+            || rustix::fs::open(c"/proc/thread-self/mem", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+        let pages = || {
+            let mut bytes = vec![0; len];
+            let read = memory().map(|memory| rustix::io::pread(memory, &mut bytes[..], call.args[0] as u64));
+            bytes.truncate(read?.unwrap_or(0));
+            Ok::<_, rustix::io::Errno>(bytes)
+        };
+        let (stored, result, now) = (pages(), self.map(call.with(4, fd as usize)), pages());
+        let kept = stored.and_then(|stored| {
+            let (now, memory) = (now?, memory()?);
+            let pairs = stored.chunks(PAGE).zip(now.chunks(PAGE)).zip((call.args[0] as u64..).step_by(PAGE));
+            let mut differing = pairs.filter(|((stored, now), _)| stored != now);
+            differing.try_for_each(|((stored, _), at)| rustix::io::pwrite(&memory, stored, at).map(drop))
+        });
+        if result < 0 || kept.is_err() {
+            let name = self.outside.files.table[fd].name();
+            self.recorder.halt(format!("{name} cannot be mapped into its memory again"));
+        }
+    }
+
     pub(super) fn map(&mut self, call: Syscall) -> Returned {
         let fd = call.int(4);
         if self.outside.files.table[fd].state == State::Scratch {

@@ -52,7 +52,7 @@ pub use location::{path_of, reopen};
 pub use locks::lock_for_child;
 pub use mapping::before_remapping;
 pub use mapping::has_file;
-pub use open::{flags_of, without_openat2};
+pub use open::{flags_of, open_descriptors, without_openat2};
 pub use paths::{Place, on_path, second_place};
 
 use crate::syscall::Returned;

@@ -8,8 +8,9 @@ use super::names::{Effect, Name};
 use super::paths::Place;
 use super::read::Asked;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
-use super::{parent, show};
+use super::{join, parent, show};
 use crate::Session;
+use crate::children::pipes;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
@@ -44,7 +45,7 @@ pub fn without_openat2(call: Syscall) -> Option<Syscall> {
 }
 
 /// The program's, in order.
-fn open_descriptors() -> rustix::io::Result<Vec<RawFd>> {
+pub fn open_descriptors() -> rustix::io::Result<Vec<RawFd>> {
     let directory = rustix::fs::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
     let (own, mut fds) = (directory.as_raw_fd(), Vec::new());
     for entry in rustix::fs::Dir::new(directory)? {
@@ -69,7 +70,7 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
     let name = Some(super::path_of(fd)).filter(|name| name.starts_with(b"pipe:"))?;
     let is_same = |&other: &RawFd| other != fd && super::path_of(other) == name;
     let other = regrow_shm::fd::OUTPUTS.into_iter().chain(open_descriptors().ok()?).find(is_same)?;
-    (!crate::children::pipes::is_ranks_own(other)).then_some(Found {
+    (!pipes::is_ranks_own(other)).then_some(Found {
         kind: Kind::Pipe(other),
         at: Location::default(),
         flags: rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32,
@@ -79,6 +80,25 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
         digest: None,
         is_linkable: false,
     })
+}
+
+/// Whether the path leads, as `/dev/stdout` does, to a descriptor that is copied to the files of `tee`. Another of the same pipe may not be.
+pub(super) fn leads_to_tee(call: Syscall, place: Place) -> bool {
+    let mut path = call.path(place.argument).to_vec();
+    for _ in 0..MOST_LINKS {
+        let Ok(target) = rustix::fs::readlinkat(at(place.directory), &path[..], Vec::new()) else { break };
+        let target = target.into_bytes();
+        if target.starts_with(b"pipe:") {
+            let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+            return show(name).parse().is_ok_and(pipes::is_copied_to_logs);
+        }
+        path = if target.starts_with(b"/") || !path.contains(&b'/') {
+            target
+        } else {
+            join(parent(&path), &target)
+        };
+    }
+    false
 }
 
 /// What an open is about to change.
@@ -132,6 +152,9 @@ impl Session<'_> {
             if inode.is_none() {
                 let pipe = reopen(other, OFlags::from_bits_retain(found.flags as u32));
                 replace_descriptor(pipe.unwrap_or_else(|_| self.stray()).as_raw_fd(), fd);
+            }
+            if pipes::has_copied() && self.remember(asked.question, |_| leads_to_tee(call, place)) {
+                pipes::copy_to_logs(fd);
             }
             return result;
         }

@@ -5,6 +5,7 @@
 use super::read::{Asked, Filled};
 use super::table::is_listed;
 use super::{open, refuse, show};
+use crate::children::pipes;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
@@ -158,6 +159,10 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
     } else if !is_recorded(call, place, is_change(call, place)) {
         if flags.is_some() && ACCELERATORS.iter().any(|prefix| path.starts_with(prefix)) {
             warn_of_device(path);
+        } else if flags.is_some() && pipes::has_copied() && open::leads_to_tee(call, place) {
+            let opened = call.execute();
+            pipes::copy_to_logs(opened as RawFd);
+            return Some(opened);
         }
         return None;
     }

@@ -307,6 +307,7 @@ impl Session<'_> {
         if !table[fd].found.is_linkable && name.file.is_none() {
             return failure(ENOENT);
         }
+        let mapped = super::mapping::mappings_of_scratch(fd);
         let (original, claims) = (table[fd].found.at.id, [name.claim(Action::MakeName)]);
         let (result, at) = self.once(asked, intent.in_doubt, &claims, |session| {
             let _ = rustix::fs::fsync(borrow(fd));
@@ -321,7 +322,7 @@ impl Session<'_> {
         });
         let files = &mut self.outside.files;
         let is_same = FileId::of(borrow(fd)) == Ok(at.id);
-        for fd in descriptions.into_iter().filter(|_| result == 0) {
+        for &fd in descriptions.iter().filter(|_| result == 0) {
             let file = &mut files.table[fd];
             (file.found.at, file.found.is_linkable) = (at.clone(), false);
             file.locks.seen.1 = None;
@@ -329,6 +330,7 @@ impl Session<'_> {
             file.state = if is_same { State::Attached } else { State::Detached };
             files.is_detached |= !is_same;
         }
+        mapped.into_iter().filter(|_| result == 0).for_each(|call| self.map_linked(call, &descriptions));
         result
     }
 
