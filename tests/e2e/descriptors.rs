@@ -28,6 +28,13 @@ fn an_offset_that_was_moved_unseen_is_followed() {
 }
 
 #[test]
+fn a_checkpoint_holds_an_offset_that_was_moved_unseen_and_a_flag_that_a_child_set() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1s", &using("left"));
+    job.wait_for_line("moved").wait_for_checkpoints(2).kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn sendfile_does_not_overfill_a_pipe_and_direct_transfers_take_vectors() {
     assert_replays(&using("transfers"));
 }

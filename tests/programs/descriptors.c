@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #define CHECK(condition) REQUIRE(condition, "line %d: %s", __LINE__, #condition)
 
@@ -54,6 +55,23 @@ static void offsets(void) {
     CHECK(write(fd, "e", 1) == 1 && lseek(fd, 0, SEEK_CUR) == 7 && close(fd) == 0);
 }
 
+/* Moves one offset unseen and has a child set another file's flag. Both are next used when the rank has been killed. */
+static void left_behind(void) {
+    int moved = rank ? -1 : open("moved", O_WRONLY | O_CREAT, 0644);
+    int flagged = rank ? -1 : open("flagged", O_WRONLY | O_CREAT, 0644);
+    if (rank == 0) {
+        CHECK(pwrite(flagged, "ab", 2, 0) == 2);
+        if (!fork()) _exit(fcntl(flagged, F_SETFL, O_APPEND));
+        CHECK(wait(NULL) > 0);
+        write_unseen(moved, "ab");
+        puts("moved"), fflush(stdout);
+    }
+    while (!is_told("stop")) usleep(10000);
+    if (rank) return;
+    CHECK(fcntl(flagged, F_GETFL) & O_APPEND && write(flagged, "c", 1) == 1 && holds("flagged", "abc"));
+    CHECK(write(moved, "c", 1) == 1 && holds("moved", "abc"));
+}
+
 static void transfers(void) {
     int fd = open("data", O_RDWR | O_CREAT, 0644), ends[2];
     CHECK(write(fd, big, 1 << 18) == 1 << 18 && pipe(ends) == 0 && write(ends[1], "x", 1) == 1);
@@ -84,6 +102,7 @@ int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     const char *way = argv[1];
     if (!strcmp(way, "appends")) appends();
+    if (!strcmp(way, "left")) return left_behind(), pass("descriptors");
     if (rank == 0 && !strcmp(way, "places")) places();
     if (rank == 0 && !strcmp(way, "inherited")) inherited();
     if (rank == 0 && !strcmp(way, "offsets")) offsets();

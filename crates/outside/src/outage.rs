@@ -26,7 +26,8 @@ impl Session<'_> {
             action(self).inspect_err(|errno| {
                 if waited > QUIET {
                     self.warn_once("outage", || {
-                        format!("cannot {doing}, and will try for up to five minutes: {errno}")
+                        let cause = if is_outage(*errno) { "reach the file server to " } else { "" };
+                        format!("cannot {cause}{doing}, and will try for up to five minutes: {errno}")
                     });
                 }
             })

@@ -110,6 +110,8 @@ pub fn draw(rng: &mut Rng, batch: &Batch, settings: &Settings) -> Vec<Fault> {
 pub struct Blow {
     pub line: usize,
     pub story: String,
+    /// Each rank that died, and a line that it had not begun. That is known only of one that waited at its gate.
+    pub victims: Vec<(usize, Option<usize>)>,
 }
 
 /// Sets the gates of one job, and strikes the ranks that wait at them.
@@ -244,7 +246,10 @@ impl Striker<'_> {
             )
         });
         let story = format!("rank {rank} is killed {}{}", facts.join(", "), detail.unwrap_or_default());
-        self.blows.push(Blow { line, story });
+        let has_died = |&other: &usize| others.iter().any(|it| status.ranks[other].pid == Some(it.pid));
+        let mut victims: Vec<_> = (0..status.ranks.len()).filter(has_died).map(|it| (it, None)).collect();
+        victims.push((rank, fault.inside.is_none().then_some(line)));
+        self.blows.push(Blow { line, story, victims });
         for fact in facts.iter().map(|fact| format!("kills {fact}")).chain(["kills".into()]) {
             *self.tally.entry(fact).or_default() += 1;
         }

@@ -148,7 +148,7 @@ impl Trial<'_> {
         let report = stderr.lines().find(|line| line.contains("halted")).unwrap_or(stderr);
         let is_for_file = self.batch.class != Class::Ordered && report.contains("/out/");
         let is_for_own_child =
-            self.batch.has_children && report.contains("while a child process was running");
+            report.contains("while a child process was running") && self.was_killed_with_child(report);
         if !self.blows.is_empty() && (is_for_file || is_for_own_child) {
             let reason = report.split_once("cannot go on: ").map_or(report, |parts| parts.1);
             let words = reason.split(' ').filter(|word| !word.starts_with("(deleted)"));
@@ -158,6 +158,19 @@ impl Trial<'_> {
         }
         let programs = program_in(report).map(|program| (program, Vec::new()));
         self.failed(Flaw::Halt, report.into(), programs.into_iter().collect())
+    }
+
+    /// Whether the rank that halted was killed, and could by then have come to a line that starts a child.
+    /// The child itself need not have been alive, since the receipt of its end may have died with the rank.
+    fn was_killed_with_child(&self, report: &str) -> bool {
+        let named = report.split_once("rank ").and_then(|parts| parts.1.split(' ').next()?.parse().ok());
+        let mut victims = self.blows.iter().flat_map(|blow| &blow.victims);
+        victims.any(|&(rank, unbegun)| {
+            let begun = self.script.iter().map(|entry| entry.0);
+            let mut begun =
+                begun.filter(|line| line.rank == rank && unbegun.is_none_or(|it| line.number < it));
+            named == Some(rank) && begun.any(|line| line.text.starts_with("child"))
+        })
     }
 
     fn failed(&self, flaw: Flaw, summary: String, programs: BTreeMap<usize, Vec<String>>) -> Verdict {

@@ -34,6 +34,10 @@ impl Session<'_> {
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);
             let file = &mut self.outside.files.table[fd];
+            if matches!(file.found.kind, Kind::Regular | Kind::Input) && !self.outside.files.run.is_in_doubt {
+                let offset = rustix::fs::tell(borrow(fd)).ok();
+                file.captured_offset = offset.filter(|&offset| !file.is_known_at(offset));
+            }
             if file.found.kind != Kind::Generated {
                 let at = &mut file.found.at;
                 let has_moved = std::mem::replace(&mut at.path, path_of(fd)) != at.path;
@@ -54,6 +58,7 @@ impl Session<'_> {
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             (file.state, file.is_reopened_by_script) = (State::Detached, false);
+            file.follow(file.captured_offset.unwrap_or(file.found.offset));
         }
         self.restore_scratch_attributes();
         self.lose_locks();

@@ -19,7 +19,7 @@ const MOST_WRITTEN: usize = 8 << 20;
 const KNOWN_FLAGS: i32 =
     RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND | RWF_NOAPPEND | RWF_DONTCACHE;
 /// What `F_SETFL` can change.
-const SETTABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
+pub(super) const SETTABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
 /// Whether Regrow has this descriptor, or needs it to restore the rank or to start a program.
 pub(super) fn is_reserved(fd: RawFd) -> bool {

@@ -1,6 +1,7 @@
 //! What a child does to the files that it inherits is not in the rank's table, so the rank looks at them when it has ended.
 
 use super::MOST_RECORDED;
+use super::descriptors::SETTABLE;
 use super::location::reopen;
 use super::scratch::Attributes;
 use super::table::{Kind, State};
@@ -15,12 +16,16 @@ use std::time::Duration;
 /// More than the longest step in which the kernel moves the times of files.
 const JIFFY: Duration = Duration::from_millis(12);
 
-/// An open file's offset and size.
-type Extent = (u64, u64);
+/// The flags that the table and the kernel both hold. Only the table has `O_DIRECT`, since our buffers are not aligned.
+const SHARED: i32 = SETTABLE & !O_DIRECT;
+
+/// An open file's offset, its size, and those of its flags that can be changed.
+type Extent = (u64, u64, i32);
 
 fn extent(fd: RawFd) -> Extent {
     let size = rustix::fs::fstat(borrow(fd)).map_or(0, |status| status.st_size as u64);
-    (rustix::fs::tell(borrow(fd)).unwrap_or(0), size)
+    let flags = rustix::fs::fcntl_getfl(borrow(fd)).map_or(0, |flags| flags.bits() as i32);
+    (rustix::fs::tell(borrow(fd)).unwrap_or(0), size, flags & SETTABLE)
 }
 
 /// When a file was last changed, since a write in place shows in nothing else. With that goes a digest if the file is
@@ -122,7 +127,9 @@ impl Session<'_> {
                 let table = &session.outside.files.table;
                 let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
                     State::Scratch => !lent.scratch.contains(&(fd, now, Some(changed(fd)))),
-                    State::Attached => now.0 != table[fd].found.offset,
+                    State::Attached => {
+                        !table[fd].is_known_at(now.0) || now.2 != table[fd].found.flags & SHARED
+                    }
                     _ => false,
                 };
                 let open = table.select(|file| matches!(file.found.kind, Kind::Regular | Kind::Input));
@@ -135,14 +142,19 @@ impl Session<'_> {
             self.outside.files.is_detached |= has_descendants || !locks.is_empty();
             locks.into_iter().for_each(|(fd, held)| self.outside.files.table[fd].locks = held.lapsed());
         }
-        for (fd, (offset, size)) in used {
+        for (fd, (offset, size, flags)) in used {
             let file = &mut self.outside.files.table[fd];
+            file.found.flags = file.found.flags & !SHARED | flags;
+            if file.state != State::Detached {
+                let _ =
+                    rustix::fs::fcntl_setfl(borrow(fd), OFlags::from_bits_retain((flags & SHARED) as u32));
+            }
             if file.state == State::Scratch {
                 self.outside.children.outdate_lent();
                 self.take_back_scratch(question, fd, size, lent.is_none());
                 let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(offset));
             } else {
-                file.found.offset = offset;
+                file.follow(offset);
                 self.put_off_sync(fd);
             }
         }

@@ -122,7 +122,7 @@ impl Session<'_> {
             Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
             Recalled::Live => {
                 let offset = is_real.then(|| rustix::fs::tell(borrow(fd)).ok()).flatten().unwrap_or(known);
-                if offset == known {
+                if file.is_known_at(offset) {
                     self.recorder.pass();
                     return is_real;
                 }
@@ -132,7 +132,7 @@ impl Session<'_> {
                 offset
             }
         };
-        self.outside.files.table[fd].found.offset = offset;
+        self.outside.files.table[fd].follow(offset);
         self.put_off_sync(fd);
         // The next write then begins a run, and so waits until this receipt is safe.
         self.settle();

@@ -96,6 +96,9 @@ pub struct File {
     pub attributes: Option<Attributes>,
     /// Its size at the latest capture, if it was then still at its path.
     pub captured_size: Option<u64>,
+    /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
+    /// A capture can make no receipt, so only a rank that is restored from it takes this up.
+    pub captured_offset: Option<u64>,
     /// A script opened it before the program started, and has just done so again.
     pub is_reopened_by_script: bool,
 }
@@ -110,8 +113,19 @@ impl File {
             written: None,
             attributes: None,
             captured_size: None,
+            captured_offset: None,
             is_reopened_by_script: false,
         }
+    }
+
+    /// Whether every replay believes this of the offset, whichever checkpoint it starts from.
+    pub fn is_known_at(&self, offset: u64) -> bool {
+        self.found.offset == offset && self.captured_offset.is_none()
+    }
+
+    /// A receipt has said where the offset is.
+    pub fn follow(&mut self, offset: u64) {
+        (self.found.offset, self.captured_offset) = (offset, None);
     }
 
     pub fn is_writable(&self) -> bool {
