@@ -11,6 +11,13 @@ fn through(script: &str, options: &str) -> Job {
 }
 
 #[test]
+fn a_script_keeps_what_it_decided_before_the_program_changed_a_file() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "decided").through("handed.sh"));
+    job.tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("finished"), "1\n");
+}
+
+#[test]
 fn a_script_that_changes_nothing_the_second_time_runs_again_and_ends_once() {
     let mut job = through("harmless.sh", FROM_THE_START);
     job.kill_rank(0).wait_for_recovery();
@@ -19,16 +26,19 @@ fn a_script_that_changes_nothing_the_second_time_runs_again_and_ends_once() {
 
 #[test]
 fn a_script_is_stopped_before_it_deletes_what_has_been_written_since() {
-    let mut job = through("tidy.sh", FROM_THE_START);
-    job.tell("result").kill_rank(0);
+    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "plain").through("tidy.sh"));
+    job.wait_for_line("under way").tell("result").kill_rank(0);
     assert!(job.assert_halts(&["`rm` was about to delete result"]).file("result").exists());
 }
 
 #[test]
 fn a_filter_is_stopped_before_it_appends_a_second_time() {
-    let mut job = Job::run(FROM_THE_START, &Program::new("limits.c", "hold").through("filter.sh"));
+    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "plain").through("filter.sh"));
     job.wait_for_file("log").wait_for_growth_from("log", 0).kill_rank(0);
-    assert_eq!(job.assert_halts(&["`cat` was about to append to", "/log"]).read("log"), "under way\n");
+    assert_eq!(
+        job.assert_halts(&["`cat` was about to append to", "/log"]).read("log").matches("under way").count(),
+        1
+    );
 }
 
 #[test]
@@ -82,9 +92,10 @@ fn a_rank_that_a_script_starts_late_is_not_taken_for_a_restarted_one() {
     assert_ne!(job.finish().status.ranks[0].pid, script);
 }
 
+/// The rank is killed before `MPI_Init`, so its script runs again.
 fn handed_and_killed(how: &str) -> Job {
     let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", how).through("handed.sh"));
-    job.wait_for_line("under way").kill_rank(0);
+    job.wait_for_line("under way").kill_rank(0).tell("go");
     job
 }
 

@@ -1,9 +1,10 @@
 /* Learns the number of its run from its script, writes the next into `next`, and prints its own once there is a file
- * called `stop`. With `late`, it reads the number only then. With `link`, it prints through a link to its stdout. */
+ * called `stop`. With `late`, it reads the number only then. With `link`, it prints through a link to its stdout.
+ * It calls `MPI_Init` only after it has written `next`, once there is a file called `go`, and then makes `joined`. */
 #include "testing.h"
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "variable|stdin|late|bytes|link|PATH");
+    if (argc != 2) return 2;
     const char *how = argv[1];
     int run = 0;
     if (!strcmp(how, "variable")) run = atoi(getenv("RUN"));
@@ -20,6 +21,9 @@ int main(int argc, char **argv) {
     /* Where the stack is depends on the length of the environment. */
     fprintf(out, "stack at %p\nunder way\n", (void *)&run);
     fflush(out);
+    while (access("go", F_OK) != 0) usleep(2000);
+    start(&argc, &argv, 1, "variable|stdin|late|bytes|link|plain|PATH");
+    fclose(fopen("joined", "w"));
     while (access("stop", F_OK) != 0) usleep(2000);
     if (!strcmp(how, "late")) REQUIRE(scanf("%d", &run) == 1, "stdin is empty");
     fprintf(out, "run %d\n", run);

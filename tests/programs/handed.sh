@@ -8,6 +8,7 @@ late) exec "$1" late <<<"$(number)" ;;
 substitution) exec "$1" <(number) ;;
 same) seq 1 50000 | "$1" late ;;
 endless) yes 1 | "$1" stdin ;;
+decided) N=$(number); "$1" plain; echo "$N" >finished ;;
 random) exec "$1" bytes </dev/urandom ;;
 *) exec "$@" ;;
 esac

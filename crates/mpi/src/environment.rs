@@ -51,12 +51,16 @@ pub fn this_thread() -> u64 {
 
 fn start(thread_level: i32) -> Result<()> {
     ensure!(phase() == Phase::Unstarted, ERR_OTHER, "MPI was initialized before, and can be only once.");
-    let (rank, size) = regrow_rank::init();
+    let (rank, size, may_have_scripts) = regrow_rank::init();
     WORLD_RANK.store(rank, Relaxed);
     WORLD_SIZE.store(size, Relaxed);
     THREAD_LEVEL.store(thread_level, Relaxed);
     MAIN_THREAD.store(this_thread(), Relaxed);
     PHASE.store(Phase::Running as u8, Release);
+    if may_have_scripts {
+        // No rank may change a file while the script of another could still run again, and read it.
+        crate::collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
+    }
     Ok(())
 }
 

@@ -286,6 +286,12 @@ impl RankProcesses for DaemonIo<'_> {
         }
     }
 
+    fn note_durable(&mut self, rank: Rank) {
+        if let Some(rank_process) = self.rank_process(rank) {
+            rank_process.board.note_checkpoint();
+        }
+    }
+
     fn isolate(&mut self, rank: Rank) -> bool {
         let is_isolated = self.rank_process(rank).is_some_and(|rank_process| rank_process.link.isolate());
         if is_isolated {

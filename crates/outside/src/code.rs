@@ -83,6 +83,9 @@ pub fn route(call: Syscall) -> Option<Returned> {
 /// A call that is otherwise about to be made as it is.
 pub fn before_kernel(call: Syscall) -> Option<Returned> {
     let is_at_cwd = call.int(0) == AT_FDCWD;
+    if matches!(call.number, SYS_execve | SYS_execveat) && script::is_watched() {
+        script::note_exec();
+    }
     match call.number {
         SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => run_kept(call),
         SYS_execve => run_child(call),

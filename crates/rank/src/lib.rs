@@ -28,10 +28,14 @@ use runtime::{ProgramBuffer, Runtime, with};
 regrow_snapshot::interpose_locks!();
 
 /// Joins the job, and returns this rank and the number of ranks. A program that Regrow did not start is a job of one.
-pub fn init() -> (u32, u32) {
-    let place = with(Runtime::init);
+///
+/// The third result says that ranks may have scripts. Then none may return to the program until all have come this far.
+pub fn init() -> (u32, u32, bool) {
+    let may_have_scripts = regrow_shm::Board::inherited().is_some_and(|board| board.may_have_scripts());
+    let (rank, size) = with(Runtime::init);
     regrow_outside::take_over_from_tee();
-    place
+    with(Runtime::outlive_script);
+    (rank, size, may_have_scripts)
 }
 
 /// Notes that the program called `MPI_Finalize`. Waits for nobody: the daemon has all that was sent.

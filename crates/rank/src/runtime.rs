@@ -171,6 +171,20 @@ impl Runtime {
         self.link.place()
     }
 
+    /// A script that ran again after the program had changed a file could decide otherwise, and nothing would show it.
+    /// So a rank that has one goes no further until it has a durable checkpoint.
+    pub fn outlive_script(&mut self) {
+        let mut nap = Duration::from_millis(1);
+        while let Some(daemon) = self.link.daemon().filter(|daemon| daemon.setup().protected)
+            && regrow_shm::Board(inherited(fd::BOARD)).awaits_checkpoint()
+        {
+            daemon.wake_daemon();
+            let _ = rustix::thread::nanosleep(&nap.try_into().expect("it is short"));
+            nap = (nap + nap / 4).min(Duration::from_millis(50));
+            self.checkpoint_if_due();
+        }
+    }
+
     /// Tells the daemon that this process is the rank for good.
     fn join(&mut self) {
         self.has_joined = true;

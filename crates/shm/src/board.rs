@@ -26,7 +26,10 @@ const CUT: u64 = 24;
 const WRITES_MADE: u64 = 32;
 const INCARNATION: u64 = 48;
 const RANK: u64 = 52;
-const CLAIMS: u64 = 56;
+const HAS_SCRIPT: u64 = 56;
+const HAS_CHECKPOINT: u64 = 60;
+const FIRST_PROGRAM: u64 = 64;
+const CLAIMS: u64 = 72;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
@@ -86,6 +89,32 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_changed_files(&self) {
         self.set_word(HAS_CHANGED_FILES, 1);
+    }
+
+    /// Whether the rank must wait in `MPI_Init` for a checkpoint, so that its script will never run again.
+    pub fn awaits_checkpoint(&self) -> bool {
+        (self.word(HAS_SCRIPT) != 0 || self.has_changed_files()) && self.word(HAS_CHECKPOINT) == 0
+    }
+
+    /// Whether the job's command is not itself linked with MPI. Every rank has the same answer.
+    pub fn may_have_scripts(&self) -> bool {
+        self.word(FIRST_PROGRAM) == 2
+    }
+
+    /// Only the first program to say so counts.
+    pub fn note_program(&self, is_linked_with_mpi: bool) {
+        if self.word(FIRST_PROGRAM) == 0 {
+            self.set_word(FIRST_PROGRAM, if is_linked_with_mpi { 1 } else { 2 });
+        }
+    }
+
+    pub fn note_script(&self) {
+        self.set_word(HAS_SCRIPT, 1);
+    }
+
+    /// The rank has a durable checkpoint, or was restored from one.
+    pub fn note_checkpoint(&self) {
+        self.set_word(HAS_CHECKPOINT, 1);
     }
 
     /// The process that the daemon started, once the daemon has said.

@@ -159,8 +159,7 @@ impl RankProcess {
             Record::Initialized { pid } => {
                 self.enter(Phase::Initialized);
                 self.pid = pid;
-                // Until then a failure would run the script again, and that would halt the job.
-                news.events.extend(self.board.has_changed_files().then_some(RankEvent::WantsCheckpoint));
+                news.events.extend(self.board.awaits_checkpoint().then_some(RankEvent::WantsCheckpoint));
                 if let Some(process) = &mut self.process {
                     process.follow(pid, registry, tokens::of_rank(incarnation_id.rank));
                 }

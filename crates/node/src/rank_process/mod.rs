@@ -139,6 +139,9 @@ impl RankProcess {
         board.set_paths(&spawn_config.job.claims(), spawn_config.undo, &spawn_config.launcher.executable);
         board.set_code_server(&spawn_config.launcher.code_server);
         board.set_incarnation(incarnation_id.incarnation);
+        if checkpoint.is_some() {
+            board.note_checkpoint();
+        }
         board.set_writes_made(spawn_config.writes_made);
         board.set_spans_hosts(
             job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),

@@ -5,6 +5,7 @@
 //! After that they may do whatever leaves every file as it is (`changes`), and all else halts the job
 //! before it is done. They must also hand the program what they did the first time (`input`).
 //!
+//! Their variables cannot be checked, so no program gets past `MPI_Init` until the rank has a durable checkpoint.
 //! After a checkpoint they are not run again. Those that wait for the rank are part of it (`waiting`, `keeping`).
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
@@ -77,6 +78,13 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
     }
 }
 
+/// Comes before a watched process runs another program. If that is the first process, it was a script.
+pub fn note_exec() {
+    if board().first_process().is_none_or(|first| first == crate::threads::real_pid() as u32) {
+        board().note_script();
+    }
+}
+
 pub fn halt(reason: &str) -> ! {
     halt_by(&board(), reason)
 }
@@ -109,6 +117,7 @@ impl Outside {
             crate::files::sync_working_directory();
         }
         if is_in_script {
+            board.note_script();
             self.script = Script::Running;
         }
     }

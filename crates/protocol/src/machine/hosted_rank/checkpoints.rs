@@ -92,6 +92,7 @@ impl HostedRank {
         self.schedule.need = Pressure::None;
         self.receipt_replicator.trim(durable, cx.now);
         self.incoming.cover(durable, cx);
+        cx.world.note_durable(self.incarnation_id.rank);
     }
 
     pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {

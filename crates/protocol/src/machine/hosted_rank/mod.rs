@@ -259,7 +259,11 @@ impl HostedRank {
             RankEvent::UsedOutside => self.note_outside_use(),
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
             RankEvent::Rooted(reason) => self.moving.note_roots(reason),
-            RankEvent::WantsCheckpoint => self.checkpoint_alone(cx),
+            RankEvent::WantsCheckpoint => {
+                // The rank waits for it, so the need must outlast whatever is in the way now.
+                self.need_checkpoint(crate::message::Pressure::Filling, cx);
+                self.checkpoint_alone(cx);
+            }
             RankEvent::InboxHasRoom => self.incoming.handle_inbox_room(cx),
             RankEvent::Pressure(pressure) => self.log.set_pressure(pressure, cx),
             RankEvent::Exited(exit) => self.handle_exit(exit, cx),
