@@ -100,3 +100,10 @@ it is by far the commonest filter, so the rank does that work itself, through th
 
 This found an older fault: after `exec model 2>&1`, a restored rank printed its stderr to the console's stderr. The launcher's
 pipes were known by what descriptors 1 and 2 were at start-up, and are now handed down apart from those.
+
+## A channel is known by its inode
+
+An independent review read a child's pipe through `/dev/fd/N` and `/dev/stdin`, and replay found it empty, because pipes were
+followed only through `dup`. Now a descriptor that is opened takes the state of the listed pipe with the same inode, and every
+duplicate of an output is diverted with that output. A pseudo-terminal is not recorded, since what it holds cannot be put back:
+replay halts at a child that ran while the rank had one.

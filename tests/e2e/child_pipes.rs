@@ -90,3 +90,22 @@ fn a_splice_between_pipes_halts_a_replay() {
 fn a_second_threads_read_halts_a_replay() {
     assert_halts("thread");
 }
+
+#[test]
+fn a_pipe_that_is_opened_by_name_is_replayed() {
+    assert_replayed("reopened");
+    assert_replayed("stdin");
+}
+
+#[test]
+fn a_terminal_halts_a_replay() {
+    let mut job = killed("terminal");
+    job.tell("stop");
+    job.assert_halts(&["pseudo-terminal"]);
+}
+
+#[test]
+fn what_a_child_printed_to_a_duplicate_of_stdout_is_replayed() {
+    assert_replayed("duplicate");
+    assert_replayed("saved");
+}

@@ -140,6 +140,31 @@ static void select_a_high_descriptor(void) {
     wait(NULL);
 }
 
+static void read_by_another_name(void) {
+    FILE *child = popen("echo 42", "r");
+    sprintf(text[0], "/dev/fd/%d", fileno(child));
+    if (is("stdin")) dup2(fileno(child), 0);
+    int again = open(is("stdin") ? "/dev/stdin" : text[0], O_RDONLY);
+    is_right = read(again, text[1], 64) == 3 && !strcmp(text[1], "42\n");
+    close(again), pclose(child);
+}
+
+static void read_a_terminal(void) {
+    int master = posix_openpt(O_RDWR | O_NOCTTY | O_CLOEXEC | O_NONBLOCK);
+    REQUIRE(master >= 0 && !unlockpt(master), "no terminal");
+    sprintf(text[0], "printf 42 >%s", ptsname(master));
+    is_right = system(text[0]) == 0 && read(master, text[1], 64) == 2;
+    close(master);
+}
+
+/* The child prints to a duplicate of stdout, which itself may lead elsewhere by then. */
+static void print_to_a_duplicate(void) {
+    int saved = dup2(1, 9);
+    if (is("saved")) dup2(open("/dev/null", O_WRONLY), 1);
+    is_right = system("echo from the child >&9") == 0 && dprintf(saved, "from the rank\n") > 0;
+    dup2(saved, 1);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     way = argv[1];
@@ -150,6 +175,9 @@ int main(int argc, char **argv) {
     else if (is("turns")) take_turns_at_a_file_of_the_system();
     else if (is("fcntl")) ask_about_a_pipe();
     else if (is("high")) select_a_high_descriptor();
+    else if (is("reopened") || is("stdin")) read_by_another_name();
+    else if (is("terminal")) read_a_terminal();
+    else if (is("duplicate") || is("saved")) print_to_a_duplicate();
     else read_a_part();
     Length length = length_of("20+", 1);
     for (long round = 0; has_more(&length, round); round++) {

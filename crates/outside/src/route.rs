@@ -179,7 +179,24 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
         _ => answer(call, kind),
     };
-    result.or_else(|| code::before_kernel(call)).map_or(Routed::Unwatched, Routed::Answered)
+    let mut result = result.or_else(|| code::before_kernel(call));
+    if let Some(place) = kind.place(call)
+        && files::flags_of(call, place).is_some()
+        && threads::is_rank()
+        && !threads::is_inside()
+    {
+        // Opens in these two are seldom recorded, and can lead to a channel that a child has.
+        let path = call.path(place.argument);
+        if result.is_none() && (path.starts_with(b"/dev/") || path.starts_with(b"/proc/")) {
+            result = Some(call.execute());
+        }
+        if let Some(fd @ 0..) = result.map(|fd| fd as i32)
+            && files::is_unrecorded(fd)
+        {
+            pipes::note_opened(fd);
+        }
+    }
+    result.map_or(Routed::Unwatched, Routed::Answered)
 }
 
 /// The call's result, or `None` if the C library should go on and make it.

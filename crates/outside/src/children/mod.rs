@@ -304,7 +304,8 @@ impl Session<'_> {
         self.recorder.halt(
             "it shared memory, a socket or an eventfd with a child process, or used a pipe to one from a second thread \
              or with `splice` or `EPOLLONESHOT`, or read a system file that it shared with one other than by `read` on the \
-             main thread. That was not recorded. Read and write pipes on the main thread, or use files"
+             main thread. That was not recorded, and nor is a pseudo-terminal. \
+             Read and write pipes on the main thread, or use files"
                 .into(),
         )
     }

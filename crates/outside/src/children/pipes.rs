@@ -27,6 +27,8 @@ const COPIED: u8 = 5;
 const EPOLL: u8 = 6;
 /// The same, once a child has been started. Its events are recorded for as long as it is open.
 const RECORDED_EPOLL: u8 = 7;
+/// The master of a pseudo-terminal. Its calls are not recorded, and any child can open the other side by name.
+const TERMINAL: u8 = 8;
 
 /// What each descriptor is. Any thread may look, without a lock.
 static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(UNLISTED) }; 1 << 16];
@@ -84,7 +86,7 @@ fn is_given(wanted: u8, given: Given) -> bool {
 }
 
 pub fn has_unrecorded(given: Given) -> bool {
-    is_given(UNRECORDED, given)
+    is_given(UNRECORDED, given) || is_given(TERMINAL, Given::Any)
 }
 
 fn change_all(from: u8, to: u8) {
@@ -125,6 +127,31 @@ pub fn has_missed_a_call(is_last: bool) -> bool {
 
 fn is_recorded(fd: RawFd) -> bool {
     matches!(state(fd), LIVE | REPLAYED | RECORDED_EPOLL)
+}
+
+fn inode(fd: RawFd) -> Option<(u64, u64)> {
+    rustix::fs::fstat(borrow(fd)).ok().map(|status| (status.st_dev, status.st_ino))
+}
+
+/// The rank has opened a path. Whatever its name, it may be a listed pipe again, or a new pseudo-terminal.
+pub fn note_opened(fd: RawFd) {
+    let Ok(status) = rustix::fs::fstat(borrow(fd)) else { return };
+    match status.st_mode & S_IFMT {
+        S_IFCHR if status.st_rdev == makedev(5, 2) => {
+            set(fd, TERMINAL);
+            if super::UNREAPED.load(Relaxed) > 0 {
+                HAS_MISSED.store(true, Relaxed);
+            }
+        }
+        S_IFIFO => {
+            let is_same =
+                |&end: &RawFd| is_ranks_own(end) && inode(end) == Some((status.st_dev, status.st_ino));
+            if let Some(end) = (0..END.load(Relaxed) as RawFd).find(is_same) {
+                set(fd, state(end));
+            }
+        }
+        _ => {}
+    }
 }
 
 pub fn concerns_us(call: Syscall) -> bool {
@@ -191,7 +218,10 @@ pub fn route(call: Syscall) -> Option<Returned> {
         SYS_epoll_ctl => {
             let watched = call.int(2);
             let result = call.execute();
-            if result == 0 && call.int(1) != EPOLL_CTL_DEL && !matches!(state(watched), UNRECORDED | COPIED) {
+            if result == 0
+                && call.int(1) != EPOLL_CTL_DEL
+                && !matches!(state(watched), UNRECORDED | TERMINAL | COPIED)
+            {
                 set(fd, if is_recorded(fd) || is_recorded(watched) { RECORDED_EPOLL } else { EPOLL });
                 // Replay could not tell whether such a watch has been used up.
                 if call.input::<i32>(3).is_some_and(|events| events & EPOLLONESHOT != 0) {
@@ -222,7 +252,6 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
     let fd = *fds.first()?;
     match state(fd) {
         OWN if !can_record => {
-            let inode = |fd| rustix::fs::fstat(borrow(fd)).map(|status| status.st_ino);
             let own = inode(fd);
             all(OWN).filter(|&end| inode(end) == own).for_each(|end| set(end, UNRECORDED));
             None

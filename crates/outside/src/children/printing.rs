@@ -6,53 +6,62 @@
 use super::pipes;
 use super::relay::Relay;
 use crate::Session;
-use crate::files::replace_descriptor;
+use crate::files::{open_descriptors, replace_descriptor};
 use crate::session::Question;
 use crate::syscall::borrow;
 use rustix::fs::FileType;
-use rustix::io::fcntl_dupfd_cloexec;
+use rustix::io::{fcntl_dupfd_cloexec, fcntl_getfd};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
-const OUTPUTS: [RawFd; 2] = [1, 2];
+/// The last two are the daemon's pipes, of which the program may keep a duplicate after it has redirected its own.
+const OUTPUTS: [RawFd; 4] = [1, 2, regrow_shm::fd::OUTPUTS[0], regrow_shm::fd::OUTPUTS[1]];
 const PIECE: usize = 64 << 10;
 /// Replay has none of these descriptors, so they must not take numbers that the program would be given.
 pub(super) const ASIDE: RawFd = 800;
 
-/// One for each output. If both are the same pipe they share the first, which keeps their order.
-pub type Printed = [Option<Relay>; 2];
+/// One for each output. Those that are the same pipe share the first, which keeps their order.
+pub type Printed = [Option<Relay>; OUTPUTS.len()];
 
-/// The rank's outputs, while other pipes stand in for them.
+/// The rank's outputs and their duplicates, while other pipes stand in for them.
 #[derive(Default)]
 pub struct Diverted {
-    originals: [Option<OwnedFd>; 2],
+    originals: Vec<(RawFd, OwnedFd)>,
     relays: Printed,
 }
 
+/// Which pipe this is, unless the rank has made it.
+fn pipe_at(fd: RawFd) -> Option<(u64, bool)> {
+    let status = rustix::fs::fstat(borrow(fd)).ok().filter(|_| !pipes::is_ranks_own(fd))?;
+    FileType::from_raw_mode(status.st_mode).is_fifo().then_some((status.st_ino, pipes::is_copied_to_logs(fd)))
+}
+
 pub fn divert() -> Diverted {
-    let pipes = OUTPUTS.map(|fd| {
-        let status = rustix::fs::fstat(borrow(fd)).ok().filter(|_| !pipes::is_ranks_own(fd))?;
-        FileType::from_raw_mode(status.st_mode)
-            .is_fifo()
-            .then_some((status.st_ino, pipes::is_copied_to_logs(fd)))
-    });
+    let outputs = OUTPUTS.map(pipe_at);
+    let is_relays = |fd| fd >= ASIDE && fcntl_getfd(borrow(fd)).is_ok_and(|flags| !flags.is_empty());
     let mut diverted = Diverted::default();
-    for (output, fd) in OUTPUTS.into_iter().enumerate().filter(|&(output, _)| pipes[output].is_some()) {
+    let mut entrances: [Option<OwnedFd>; OUTPUTS.len()] = Default::default();
+    let open = open_descriptors().unwrap_or_else(|_| vec![1, 2]);
+    let output_of = |fd| {
+        let pipe = pipe_at(fd).filter(|_| !is_relays(fd))?;
+        Some((fd, outputs.iter().position(|&output| output == Some(pipe))?))
+    };
+    for (fd, output) in open.into_iter().filter_map(output_of) {
         let Ok(original) = fcntl_dupfd_cloexec(borrow(fd), ASIDE) else { continue };
-        if pipes[0] == pipes[1] && diverted.relays[0].is_some() {
-            replace_descriptor(OUTPUTS[0], fd);
-        } else if let Ok((relay, entrance)) = Relay::start(&original) {
-            replace_descriptor(entrance.as_raw_fd(), fd);
-            diverted.relays[output] = Some(relay);
+        if entrances[output].is_none() {
+            (diverted.relays[output], entrances[output]) = Relay::start(&original).ok().unzip();
         }
-        diverted.originals[output] = Some(original);
+        if let Some(entrance) = &entrances[output] {
+            replace_descriptor(entrance.as_raw_fd(), fd);
+            diverted.originals.push((fd, original));
+        }
     }
     diverted
 }
 
 impl Diverted {
     pub fn end(self) -> Printed {
-        for (original, fd) in self.originals.iter().zip(OUTPUTS) {
-            original.iter().for_each(|original| replace_descriptor(original.as_raw_fd(), fd));
+        for (fd, original) in &self.originals {
+            replace_descriptor(original.as_raw_fd(), *fd);
         }
         self.relays
     }
