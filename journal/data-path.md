@@ -106,3 +106,13 @@ neighbours' logs, whose pages could not be freed or spilled until it had read th
 
 With protection, long messages into a log that has not yet been trimmed go only as fast as the machine supplies new memory.
 On one virtual machine 1 MiB then took 1.5 ms, against 0.29 with protection off.
+
+## The daemon's network as an interface
+
+A fabric such as libfabric takes a gather list, keeps the memory until a completion, and reports what arrives from a queue.
+`DataNetwork` has that shape, and TCP is its only implementation so far. A completed send is the drop of a `Loan`, which keeps
+its page from going back to the rank; a list of identifiers would have needed the same bookkeeping in each caller.
+
+Over TCP, a loan could last until the socket takes its bytes, or only until the next write. The first would let a peer that does
+not read keep pages from a rank that needs them, so whatever a write leaves is copied. Parts under 8 KiB are always copied. That
+threshold has not been measured.

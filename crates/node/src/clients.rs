@@ -9,7 +9,7 @@ use regrow_job::{Arrival, Headline, Reply, Request, Route};
 use regrow_protocol::machine::{Machine, Peer};
 use regrow_protocol::message::Message;
 use regrow_protocol::{MachineId, Time};
-use regrow_transport::Mesh;
+use regrow_transport::{DataNetwork, Mesh};
 use std::collections::BTreeSet;
 use std::time::Instant;
 
@@ -28,7 +28,7 @@ impl Clients {
         &mut self,
         machine: &mut Machine,
         state: &mut DaemonState,
-        peers: &mut Mesh,
+        peers: &mut dyn DataNetwork,
         view: &View,
         now: Time,
     ) {

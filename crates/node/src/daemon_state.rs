@@ -23,7 +23,7 @@ use regrow_protocol::machine::{
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
-use regrow_transport::Mesh;
+use regrow_transport::{DataNetwork, Frame, Haste, Mesh};
 use regrow_vault::{Place, Vault};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -70,16 +70,16 @@ pub struct DaemonState {
     pub full_links: Vec<MachineId>,
 }
 
-/// The daemon's state with its two meshes, which are lent out separately while their frames are handled.
+/// The daemon's state with its two networks, which are lent out separately while their frames are handled.
 pub struct DaemonIo<'a> {
     pub state: &'a mut DaemonState,
-    pub peers: &'a mut Mesh,
+    pub peers: &'a mut dyn DataNetwork,
     pub clients: &'a mut Mesh,
 }
 
 impl DaemonState {
     /// Whether a link that had no room has some now. No event says so, if its socket took all that was queued.
-    pub fn has_new_room(&mut self, peers: &Mesh) -> bool {
+    pub fn has_new_room(&mut self, peers: &dyn DataNetwork) -> bool {
         self.full_links.drain(..).any(|peer| peers.queued(peer) < MOST_QUEUED)
     }
 
@@ -104,26 +104,23 @@ impl DaemonIo<'_> {
         &mut self,
         to: Peer,
         message: &Message,
-        body: impl FnOnce(&mut BTreeMap<Rank, RankProcess>, &mut Vec<u8>),
+        body_len: usize,
+        mut body: impl FnMut(&mut BTreeMap<Rank, RankProcess>, &mut Frame),
     ) {
         let state = &mut *self.state;
-        let fill = |frame: &mut Vec<u8>| {
-            message.encode(frame);
-            body(&mut state.rank_processes, frame);
-        };
         match to {
             Peer::Machine(machine) => {
-                let fill = |frame: &mut Vec<u8>| {
-                    let start = frame.len();
-                    fill(frame);
-                    state.sent.count(message, frame.len() - start);
-                };
-                match state.roster.machines.get(&machine) {
-                    Some(known) if known.lost => false,
-                    Some(known) if message.can_wait() => self.peers.send_later(machine, known.address, fill),
-                    Some(known) => self.peers.send(machine, known.address, fill),
-                    None => self.peers.reply(machine, fill),
-                };
+                let known = state.roster.machines.get(&machine);
+                if known.is_some_and(|known| known.lost) {
+                    return;
+                }
+                let haste = if message.can_wait() { Haste::Lingering } else { Haste::Prompt };
+                self.peers.post(machine, known.map(|known| known.address), haste, &mut |frame| {
+                    let start = frame.bytes.len();
+                    message.encode(frame.bytes);
+                    state.sent.count(message, frame.bytes.len() - start + body_len);
+                    body(&mut state.rank_processes, frame);
+                });
             }
             Peer::Console => {
                 let now = state.clock.now();
@@ -133,7 +130,8 @@ impl DaemonIo<'_> {
                     }
                     relay::send(self.clients, &state.roster, &console.route, |frame| {
                         Reply::Output.encode(frame);
-                        fill(frame);
+                        message.encode(frame);
+                        body(&mut state.rank_processes, &mut Frame { bytes: frame, loans: None });
                     });
                 }
             }
@@ -157,7 +155,7 @@ impl Network for DaemonIo<'_> {
         if to == Peer::Machine(self.state.me) {
             return self.state.loopback.push(message.clone(), Part::Elsewhere(body));
         }
-        self.frame(to, message, |_, frame| frame.extend_from_slice(body));
+        self.frame(to, message, body.len(), |_, frame| frame.bytes.extend_from_slice(body));
     }
 
     fn has_room(&mut self, to: Peer, len: u64) -> bool {
@@ -176,9 +174,12 @@ impl Network for DaemonIo<'_> {
                 self.state.loopback.push(message, part);
             });
         }
-        self.frame(to, &Message::Payload { from, to: stream, at }, |rank_processes, frame| {
-            log_of(rank_processes, from.rank)
-                .visit(stream, range, |part| frame.extend_from_slice(part.bytes()));
+        let len = (range.end - range.start) as usize;
+        self.frame(to, &Message::Payload { from, to: stream, at }, len, |rank_processes, frame| {
+            log_of(rank_processes, from.rank).visit(stream, range.clone(), |part| match part.lend() {
+                Some(lent) => frame.gather(lent),
+                None => frame.bytes.extend_from_slice(part.bytes()),
+            });
         });
     }
 }

@@ -2,9 +2,8 @@
 //!
 //! A payload is not copied. It goes from its sender's page straight to its receiver's inbox.
 
-use crate::log::Part;
+use crate::log::{Lent, Part};
 use regrow_protocol::message::Message;
-use regrow_shm::{Pages, Span};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -12,17 +11,12 @@ pub struct Loopback(VecDeque<(Message, Body)>);
 
 pub enum Body {
     Copied(Vec<u8>),
-    /// The page may be freed or spilled meanwhile. It keeps its bytes until the rank is given it again, so the
-    /// event loop empties the loopback before it hands out pages.
-    Logged(Pages, Span),
+    Logged(Lent),
 }
 
 impl Loopback {
     pub fn push(&mut self, message: Message, body: Part) {
-        let body = match body {
-            Part::Elsewhere(bytes) => Body::Copied(bytes.to_vec()),
-            Part::Shared(pages, span) => Body::Logged(pages.clone(), span),
-        };
+        let body = body.lend().map_or_else(|| Body::Copied(body.bytes().to_vec()), Body::Logged);
         self.0.push_back((message, body));
     }
 
@@ -39,7 +33,7 @@ impl Body {
     pub fn bytes(&self) -> &[u8] {
         match self {
             Body::Copied(bytes) => bytes,
-            Body::Logged(pages, span) => pages.bytes(*span),
+            Body::Logged(lent) => lent.as_ref(),
         }
     }
 }

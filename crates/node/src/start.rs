@@ -125,7 +125,7 @@ pub fn start(
     };
     let clock = Clock::new(description.created);
     let event_loop = EventLoop {
-        peers: mesh(Channel::Data, PEERS)?.closing(idleness(description.checkpoint_every)),
+        peers: Box::new(mesh(Channel::Data, PEERS)?.closing(idleness(description.checkpoint_every))),
         links: Links::new(me, description),
         clients: Clients::new(mesh(Channel::Client, CLIENTS)?),
         machine: Machine::new(Config {

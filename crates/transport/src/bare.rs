@@ -4,9 +4,8 @@
 //! them. Under encryption they make a frame after all, since they must be rewritten anyway.
 
 use crate::connection::deadline;
-use crate::socket::{self, moved};
+use crate::socket::{self, Sink, moved};
 use crate::{Channel, Connection, Error};
-use mio::net::TcpStream;
 use rustix::event::PollFlags;
 use rustix::net::SendFlags;
 use std::fs::File;
@@ -35,7 +34,8 @@ impl Connection {
         if self.session.outbox.is_encrypted() {
             return self.send_as_frame(bare, deadline);
         }
-        while !self.session.outbox.write_to(MoreFollows(&self.stream))? {
+        // The flag saves the frame a packet of its own, and the receiver a waking.
+        while !self.session.outbox.write_to(Sink(&self.stream, SendFlags::MORE))? {
             socket::wait(&self.stream, PollFlags::OUT, deadline)?;
         }
         let mut stream = &self.stream;
@@ -89,19 +89,6 @@ impl Connection {
                 None => socket::wait(&self.stream, ready, deadline)?,
             }
         }
-        Ok(())
-    }
-}
-
-/// Saves the frame a packet of its own, and the receiver a waking.
-struct MoreFollows<'a>(&'a TcpStream);
-
-impl Write for MoreFollows<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(self.0, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -1,8 +1,9 @@
 //! Authenticated connections between daemons, and from clients to daemons.
 //!
 //! A [`Listener`] and [`dial`] make a [`Connection`] once both ends have proved that they hold the
-//! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`]. Gossip goes through
-//! [`protect`] and [`open`]. What this does and does not stop is in `docs/security.md`.
+//! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`], and a daemon's data path
+//! sees that as a [`DataNetwork`]. Gossip goes through [`protect`] and [`open`].
+//! What this does and does not stop is in `docs/security.md`.
 #![deny(unsafe_code)]
 
 mod bare;
@@ -17,6 +18,7 @@ pub mod fuzz;
 mod handshake;
 mod listener;
 mod mesh;
+mod network;
 #[expect(unsafe_code, reason = "asks the kernel for TCP_INFO")]
 mod route;
 #[expect(unsafe_code, reason = "sets options that rustix lacks")]
@@ -30,4 +32,5 @@ pub use dial::dial;
 pub use error::Error;
 pub use listener::{Listener, Serving};
 pub use mesh::{Failure, Idleness, MAX_QUEUED, Mesh};
+pub use network::{Completion, DataNetwork, Frame, Haste, Loan};
 pub use route::Route;

@@ -19,7 +19,7 @@ use regrow_control::{JobState, View};
 use regrow_protocol::machine::{Machine, Peer, TICK};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Rank, Time};
-use regrow_transport::Mesh;
+use regrow_transport::{Completion, DataNetwork, Haste};
 use std::io;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -36,7 +36,7 @@ pub struct EventLoop {
     pub notices: Receiver<Notice>,
     pub machine: Machine,
     pub state: DaemonState,
-    pub peers: Mesh,
+    pub peers: Box<dyn DataNetwork>,
     pub links: Links,
     pub clients: Clients,
     pub spiller: Spiller,
@@ -53,7 +53,7 @@ macro_rules! world {
     ($event_loop:ident) => {
         &mut DaemonIo {
             state: &mut $event_loop.state,
-            peers: &mut $event_loop.peers,
+            peers: &mut *$event_loop.peers,
             clients: &mut $event_loop.clients.mesh,
         }
     };
@@ -126,21 +126,30 @@ impl EventLoop {
         while let Ok(notice) = self.notices.try_recv() {
             self.handle_notice(notice, now);
         }
-        self.peers.receive(|peers, from, frame| {
-            let Some((message, body)) = Message::decode(frame) else { return };
-            let world = &mut DaemonIo { state: &mut self.state, peers, clients: &mut self.clients.mesh };
-            self.machine.handle_message(Peer::Machine(from), &message, body, now, world);
+        self.peers.complete(&mut |peers, completion| match completion {
+            Completion::Received { from, frame } => {
+                let Some((message, body)) = Message::decode(frame) else { return };
+                let world = &mut DaemonIo { state: &mut self.state, peers, clients: &mut self.clients.mesh };
+                self.machine.handle_message(Peer::Machine(from), &message, body, now, world);
+            }
+            Completion::Failed(failure) => {
+                tracing::debug!("lost a connection: {failure:?}");
+                failure.peer.into_iter().for_each(|peer| self.state.member.unreachable(peer));
+                if let Some(complaint) = self.links.handle_failure(&failure, &self.view, now) {
+                    self.state.member.propose(complaint);
+                }
+            }
         });
         self.wake_ranks();
-        self.clients.serve(&mut self.machine, &mut self.state, &mut self.peers, &self.view, now);
+        self.clients.serve(&mut self.machine, &mut self.state, &mut *self.peers, &self.view, now);
         let has_worked = self.attend_ranks(now);
 
         // Leases are reckoned from this moment, so it must not be earlier than what was just heard.
         let now = self.state.clock.now();
         loop {
             self.machine.flush(now, world!(self));
-            self.peers.flush();
-            let has_new_room = self.state.has_new_room(&self.peers);
+            self.peers.submit(Haste::Prompt);
+            let has_new_room = self.state.has_new_room(&*self.peers);
             if !self.loop_back(now) && !has_new_room {
                 break;
             }
@@ -149,25 +158,19 @@ impl EventLoop {
         self.time_receipts(now);
         self.tend_logs(now);
         self.wake_ranks();
-        for failure in self.peers.drain_failures() {
-            tracing::debug!("lost a connection: {failure:?}");
-            failure.peer.into_iter().for_each(|peer| self.state.member.unreachable(peer));
-            if let Some(complaint) = self.links.handle_failure(&failure, &self.view, now) {
-                self.state.member.propose(complaint);
-            }
-        }
         has_worked
     }
 
     /// Waits for something to happen, and says whether anything did.
     fn wait(&mut self, now: Time, most: Duration, has_worked: bool) -> io::Result<bool> {
-        let has_backlog =
-            self.peers.has_backlog() || self.clients.mesh.has_backlog() || !self.state.loopback.is_empty();
+        let has_backlog = self.peers.has_completions()
+            || self.clients.mesh.has_backlog()
+            || !self.state.loopback.is_empty();
         let is_drowsy = !has_backlog && now >= self.last_work + self.state.cores.spin();
         let most = most.min(self.flush_lingering(now, has_worked));
         let mut timeout = Duration::ZERO;
         // If one of those writes failed, its link has just been listed for reading.
-        if is_drowsy && !self.peers.has_backlog() {
+        if is_drowsy && !self.peers.has_completions() {
             self.state.rank_processes.values().for_each(|rank_process| rank_process.link.doze());
             let machine = &self.machine;
             if !self
@@ -207,7 +210,7 @@ impl EventLoop {
         if self.peers.has_lingering() && now < due {
             return due - now;
         }
-        self.peers.flush_lingering();
+        self.peers.submit(Haste::Lingering);
         self.last_cleared = now;
         TICK
     }

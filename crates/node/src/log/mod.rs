@@ -10,7 +10,7 @@ mod scrub;
 mod spill;
 mod watermark;
 
-pub use page::{Block, Extents, LargeFile, Page, Part, Place};
+pub use page::{Block, Extents, LargeFile, Lent, Page, Part, Place};
 pub use spill::Spiller;
 
 use crate::blocking::Workers;
@@ -158,7 +158,7 @@ impl Log {
         let empty_page = || {
             let index = self.ready.pop_front()?;
             self.frontier.reach((u64::from(index) + 1) * u64::from(self.page_size));
-            let page = Page::new(Place::Shared(Borrowed { pool: self.pool.clone(), index }));
+            let page = Page::new(Place::Shared(Arc::new(Borrowed { pool: self.pool.clone(), index })));
             self.filling.insert(index, (page, 0));
             Some(index)
         };

@@ -41,7 +41,7 @@ pub struct Block {
 
 /// Only the event loop changes the place of a page. So one that it finds in memory stays there until it looks again.
 pub enum Place {
-    Shared(Borrowed),
+    Shared(Arc<Borrowed>),
     Heap(Vec<u8>),
     Disk(Block),
     /// A whole image, which is never part of a log.
@@ -52,9 +52,13 @@ pub struct Page(pub RwLock<Place>);
 
 /// Some bytes of a page.
 pub enum Part<'a> {
-    Shared(&'a Pages, Span),
+    Shared(&'a Arc<Borrowed>, Span),
     Elsewhere(&'a [u8]),
 }
+
+/// Some bytes of a page of shared memory. The page may be freed or spilled meanwhile, but the rank is not given it
+/// again while this exists.
+pub struct Lent(Arc<Borrowed>, Span);
 
 #[derive(Clone)]
 struct Extent {
@@ -94,10 +98,21 @@ impl Drop for LargeFile {
     }
 }
 
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        self.0.pool.pages.bytes(self.1)
+    }
+}
+
 impl Part<'_> {
+    /// Keeps the bytes where they are, if that is in shared memory.
+    pub fn lend(&self) -> Option<Lent> {
+        if let Part::Shared(page, span) = *self { Some(Lent(page.clone(), span)) } else { None }
+    }
+
     pub fn bytes(&self) -> &[u8] {
         match *self {
-            Part::Shared(pages, span) => pages.bytes(span),
+            Part::Shared(page, span) => page.pool.pages.bytes(span),
             Part::Elsewhere(bytes) => bytes,
         }
     }
@@ -113,10 +128,7 @@ impl Page {
         match &*self.0.read().unwrap() {
             Place::Heap(bytes) => visit(Part::Elsewhere(&bytes[offset as usize..][..len as usize])),
             Place::Shared(page) => {
-                visit(Part::Shared(
-                    &page.pool.pages,
-                    Span { page: page.index, offset: offset as u32, len: len as u32 },
-                ));
+                visit(Part::Shared(page, Span { page: page.index, offset: offset as u32, len: len as u32 }));
             }
             Place::Disk(_) | Place::File(_) => return false,
         }

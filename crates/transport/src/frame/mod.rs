@@ -8,11 +8,11 @@
 //! Encryption is AES-256-GCM, with one key for each direction. The nonce counts frames, so one that
 //! is dropped, repeated or moved fails like one that is altered.
 
-use crate::Error;
 use crate::socket::moved;
+use crate::{Error, Frame, Loan};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::hmac;
-use std::io::{Read, Write};
+use std::io::{IoSlice, Read, Write};
 use std::ops::Range;
 
 const HEADER: usize = 4;
@@ -22,6 +22,9 @@ const SMALL: usize = 4 << 10;
 
 /// The most to read at once, unless one frame is longer. It is a peer's turn among the others.
 const TURN: usize = 256 << 10;
+
+/// The kernel takes 1,024 parts in one write, and each loan makes two.
+const MOST_LOANS: usize = 511;
 
 /// AES-GCM's margin shrinks with the data under one key, and a link carries petabytes in a long run.
 const BYTES_PER_KEY: u64 = 1 << 34;
@@ -71,15 +74,17 @@ impl Protection {
         }
     }
 
-    /// Appends the trailer of the frame that begins at `start`.
-    fn protect(&mut self, buffer: &mut Vec<u8>, start: usize) {
-        let frame = &mut buffer[start..];
+    /// Appends the trailer of the frame that begins at `start`, and includes `loans`.
+    fn protect(&mut self, buffer: &mut Vec<u8>, start: usize, loans: &[(usize, Loan)]) {
         match self {
             Protection::Checksum => {
-                let checksum = crc32fast::hash(frame);
-                buffer.extend_from_slice(&checksum.to_le_bytes());
+                let mut checksum = crc32fast::Hasher::new();
+                parts(buffer, start, loans).for_each(|part| checksum.update(part));
+                buffer.extend_from_slice(&checksum.finalize().to_le_bytes());
             }
             Protection::Cipher(cipher) => {
+                assert!(loans.is_empty(), "a frame is encrypted in place");
+                let frame = &mut buffer[start..];
                 let nonce = cipher.next_nonce(frame.len());
                 let (header, payload) = frame.split_at_mut(HEADER);
                 let tag = cipher.key.seal_in_place_separate_tag(nonce, Aad::from(&*header), payload);
@@ -105,6 +110,8 @@ impl Protection {
 pub(crate) struct Outbox {
     buffer: Vec<u8>,
     written: usize,
+    /// As in a [`Frame`]. None outlasts a write.
+    loans: Vec<(usize, Loan)>,
     protection: Protection,
     limit: usize,
     /// The most that the buffer has held since it was last offered the chance to shrink.
@@ -114,17 +121,43 @@ pub(crate) struct Outbox {
 impl Outbox {
     /// `preface` goes out as it is, ahead of the first frame.
     pub fn new(protection: Protection, limit: usize, preface: &[u8]) -> Outbox {
-        Outbox { buffer: preface.to_vec(), written: 0, protection, limit, peak: 0 }
+        Outbox { buffer: preface.to_vec(), written: 0, loans: Vec::new(), protection, limit, peak: 0 }
     }
 
     pub fn queue(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.buffer.len();
-        append(&mut self.buffer, self.limit, fill);
-        self.protection.protect(&mut self.buffer, start);
+        self.gather(false, |frame| fill(frame.bytes));
+    }
+
+    /// If it `may_borrow`, the frame's loans are kept until the next write, or [`end_loans`](Self::end_loans).
+    pub fn gather(&mut self, may_borrow: bool, fill: impl FnOnce(&mut Frame)) {
+        let (start, earlier) = (self.buffer.len(), self.loans.len());
+        let loans = (may_borrow && !self.is_encrypted()).then_some(&mut self.loans);
+        append(&mut Frame { bytes: &mut self.buffer, loans }, self.limit, fill);
+        self.protection.protect(&mut self.buffer, start, &self.loans[earlier..]);
+        if self.loans.len() > MOST_LOANS {
+            self.end_loans(0);
+        }
+    }
+
+    /// Copies what was lent, apart from the next `written` bytes of the outbox, which have left.
+    pub fn end_loans(&mut self, mut written: usize) {
+        let mut rest = Vec::with_capacity(self.queued() - written);
+        for part in parts(&self.buffer, self.written, &self.loans) {
+            let skipped = written.min(part.len());
+            rest.extend_from_slice(&part[skipped..]);
+            written -= skipped;
+        }
+        self.loans.clear();
+        self.written = 0;
+        self.buffer.clear();
+        // Most writes take everything, and then the buffer is worth keeping.
+        if !rest.is_empty() {
+            self.buffer = rest;
+        }
     }
 
     pub fn queued(&self) -> usize {
-        self.buffer.len() - self.written
+        self.buffer.len() - self.written + lent(&self.loans)
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -134,7 +167,12 @@ impl Outbox {
     /// Writes once, and says whether that was everything.
     pub fn write_to(&mut self, mut sink: impl Write) -> Result<bool, Error> {
         self.peak = self.peak.max(self.buffer.len());
-        if self.queued() > 0 {
+        if !self.loans.is_empty() {
+            let parts = Vec::from_iter(parts(&self.buffer, self.written, &self.loans).map(IoSlice::new));
+            let count = moved(sink.write_vectored(&parts));
+            self.end_loans(if let Ok(Some(count)) = count { count } else { 0 });
+            count?;
+        } else if self.queued() > 0 {
             self.written += moved(sink.write(&self.buffer[self.written..]))?.unwrap_or(0);
         }
         // Moving no more than was written keeps the cost linear, however far behind the peer is.
@@ -155,13 +193,31 @@ impl Outbox {
 }
 
 /// Appends a length and the payload that `fill` writes.
-fn append(buffer: &mut Vec<u8>, limit: usize, fill: impl FnOnce(&mut Vec<u8>)) {
-    let start = buffer.len();
-    buffer.extend_from_slice(&[0; HEADER]);
-    fill(buffer);
-    let length = buffer.len().checked_sub(start + HEADER).expect("a frame is only appended to");
+fn append(frame: &mut Frame, limit: usize, fill: impl FnOnce(&mut Frame)) {
+    let (start, earlier) = (frame.bytes.len(), frame.loans.as_ref().map_or(0, |loans| loans.len()));
+    frame.bytes.extend_from_slice(&[0; HEADER]);
+    fill(frame);
+    let copied = frame.bytes.len().checked_sub(start + HEADER).expect("a frame is only appended to");
+    let length = copied + frame.loans.as_ref().map_or(0, |loans| lent(&loans[earlier..]));
     assert!(length <= limit, "a frame of {length} bytes is over its channel's limit of {limit}");
-    buffer[start..][..HEADER].copy_from_slice(&(length as u32).to_le_bytes());
+    frame.bytes[start..][..HEADER].copy_from_slice(&(length as u32).to_le_bytes());
+}
+
+fn lent(loans: &[(usize, Loan)]) -> usize {
+    loans.iter().map(|(_, loan)| (**loan).as_ref().len()).sum()
+}
+
+/// The bytes of `buffer` from `start` on, with each of `loans` in its place.
+fn parts<'a>(
+    buffer: &'a [u8],
+    mut start: usize,
+    loans: &'a [(usize, Loan)],
+) -> impl Iterator<Item = &'a [u8]> {
+    let last = &buffer[loans.last().map_or(start, |&(at, _)| at)..];
+    let with_bytes_before = move |(at, loan): &'a (usize, Loan)| {
+        [&buffer[std::mem::replace(&mut start, *at)..*at], (**loan).as_ref()]
+    };
+    loans.iter().flat_map(with_bytes_before).chain([last])
 }
 
 /// Frames for a connection that has no keys yet.
@@ -170,7 +226,7 @@ pub(crate) struct Waiting(Vec<u8>);
 
 impl Waiting {
     pub fn queue(&mut self, limit: usize, fill: impl FnOnce(&mut Vec<u8>)) {
-        append(&mut self.0, limit, fill);
+        append(&mut Frame { bytes: &mut self.0, loans: None }, limit, |frame| fill(frame.bytes));
     }
 
     pub fn queued(&self) -> usize {

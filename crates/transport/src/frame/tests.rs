@@ -2,6 +2,7 @@ use super::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use std::sync::Arc;
 
 const LIMIT: usize = 20_000;
 
@@ -35,7 +36,52 @@ fn frames() -> impl Strategy<Value = Vec<Vec<u8>>> {
     vec(prop_oneof![8 => vec(any::<u8>(), 0..40), 1 => (0..=LIMIT).prop_map(|size| vec![0xa5; size])], 1..12)
 }
 
+/// Takes at most this many bytes in a write.
+struct Narrow(Vec<u8>, usize);
+
+impl Write for Narrow {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> std::io::Result<usize> {
+        let before = self.0.len();
+        self.0.extend(parts.iter().flat_map(|part| part.iter()).take(self.1));
+        if self.1 == 0 { Err(std::io::ErrorKind::WouldBlock.into()) } else { Ok(self.0.len() - before) }
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 proptest! {
+    #[test]
+    fn gathered_frames_are_the_same_bytes_and_no_loan_outlasts_a_write(
+        encrypt: bool,
+        steps in vec((vec(prop_oneof![0..40usize, 8000..10_000usize], 0..3), 0..4, 0..30_000usize), 1..12),
+    ) {
+        let (mut outbox, mut sink) = (ends(encrypt).0, Narrow(Vec::new(), 0));
+        let (mut frames, mut pages) = (Vec::new(), Vec::<Arc<[u8]>>::new());
+        for (lengths, action, room) in steps {
+            let first = pages.len();
+            pages.extend(lengths.iter().map(|&len| (0..len).map(|at| (at * 7 + len) as u8).collect()));
+            frames.push(pages[first..].concat());
+            outbox.gather(true, |frame| pages[first..].iter().for_each(|page| frame.gather(page.clone())));
+            sink.1 = if action == 0 { 0 } else { room };
+            match action {
+                0 | 1 => _ = outbox.write_to(&mut sink).unwrap(),
+                2 => outbox.end_loans(0),
+                _ => continue,
+            }
+            prop_assert!(pages.iter().all(|page| Arc::strong_count(page) == 1));
+        }
+        let (total, copied) = (sink.0.len() + outbox.queued(), encode(&mut ends(encrypt).0, &frames));
+        sink.1 = usize::MAX;
+        prop_assert!(outbox.write_to(&mut sink).unwrap());
+        prop_assert!(sink.0 == copied && total == copied.len());
+    }
+
     #[test]
     fn frames_survive_any_fragmentation(encrypt: bool, frames in frames(), step in 1..30_000usize) {
         let (mut outbox, mut inbox) = ends(encrypt);

@@ -157,7 +157,7 @@ impl Mesh {
     pub(super) fn take_over_attempt(&mut self, target: Target, slot: usize) {
         let Some(attempt) = self.end_attempt(target) else { return };
         for frame in attempt.waiting.frames() {
-            self.queue(slot, |buffer| buffer.extend_from_slice(frame));
+            self.queue(slot, |out| out.bytes.extend_from_slice(frame));
         }
     }
 

@@ -3,10 +3,12 @@
 //! Methods that give `true` ask the mesh to put the link on its list for reading or for writing.
 
 use crate::frame::{Filled, Inbox, Outbox};
-use crate::{Connection, Error};
+use crate::socket::Sink;
+use crate::{Connection, Error, Frame};
 use mio::event::Event;
 use mio::net::TcpStream;
 use regrow_protocol::MachineId;
+use rustix::net::SendFlags;
 use std::mem::replace;
 use std::net::Shutdown;
 use std::time::Instant;
@@ -76,12 +78,13 @@ impl Link {
         self.outbox.queued()
     }
 
-    pub fn queue(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+    pub fn queue(&mut self, fill: impl FnOnce(&mut Frame)) -> bool {
         let before = self.outbox.queued();
-        self.outbox.queue(fill);
+        // It borrows only what the next flush will write.
+        self.outbox.gather(!self.full && !self.paused, fill);
         if before < WRITE_AT && self.outbox.queued() >= WRITE_AT && !self.full && !self.paused {
             // The flush that follows meets the same full socket, or the same error.
-            if let Err(error) = self.outbox.write_to(&self.stream) {
+            if let Err(error) = self.outbox.write_to(Sink(&self.stream, SendFlags::empty())) {
                 self.write_error.get_or_insert(error);
             }
         }
@@ -110,6 +113,7 @@ impl Link {
 
     pub fn pause(&mut self) {
         self.paused = true;
+        self.outbox.end_loans(0);
     }
 
     pub fn resume(&mut self) -> bool {
@@ -136,7 +140,7 @@ impl Link {
             return false;
         }
         self.is_used = true;
-        match self.outbox.write_to(&self.stream) {
+        match self.outbox.write_to(Sink(&self.stream, SendFlags::empty())) {
             Ok(true) if self.retiring => drop(self.stream.shutdown(Shutdown::Write)),
             Ok(done) => self.full = !done,
             Err(error) => {

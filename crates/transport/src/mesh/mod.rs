@@ -25,7 +25,7 @@ mod parting;
 pub use parting::Idleness;
 
 use crate::dial::Call;
-use crate::{Channel, Connection, Credentials, Error};
+use crate::{Channel, Connection, Credentials, Error, Frame};
 use dialling::{Attempt, Target};
 use link::Link;
 use mio::event::Event;
@@ -122,7 +122,7 @@ impl Mesh {
     /// Gives false, without calling `fill`, if too much is queued already.
     pub fn send(&mut self, to: MachineId, address: SocketAddr, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
         match self.peers.get(&to) {
-            Some(pair) => self.queue(pair.main, fill),
+            Some(pair) => self.queue(pair.main, |frame| fill(frame.bytes)),
             None => self.queue_and_dial(Target::Machine(to), address, fill),
         }
     }
@@ -172,6 +172,11 @@ impl Mesh {
 
     /// Like [`send`](Self::send), but gives false rather than dial.
     pub fn reply(&mut self, to: MachineId, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.gather(to, |frame| fill(frame.bytes))
+    }
+
+    /// Like [`reply`](Self::reply), for a frame that may have parts on loan.
+    pub(crate) fn gather(&mut self, to: MachineId, fill: impl FnOnce(&mut Frame)) -> bool {
         self.peers.get(&to).map(|pair| pair.main).is_some_and(|slot| self.queue(slot, fill))
     }
 
@@ -266,6 +271,10 @@ impl Mesh {
         }
     }
 
+    pub(crate) fn has_failures(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
     pub fn drain_failures(&mut self) -> impl Iterator<Item = Failure> + use<> {
         std::mem::take(&mut self.failures).into_iter()
     }
@@ -287,7 +296,7 @@ impl Mesh {
         }
     }
 
-    fn queue(&mut self, slot: usize, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+    fn queue(&mut self, slot: usize, fill: impl FnOnce(&mut Frame)) -> bool {
         let link = self.link_mut(slot);
         if link.queued() >= MAX_QUEUED {
             return false;

@@ -1,9 +1,10 @@
 use crate::*;
 use mio::{Events, Poll};
 use regrow_protocol::MachineId;
-use regrow_transport::{Failure, Idleness, MAX_FRAME, MAX_QUEUED, Mesh};
+use regrow_transport::{DataNetwork, Failure, Haste, Idleness, MAX_FRAME, MAX_QUEUED, Mesh};
 use socket2::{SockFilter, SockRef};
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
@@ -395,4 +396,31 @@ fn a_link_that_goes_silent_is_noticed_and_made_again() {
     SockRef::from(&socket).attach_filter(&[drop_every_packet]).unwrap();
     run_until([&mut a, &mut b], |[a, b]| a.send(b.contact(), b"after") && b.heard.len() > 1);
     assert!(!a.failures.is_empty());
+}
+
+#[test]
+fn lent_memory_arrives_whole_and_a_peer_that_does_not_read_keeps_none_of_it() {
+    let mut sender = node();
+    let mut receiver = sender.colleague();
+    sender.send(receiver.contact(), b"hello");
+    run_until([&mut sender, &mut receiver], |[_, receiver]| receiver.heard.pop().is_some());
+
+    let page: Arc<[u8]> = (0..50_000u32).map(|at| (at % 251) as u8).collect();
+    let (mut posted, mut was_lent) = (0u32, false);
+    while sender.mesh.queued(receiver.id()) < 1 << 20 {
+        assert!(sender.mesh.post(receiver.id(), None, Haste::Prompt, &mut |frame| {
+            frame.bytes.extend(posted.to_le_bytes());
+            frame.gather(page.clone());
+        }));
+        posted += 1;
+        was_lent |= Arc::strong_count(&page) > 1;
+        sender.mesh.submit(Haste::Prompt);
+        assert_eq!(Arc::strong_count(&page), 1);
+    }
+    assert!(was_lent);
+
+    run_until([&mut sender, &mut receiver], |[_, receiver]| receiver.heard.len() == posted as usize);
+    for (number, (_, frame)) in (0u32..).zip(&receiver.heard) {
+        assert!(*frame == [&number.to_le_bytes()[..], &page].concat());
+    }
 }
