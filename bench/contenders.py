@@ -108,6 +108,21 @@ class OpenMpi(Contender):
         return [["mpiexec.openmpi", *launch.split(), *network.split(), "-n", self.shape.ranks, *self.flags, *program]]
 
 
+class OpenMpiCluster(Contender):
+    """Open MPI as a cluster runs it: shared memory within each machine, and TCP between them."""
+
+    mpi = "openmpi"
+
+    def commands(self, program, scratch):
+        slots = self.shape.per_machine
+        hosts = ",".join(f"m{machine}:{slots}" for machine in range(self.shape.ranks // slots))
+        launch = ["--allow-run-as-root", "--bind-to", "none", "-n", self.shape.ranks, "--host", hosts]
+        settings = {"plm_rsh_agent": BENCH / "as-machine", "plm_rsh_no_tree_spawn": 1, "oob_tcp_if_include": "lo"}
+        settings |= {"pml": "ob1", "btl": "vader,tcp,self", "btl_tcp_if_include": "lo"}
+        mca = [word for setting in settings.items() for word in ("--mca", *setting)]
+        return [["mpiexec.openmpi", *launch, *mca, *self.flags, *program]]
+
+
 class Rival(OpenMpi):
     """Open MPI, and a yardstick that takes its own checkpoints to memory."""
 
@@ -146,11 +161,13 @@ class Regrow(Contender):
         return [["env", *self.flags[:count], *run, *self.flags[count:], "--", *program]]
 
     def ask(self, question, run):
-        answer = subprocess.run([self.regrow, question, run.scratch / "job", "--json"], capture_output=True)
+        command = ["timeout", str(run.timeout), self.regrow, question, run.scratch / "job", "--json"]
+        answer = subprocess.run(command, capture_output=True)
         return json.loads(answer.stdout) if answer.returncode == 0 else None
 
     def figures(self, run):
-        status = self.ask("status", run)
+        if not (status := self.ask("status", run)):
+            raise Failed("`regrow status` gave no answer")
         ranks, machines = status["ranks"], status["machines"]
         if restarted := [rank["rank"] for rank in ranks if rank["incarnation"]]:
             raise Failed(f"ranks {restarted} were restarted, with no fault")
@@ -162,7 +179,7 @@ class Regrow(Contender):
         # Builds from before these counters are measured too.
         if payload := sum(rank.get("payload_bytes", 0) for rank in ranks):
             for kind in ("receipts", "notices", "tails", "images"):
-                figures[f"{kind}_pc"] = 100 * sum(machine["sent"][kind] for machine in machines) / payload
+                figures[f"{kind}_pc"] = 100 * sum(machine["sent"].get(kind, 0) for machine in machines) / payload
         if paused := [rank["pauses"] for rank in ranks if rank.get("pauses", {}).get("count")]:
             figures["pause_ms"] = statistics.mean(pauses["total_us"] / pauses["count"] for pauses in paused) / 1000
             figures["pause_max_ms"] = max(pauses["longest_us"] for pauses in paused) / 1000
@@ -176,6 +193,7 @@ CONTENDERS = {
     "baseline": (Regrow, "--build {baseline_build}"),
     "mpich": (Mpich, ""),
     "openmpi": (OpenMpi, ""),
+    "openmpi-cluster": (OpenMpiCluster, ""),
     "mpich-shm": (MpichSharedMemory, ""),
     "rival": (Rival, ""),
 }

@@ -178,10 +178,10 @@ def suffer(entrant, fault_name, moments, workload):
     return failures, (progress.steps[-1], progress.digests[-1])
 
 
-def check(reached, workload, options):
+def check(reached, workload, options, plain="mpich-shm --cores 4096"):
     """The runs are cut short, so their last digests are compared. Each depends on all of every rank's state."""
     arguments = [*workload.arguments(max(step for step, _ in reached) + 1), "-p", STEPS_PER_LINE]
-    plain = contender("mpich-shm --cores 4096", options)
+    plain = contender(plain, options)
     _, digests = run_once(plain, workload.program, arguments, lambda run: dict(line for _, line in run.printed("step")))
     for step, digest in reached:
         if digests[str(step)] != digest:

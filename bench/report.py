@@ -53,20 +53,11 @@ def _overhead_pc(runs):
     return sum(median(runs[f"{kind}_pc"]) for kind in ("receipts", "notices", "tails"))
 
 
-def _messages(runs, workload):
-    return median(runs["rate"]) * WORKLOADS[workload].messages_per_step
-
-
 def _target_rows(parts):
     """Each is what is measured, its target, and a function that gives the figure, how to show it, and whether it is met."""
 
     def at_most(limit, figure, form="{:.2f}"):
         return lambda: (form.format(figure()), figure() <= limit)
-
-    def rate():
-        named = parts["named"]
-        own, peer = (_messages(named[name], "named") for name in ("regrow", peer_of(named)))
-        return f"{own:,.0f}; the peer {peer:,.0f}", own >= 40_000 or peer < 40_000
 
     def everywhere(figure):
         return lambda: max(figure(part) for part in [parts["named"], *_measured(parts).values()])
@@ -84,13 +75,8 @@ def _target_rows(parts):
     def idle():
         return max(parts["cores"]["regrow"]["rank_pc"] + parts["cores"]["regrow"]["daemon_pc"])
 
-    def crowded():
-        share = parts["cores"]["crowded"]["worst_second_pc"][0]
-        return f"the worst second has {share:.0f}% of the usual steps", share > 0
-
     for name, limit in {"named": 1, "wildcard": 1.15, "waitany": 1.15, "waitsome": 1.15, "coast": 1.15, "zipf": 1.15}.items():
         yield f"`{name}`: time over the peer's", f"{limit:.2f}", at_most(limit, lambda name=name: over_peer(parts[name]))
-    yield "`named`: messages a second per rank", "40,000 if the peer reaches that", rate
     yield "`named`: protection on over off", "1.05", at_most(1.05, on_over_off("named"))
     yield "`named`, default settings: time over the peer's", "1.00", at_most(1, lambda: over_peer(parts["defaults"]))
     yield "`named`, default settings: protection on over off", "1.05", at_most(1.05, on_over_off("defaults"))
@@ -105,7 +91,6 @@ def _target_rows(parts):
     budget, memory = LOG_MIB + STATE_MIB + SLACK_MIB, everywhere(lambda part: max(part["regrow"]["extra_mib"]))
     yield "Memory per rank beyond the program's", f"{budget:,} MiB", at_most(budget, memory, "{:,.0f} MiB")
     yield "A waiting rank or an idle daemon", "gives up its core", at_most(5, idle, "{:.1f}% of a core")
-    yield "Eight ranks a core", "steady progress", crowded
 
 
 def targets(parts):

@@ -54,6 +54,11 @@ def build(program, mpi, tools):
         fortran = f"mpifort.{mpi} -w -Wl,--wrap=mpi_waitall_ {out}/ballast.o {out}/stopwatch.o"
         make = ["make", "-sB", "-C", ROOT / "examples/coast", f"MPIFORT={fortran}", f"OUT={out}"]
         subprocess.run(make, check=True, stdout=2)
+    elif program == "timers":
+        install("gfortran")
+        subprocess.run([*compiler, "-c", programs / "stopwatch.c"], cwd=out, check=True)
+        fortran = [f"mpifort.{mpi}", "-O2", "-w", programs / "timers.f90", "stopwatch.o", "-o", program]
+        subprocess.run(fortran, cwd=out, check=True)
     else:
         sources = [(BENCH if program == "halo" else programs) / f"{program}.c", programs / "stopwatch.c"]
         sources += [programs / "partners.c"] * (program == "rival")

@@ -11,6 +11,7 @@
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <x86intrin.h>
 
@@ -21,9 +22,10 @@ static uint64_t first, latest, longest, count, bins[BINS];
 static double first_seconds;
 static int rank;
 
-static double seconds(void) {
+double stopwatch_seconds(void) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
+    long call = SYS_clock_gettime;
+    __asm__ volatile("syscall" : "+a"(call) : "D"((long)CLOCK_MONOTONIC), "S"(&now) : "rcx", "r11", "memory");
     return now.tv_sec + now.tv_nsec / 1e9;
 }
 
@@ -42,7 +44,7 @@ static double percentile(double share) {
 void stopwatch_lap(void) {
     if (!first) {
         PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
-        first_seconds = seconds();
+        first_seconds = stopwatch_seconds();
         first = latest = __rdtsc();
         return;
     }
@@ -53,8 +55,8 @@ void stopwatch_lap(void) {
 
 __attribute__((destructor)) static void report(void) {
     if (!count || rank) return;
-    /* The system's clock serves only to find the counter's rate, over the whole run. */
-    double tick = (seconds() - first_seconds) / (__rdtsc() - first);
+    /* The kernel's clock serves only to find the counter's rate, over the whole run. */
+    double tick = (stopwatch_seconds() - first_seconds) / (__rdtsc() - first);
     printf("STEPS count=%lu seconds=%.3f p50_us=%.1f p99_us=%.1f max_ms=%.1f\n", count, (latest - first) * tick,
            percentile(0.5) * tick * 1e6, percentile(0.99) * tick * 1e6, longest * tick * 1e3);
 }
