@@ -32,6 +32,7 @@ mod recovery;
 mod scripts;
 mod sender_log;
 mod shared_files;
+mod side_effects;
 mod ssh;
 mod toolchains;
 mod undoing;

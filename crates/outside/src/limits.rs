@@ -110,6 +110,13 @@ pub fn is_too_long(len: u64) -> bool {
     len > FILE_SIZE.in_kernel()[0].min(FILE_SIZE.soft.load(SeqCst))
 }
 
+/// For a call whose result was replayed: the kernel sends a signal when the limit refuses a file of `len` bytes.
+pub fn repeat_signal(result: Returned, len: u64) {
+    if result == failure(EFBIG) && is_too_long(len) {
+        threads::raise(SIGXFSZ);
+    }
+}
+
 /// `prlimit64`, if it concerns one of these limits of the caller's.
 pub fn answer(call: Syscall) -> Option<Returned> {
     let limit = BOTH.iter().find(|limit| limit.resource as i32 == call.int(1))?;

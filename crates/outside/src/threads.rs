@@ -78,6 +78,12 @@ pub fn real_pid() -> i32 {
     rustix::process::getpid().as_raw_nonzero().get()
 }
 
+/// Sends this thread a signal, as the kernel does with the failure of a call.
+pub fn raise(signal: i32) {
+    let args = [real_pid(), rustix::thread::gettid().as_raw_nonzero().get(), signal, 0, 0, 0];
+    crate::syscall::Syscall { number: libc::SYS_tgkill, args: args.map(|it| it as usize) }.execute();
+}
+
 pub fn note_process() {
     PROCESS.store(real_pid(), Relaxed);
 }

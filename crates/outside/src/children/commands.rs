@@ -7,6 +7,7 @@ use super::printing;
 use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};
+use crate::time::Used;
 use std::ffi::{CStr, c_char, c_int};
 
 type System = unsafe extern "C" fn(*const c_char) -> c_int;
@@ -42,7 +43,7 @@ impl Session<'_> {
         }
         let (lent, mut printed) = (self.lend_files(), None);
         let offsets = Some(Offsets::share()).filter(|_| !in_doubt);
-        let status = self.remember(question, |session| {
+        let (status, used) = self.remember(question, |session| {
             if in_doubt {
                 session.recorder.halt(format!(
                     "it failed while it was running the command `{}`, and how far that got cannot be known",
@@ -52,11 +53,13 @@ impl Session<'_> {
             session.require_inherited_files();
             let diverted = printing::divert();
             let loan = session.await_lease_for_child();
+            let before = Used::in_kernel();
             let status = crate::limits::imposed(libc::SYS_clone, run);
             drop(loan);
             printed = Some(diverted.end());
-            status
+            (status, Used::in_kernel().since(before))
         });
+        self.outside.clocks.reaped.add(used);
         self.take_back_files(question, (!in_doubt).then_some(&lent));
         self.take_back_descriptors(question, offsets.as_ref());
         self.print_for_child(question, printed);

@@ -87,6 +87,37 @@ fn buffers<'call>(call: Syscall, kind: Kind) -> Vec<&'call mut [u8]> {
     }
 }
 
+/// Blocks `SIGPIPE`, so that its handler runs after the write's receipt in every incarnation. It holds the former mask.
+struct HeldSignal(u64);
+
+impl HeldSignal {
+    const BIT: u64 = 1 << (SIGPIPE - 1);
+
+    fn mask(how: i32, set: u64) -> u64 {
+        let mut former = 0u64;
+        let args = [how as usize, &raw const set as usize, &raw mut former as usize, size_of::<u64>(), 0, 0];
+        Syscall { number: SYS_rt_sigprocmask, args }.execute();
+        former
+    }
+
+    fn begin() -> HeldSignal {
+        HeldSignal(Self::mask(SIG_BLOCK, Self::BIT))
+    }
+
+    fn is_pending(&self) -> bool {
+        let mut set = 0u64;
+        Syscall { number: SYS_rt_sigpending, args: [&raw mut set as usize, size_of::<u64>(), 0, 0, 0, 0] }
+            .execute();
+        set & Self::BIT != 0
+    }
+}
+
+impl Drop for HeldSignal {
+    fn drop(&mut self) {
+        Self::mask(SIG_UNBLOCK, Self::BIT & !self.0);
+    }
+}
+
 /// `is_replayed` says that the child was an earlier incarnation's, so that the real pipe knows nothing.
 pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> Option<Returned> {
     let mut parts = buffers(call, kind);
@@ -127,6 +158,7 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     let is_skipped = is_replayed
         || kind == Kind::Epoll
             && threads::enter(Patience::Endless, |session| session.recorder.is_replaying_receipts())?;
+    let held = (kind == Kind::Write).then(HeldSignal::begin);
     // This may wait for long, and another thread may need a session before the child can go on.
     let made = (!is_skipped).then(|| make(&mut bytes));
     let recorded = threads::enter(Patience::Endless, |session| {
@@ -135,10 +167,16 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
                 session.halt_for_child();
             }
             let result = made.unwrap_or_else(|| make(bytes));
-            (result, filled(result))
+            let is_broken = result < room as i64 && held.as_ref().is_some_and(HeldSignal::is_pending);
+            ((result, is_broken), filled(result))
         })
     });
-    let result = recorded.or(made)?;
+    let (result, is_broken) = recorded.or(made.map(|result| (result, false)))?;
+    if is_broken {
+        // Live, this merges with the one that is pending.
+        threads::raise(SIGPIPE);
+    }
+    drop(held);
     let mut rest = &bytes[..filled(result)];
     for part in &mut parts {
         let (now, later) = rest.split_at(part.len().min(rest.len()));

@@ -4,6 +4,7 @@ use super::UNREAPED;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
+use crate::time::Used;
 use libc::*;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -45,7 +46,8 @@ pub fn wait(call: Syscall) -> Option<Returned> {
         }
         let (info, usage) = filled.split_first_chunk::<INFO>().expect("it has room");
         let int = |at: usize| i32::from_ne_bytes(*info[at..].first_chunk().expect("it has room"));
-        call.output(usage_at, *usage.first_chunk::<USAGE>().expect("it has room"));
+        let usage = usage.first_chunk::<USAGE>().expect("it has room");
+        call.output(usage_at, *usage);
         let (pid, has_ended) = if is_wait4 {
             call.output(status_at, int(0));
             (result as i32, WIFEXITED(int(0)) || WIFSIGNALED(int(0)))
@@ -57,6 +59,7 @@ pub fn wait(call: Syscall) -> Option<Returned> {
             )
         };
         if has_ended {
+            session.outside.clocks.reaped.add(Used::from_bytes(usage));
             session.bury_child(pid);
         }
         result

@@ -40,7 +40,9 @@ impl Session<'_> {
             |bytes: &[u8]| Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
         let claim = Claim { key: found.at.key(), range: size..u64::MAX, action: action(bytes) };
         let flag = (found.flags & libc::O_APPEND == 0).then_some(true);
+        let mut is_replayed = true;
         let (result, end) = self.once(asked, in_doubt, std::slice::from_ref(&claim), |session| {
+            is_replayed = false;
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
             let (mut result, mut end) = (made.len as i64, made.start + made.len as u64);
             if made.len < bytes.len() {
@@ -67,6 +69,10 @@ impl Session<'_> {
             let action = if landed.len() == bytes.len() { claim.action } else { action(landed) };
             ((result, end), Vec::from_iter((result > 0).then_some(Claim { key: claim.key, range, action })))
         });
+        if is_replayed {
+            // Others may have appended, so the file may have reached any limit that there is.
+            crate::limits::repeat_signal(result, u64::MAX);
+        }
         self.put_off_sync(fd);
         let found = &mut self.outside.files.table[fd].found;
         if result > 0 && moves_offset {

@@ -201,7 +201,9 @@ impl Session<'_> {
         let Intent { before: (since, edit), in_doubt } = self.announce(asked, |_| Edit::of(call, place));
         let claims = Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
         let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
+        let mut is_replayed = true;
         let result = self.once(asked, in_doubt, &claims, |session| {
+            is_replayed = false;
             let is_made =
                 in_doubt && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
             let result = if is_made { 0 } else { session.execute_claimed(call, &claims, &[]) };
@@ -210,6 +212,14 @@ impl Session<'_> {
             let is_barred = resized.is_some_and(|fd| !session.outside.files.table[fd].is_writable());
             (result, if is_barred { Vec::new() } else { claims.clone() })
         });
+        let len = match call.number {
+            SYS_truncate | SYS_ftruncate => call.args[1],
+            SYS_fallocate => call.args[2].saturating_add(call.args[3]),
+            _ => 0,
+        };
+        if is_replayed {
+            crate::limits::repeat_signal(result, len as u64);
+        }
         resized.into_iter().for_each(|fd| self.put_off_sync(fd));
         self.note_attributes_of_removed(asked.question);
         result

@@ -105,7 +105,8 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
     let edit = || Edit::of(call, Some(place)).map(|edit| edit.claim);
     let claims = match (call.number, flags_of(call, place), second_place(call)) {
         (_, Some(flags), _) => {
-            let made = (flags & O_CREAT != 0).then(|| name(place)).transpose()?.and_then(if_absent);
+            let made =
+                (flags & O_CREAT != 0).then(|| created(call, place, flags)).transpose()?.and_then(if_absent);
             vec![made, (flags & O_TRUNC != 0).then(edit).flatten()]
         }
         (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
@@ -124,6 +125,18 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
         _ => Vec::new(),
     };
     Ok(claims.into_iter().flatten().collect())
+}
+
+/// The name that `open` would make, which may lie beyond dangling symbolic links.
+fn created(call: Syscall, place: Place, flags: i32) -> Result<Name> {
+    let mut name = Name::of(place.directory, call.path(place.argument))?;
+    for _ in (0..super::open::MOST_LINKS).take_while(|_| flags & (O_EXCL | O_NOFOLLOW) == 0) {
+        let Some(Ok(next)) = name.file.map(|_| rustix::fs::readlink(name.path(), Vec::new())) else { break };
+        let next = next.into_bytes();
+        let path = if next.starts_with(b"/") { next } else { super::join(&name.directory.path, &next) };
+        name = Name::of(AT_FDCWD, &path)?;
+    }
+    Ok(name)
 }
 
 /// All that one call may change, for a caller that keeps no account of its claims.
@@ -221,4 +234,21 @@ pub fn end_claims_of_families(own: &Log, has_gone: impl Fn(u64) -> bool) -> Resu
     let family = |name: &str| name.strip_prefix(&prefix)?.split('.').next()?.parse().ok();
     let holders = log.holders()?.into_iter().filter(|name| family(name).is_some_and(&has_gone));
     holders.into_iter().try_for_each(|name| log.end_claims(&name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn creating_a_file_through_a_dangling_link_claims_its_name() {
+        let home = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("target", home.path().join("link")).unwrap();
+        let keys = |name: &str| {
+            let path = format!("{}/{name}\0", home.path().display());
+            let call = Syscall { number: SYS_creat, args: [path.as_ptr() as usize, 0o666, 0, 0, 0, 0] };
+            Vec::from_iter(claims_of_call(call).unwrap().into_iter().map(|claim| (claim.key, claim.range)))
+        };
+        assert_eq!((keys("link").len(), keys("link")), (1, keys("target")));
+    }
 }

@@ -514,7 +514,7 @@ impl Session<'_> {
     }
 
     /// The kernel drops a process's own locks on a file when it closes any descriptor of that, as Regrow sometimes must.
-    fn renew_locks(&self, fd: RawFd) {
+    pub(super) fn renew_locks(&self, fd: RawFd) {
         self.locks_replaced_by(fd, &everything(Owner::Process))
             .iter()
             .for_each(|(fd, lock)| _ = set(*fd, lock));

@@ -66,7 +66,7 @@ pub struct Mapping {
     is_scratch: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
     is_replayed: bool,
-    /// The receipts have ended, but the forecasts have not, so that may still be so.
+    /// The receipts have ended, but the forecasts have not, so that may still be so. A lost file is checked for good.
     is_retraced: bool,
     /// What this machine calls the file.
     inode: Inode,
@@ -85,16 +85,6 @@ impl Mapping {
             .map_or(0, |seen| seen.0 as usize)
             .saturating_sub(self.call.args[5])
             .min(self.addresses().len())
-    }
-
-    /// Other ranks may write to other parts of the file.
-    fn digest_of(&self, file: BorrowedFd) -> Option<u64> {
-        let (file, mut bytes) = (
-            reopen(file.as_raw_fd(), OFlags::RDONLY).ok()?,
-            vec![0; self.addresses().len().min(MOST_COPIED + 1)],
-        );
-        let len = rustix::io::pread(file, &mut bytes[..], self.call.args[5] as u64).ok()?;
-        Some(xxhash_rust::xxh3::xxh3_64(&bytes[..len]))
     }
 
     pub fn is_of(&self, shown: Inode) -> bool {
@@ -143,6 +133,7 @@ pub fn before_remapping(call: Syscall) {
     if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         others::insist_on(super::child_claims::claim_everything);
+        others::keep_for(&regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD)), call);
     } else if threads::is_rank() {
         threads::enter(Patience::Endless, |session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call))
@@ -337,7 +328,7 @@ impl Session<'_> {
         if mapping.is_replayed && !was_unchanged {
             self.halt_for_mapping(&mapping);
         } else if mapping.is_replayed && !(is_ended && mapping.is_recorded) {
-            self.map_real_file(&mapping);
+            self.map_real_file(&mut mapping);
         }
         if is_ended {
             self.outside.files.mappings.insert(slot, mapping);
@@ -498,6 +489,29 @@ impl Session<'_> {
         opened.filter(|_| is_unchanged).unwrap_or_else(|| self.halt_for_mapping(mapping))
     }
 
+    /// Other ranks may write to other parts of the file. Closing any descriptor of it drops the program's locks, so one
+    /// of the program's is used if it can be.
+    fn digest_of(&mut self, mapping: &Mapping, file: BorrowedFd) -> Option<u64> {
+        let mut bytes = vec![0; mapping.addresses().len().min(MOST_COPIED + 1)];
+        let mut read =
+            |fd: BorrowedFd| rustix::io::pread(fd, &mut bytes[..], mapping.call.args[5] as u64).ok();
+        let own = self.outside.files.table.select(|it| {
+            it.state == State::Attached
+                && mapping.is_of(it.found.shown)
+                && it.found.at.id == mapping.file.at.id
+        });
+        let len = own.iter().find_map(|&fd| read(borrow(fd))).or_else(|| {
+            let len = read(reopen(file.as_raw_fd(), OFlags::RDONLY).ok()?.as_fd());
+            for &fd in &own {
+                if !self.outside.files.table[fd].locks.is_lapsed {
+                    self.renew_locks(fd);
+                }
+            }
+            len
+        })?;
+        Some(xxhash_rust::xxh3::xxh3_64(&bytes[..len]))
+    }
+
     /// Bytes that are the same now, or are gone, may have been otherwise meanwhile. Only the claims can rule that out.
     fn is_unchanged(&mut self, mapping: &Mapping, file: Option<&OwnedFd>) -> bool {
         if file.is_some_and(|file| version(file.as_fd()) == mapping.seen) {
@@ -509,16 +523,17 @@ impl Session<'_> {
             range: start..start + mapping.addresses().len() as u64,
             action: Action::Write,
         };
-        file.is_none_or(|file| mapping.digest.is_some() && mapping.digest_of(file.as_fd()) == mapping.digest)
-            && self.is_untouched(&[claim], mapping.since)
+        file.is_none_or(|file| {
+            mapping.digest.is_some() && self.digest_of(mapping, file.as_fd()) == mapping.digest
+        }) && self.is_untouched(&[claim], mapping.since)
     }
 
     /// Checks the file, and puts it in the place of a copy.
-    fn map_real_file(&mut self, mapping: &Mapping) {
-        if mapping.is_orphaned
+    fn map_real_file(&mut self, mapping: &mut Mapping) {
+        mapping.is_lost = mapping.is_orphaned
             && mapping.file.at.find(FOR_ORPHAN).is_none()
-            && self.is_unchanged(mapping, None)
-        {
+            && self.is_unchanged(mapping, None);
+        if mapping.is_lost {
             return;
         }
         let file = self.open_mapped(mapping);
@@ -549,18 +564,19 @@ impl Session<'_> {
             return;
         }
         let now = self.read_tick();
-        let mappings = self.outside.files.mappings.values_mut();
-        for mapping in mappings.filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
+        let mut mappings = std::mem::take(&mut self.outside.files.mappings);
+        for mapping in mappings.values_mut().filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
             mapping.pages.iter_mut().for_each(Pages::forget);
             mapping.since = now;
             match mapping.file_now() {
                 Some(file) if version(file.as_fd()) != mapping.seen => {
                     mapping.seen = version(file.as_fd());
-                    mapping.digest = mapping.digest.and_then(|_| mapping.digest_of(file.as_fd()));
+                    mapping.digest = mapping.digest.and_then(|_| self.digest_of(mapping, file.as_fd()));
                 }
                 file => mapping.is_orphaned = file.is_none(),
             }
         }
+        self.outside.files.mappings = mappings;
     }
 
     /// This process has just been restored.
@@ -588,11 +604,11 @@ impl Session<'_> {
     pub(crate) fn check_retraced_mappings(&mut self) {
         let retraced = self.outside.files.mappings.extract_if(.., |_, mapping| mapping.is_retraced);
         for (slot, mut mapping) in Vec::from_iter(retraced) {
-            let file = mapping.file_now();
+            let file = if mapping.is_lost { None } else { mapping.file_now() };
             if !mapping.file.at.is_on_another_host() && !self.is_unchanged(&mapping, file.as_ref()) {
                 self.halt_for_mapping(&mapping);
             }
-            mapping.is_retraced = self.recorder.is_in_replay();
+            mapping.is_retraced = mapping.is_lost || self.recorder.is_in_replay();
             self.outside.files.mappings.insert(slot, mapping);
         }
     }
@@ -603,7 +619,8 @@ impl Session<'_> {
         for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed && mapping.pages.is_none())
         {
             self.map_real_file(mapping);
-            (mapping.is_replayed, mapping.is_retraced) = (false, self.recorder.is_in_replay());
+            (mapping.is_replayed, mapping.is_retraced) =
+                (false, mapping.is_lost || self.recorder.is_in_replay());
         }
         self.outside.files.mappings = mappings;
     }

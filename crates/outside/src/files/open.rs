@@ -22,7 +22,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
 /// A file that nobody may write is checked instead of recorded, if it is at least this large.
 const LARGE: u64 = 1 << 20;
 /// The kernel's limit on a chain of symbolic links.
-const MOST_LINKS: usize = 40;
+pub(super) const MOST_LINKS: usize = 40;
 
 /// `None` if the call does not open anything.
 pub fn flags_of(call: Syscall, place: Place) -> Option<i32> {

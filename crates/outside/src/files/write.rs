@@ -182,7 +182,11 @@ impl Session<'_> {
                 bytes.len() as i64
             }
             Recalled::Missed => bytes.len() as i64,
-            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+            Recalled::Found(outcome) => {
+                let result = question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray());
+                crate::limits::repeat_signal(result, start + 1);
+                result
+            }
         };
 
         let Ok(len @ 1..) = usize::try_from(result) else { return result };

@@ -3,10 +3,12 @@
 //! The calendar and the monotonic clocks all show the job's own time, each plus a constant. So none
 //! runs backwards, on whichever machine the rank finds itself.
 
+mod children;
 mod deadlines;
 mod readings;
 mod timeline;
 
+pub use children::Used;
 pub use deadlines::wait;
 pub use readings::{CLOCK_RESOLUTION, Clocks};
 pub use timeline::{freeze, now_for_any_thread, thaw};
@@ -96,16 +98,20 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
             call.output(1, if_recorded(|session| session.read_usage())?);
         }
+        libc::SYS_getrusage if call.int(0) == libc::RUSAGE_CHILDREN => {
+            call.output(1, if_recorded(|session| session.read_usage_of_children())?.words());
+        }
         libc::SYS_getrusage => {
             return if_recorded(|session| session.observe(call, 1, size_of::<libc::rusage>()));
         }
         libc::SYS_times => {
             let tick = Duration::from_millis(10);
-            let [user, system, now] = if_recorded(|session| {
-                [Source::User, Source::System, Source::Job]
-                    .map(|it| session.read_clock(it, Duration::ZERO, tick))
+            let ([user, system, now], children) = if_recorded(|session| {
+                let own = [Source::User, Source::System, Source::Job]
+                    .map(|it| session.read_clock(it, Duration::ZERO, tick));
+                (own, session.read_usage_of_children().times())
             })?;
-            call.output(0, [ticks(user), ticks(system), 0, 0]);
+            call.output(0, [user, system, children[0], children[1]].map(ticks));
             return Some(ticks(source_of(libc::CLOCK_MONOTONIC)?.1 + now));
         }
         _ => return None,

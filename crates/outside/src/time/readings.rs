@@ -1,6 +1,6 @@
 //! Recorded readings of clocks. Each one that differs from the last is a receipt.
 
-use super::{deadlines, machine_clock, timeline, timeval};
+use super::{Used, deadlines, machine_clock, timeline, timeval};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::Syscall;
@@ -38,6 +38,9 @@ pub struct Clocks {
     /// The processor time that earlier incarnations used.
     carried: [Duration; SOURCES],
     counters: Counters,
+    /// The sum over the children that any incarnation has waited for.
+    pub reaped: Used,
+    pub(super) shown_of_children: Used,
     /// The true time of the latest reading.
     latest: Duration,
     close_readings: u32,
@@ -51,6 +54,8 @@ impl Clocks {
             shown: zeroes,
             carried: zeroes,
             counters: [0; 14],
+            reaped: Used::default(),
+            shown_of_children: Used::default(),
             latest: Duration::ZERO,
             close_readings: 0,
         }

@@ -167,6 +167,10 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
                 "`{}` used asynchronous I/O, whose changes to files cannot be seen",
                 name()
             )),
+            SYS_mprotect => keeper.before_unseen(format!(
+                "`{}` made an inherited mapping writable, whose changes to files cannot be seen",
+                name()
+            )),
             _ => calls::keep_for(keeper, call),
         }?;
         // Nothing would do its work again after a resume.
