@@ -177,6 +177,8 @@ impl Alone {
     }
 }
 
+impl regrow_protocol::machine::Lanes for Alone {}
+
 impl Network for Alone {
     fn send(&mut self, _: Peer, message: &Message, body: &[u8]) {
         self.answers.push_back(Answer::Message(message.clone(), body.to_vec()));

@@ -244,6 +244,8 @@ impl DaemonIo<'_> {
     }
 }
 
+impl regrow_protocol::machine::Lanes for DaemonIo<'_> {}
+
 impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         let Peer::Machine(to) = to else { unreachable!("no rank prints") };

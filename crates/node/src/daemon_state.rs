@@ -150,6 +150,8 @@ fn log_of(rank_processes: &mut BTreeMap<Rank, RankProcess>, rank: Rank) -> &mut 
         .log
 }
 
+impl regrow_protocol::machine::Lanes for DaemonIo<'_> {}
+
 impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         if to == Peer::Machine(self.state.me) {

@@ -7,6 +7,7 @@
 
 pub mod forecast;
 mod ids;
+pub mod lane;
 pub mod machine;
 pub mod message;
 pub mod rank;

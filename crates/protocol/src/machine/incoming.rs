@@ -5,7 +5,7 @@ use super::window::{self, Window};
 use super::{Context, Peer, World};
 use crate::message::{Ack, Message, Pressure, StreamStatus};
 use crate::{Destination, Incarnation, IncarnationId, Mark, Rank, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A rank that leaves a throttled source untouched for this long may be waiting for something that
@@ -21,7 +21,7 @@ struct Stream {
     incarnation: Incarnation,
     sender: Option<Peer>,
     received: Mark,
-    /// How far it has gone into the inbox.
+    /// How far it has gone into the inbox, or been taken from a lane.
     delivered: u64,
     covered: Mark,
     limit: u64,
@@ -42,6 +42,8 @@ pub struct Incoming {
     /// The sources that have more than their first window, and when they were last looked over.
     busy: Vec<Rank>,
     reviewed: Time,
+    /// The sources whose [lanes](crate::lane) are open. The rank may have more of those than has been noted.
+    inlets: BTreeSet<Rank>,
     /// The rank has exited, and whatever arrives is dropped.
     closed: bool,
     /// Whatever arrives waits, as if the inbox were full.
@@ -60,6 +62,7 @@ impl Incoming {
             waiting: VecDeque::new(),
             busy: Vec::new(),
             reviewed: Time::ZERO,
+            inlets: BTreeSet::new(),
             closed: false,
             is_withheld: false,
         };
@@ -72,6 +75,10 @@ impl Incoming {
 
     /// Tells each sender that is new to us what we have, so that it can check its replay against that.
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
+        for source in self.inlets.clone() {
+            let incarnation = cx.roster.placement(source).map_or(0, |placement| placement.incarnation);
+            self.follow_inlet(IncarnationId { rank: source, incarnation }, cx);
+        }
         for (&source, stream) in &mut self.streams {
             let Some(placement) = cx.roster.placement(source) else { continue };
             if stream.sender.is_none() || placement.incarnation > stream.incarnation {
@@ -89,6 +96,7 @@ impl Incoming {
         body: &[u8],
         cx: &mut Context<impl World>,
     ) {
+        self.follow_inlet(from, cx);
         let Some(stream) = self.streams.get_mut(&from.rank) else { return };
         if !stream.admit(from.incarnation, peer) {
             return;
@@ -118,6 +126,7 @@ impl Incoming {
         stream_status: &StreamStatus,
         cx: &mut Context<impl World>,
     ) -> bool {
+        self.follow_inlet(stream_status.from, cx);
         let source = stream_status.from.rank;
         let stream = self.streams.entry(source).or_insert_with(|| Stream::new(Mark::START, cx));
         if !stream.admit(stream_status.from.incarnation, peer) {
@@ -146,8 +155,56 @@ impl Incoming {
             && coverable >= kept / WORTHWHILE
     }
 
+    /// Lets the rank take this incarnation's stream from a lane.
+    pub fn open_inlet(&mut self, from: IncarnationId) -> bool {
+        self.streams.get(&from.rank).is_some_and(|stream| stream.incarnation == from.incarnation)
+            && self.inlets.insert(from.rank)
+    }
+
+    pub fn close_inlet(&mut self, source: Rank, cx: &mut Context<impl World>) {
+        if self.inlets.remove(&source) {
+            let taken = cx.world.close_inlet(self.incarnation_id.rank, source);
+            self.note_taken(source, taken, cx);
+        }
+    }
+
+    pub fn close_inlets(&mut self, cx: &mut Context<impl World>) {
+        while let Some(&source) = self.inlets.first() {
+            self.close_inlet(source, cx);
+        }
+    }
+
+    /// Notes all that the rank has taken from lanes.
+    pub fn follow_inlets(&mut self, cx: &mut Context<impl World>) {
+        for rank in self.inlets.clone() {
+            self.follow_inlet(IncarnationId { rank, incarnation: 0 }, cx);
+        }
+    }
+
+    /// Call before listening to `sender`. A predecessor's lane must be dead before it is told what the rank has.
+    fn follow_inlet(&mut self, sender: IncarnationId, cx: &mut Context<impl World>) {
+        if !self.inlets.contains(&sender.rank) {
+            return;
+        }
+        if sender.incarnation > self.streams[&sender.rank].incarnation {
+            return self.close_inlet(sender.rank, cx);
+        }
+        let taken = cx.world.inlet(self.incarnation_id.rank, sender.rank);
+        self.note_taken(sender.rank, taken, cx);
+    }
+
+    fn note_taken(&mut self, source: Rank, taken: Option<Mark>, cx: &mut Context<impl World>) {
+        let Some(taken) = taken else { return };
+        let stream = self.streams.get_mut(&source).expect("an inlet has its stream");
+        if taken.position > stream.received.position {
+            stream.received = taken;
+        }
+        self.delivered(source, taken, cx);
+    }
+
     /// Takes back the shares of sources that have fallen quiet.
-    pub fn tick(&mut self, cx: &Context<impl World>) {
+    pub fn tick(&mut self, cx: &mut Context<impl World>) {
+        self.follow_inlets(cx);
         if self.busy.is_empty() || cx.now < self.reviewed + window::REVIEW {
             return;
         }
@@ -244,6 +301,9 @@ impl Incoming {
 
     fn delivered(&mut self, source: Rank, end: Mark, cx: &mut Context<impl World>) {
         let stream = self.streams.get_mut(&source).expect("a piece has its stream");
+        if end.position <= stream.delivered {
+            return;
+        }
         stream.delivered = end.position;
         if !cx.config.protected {
             stream.covered = end;

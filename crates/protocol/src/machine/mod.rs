@@ -28,7 +28,8 @@ pub use events::{RankEvent, RankStatus, VaultEvent, diverged};
 pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
 pub use world::{
-    ArchiveStore, Config, Consensus, Limits, Network, Peer, RankProcesses, SenderLogs, Vaults, World,
+    ArchiveStore, Config, Consensus, Lanes, Limits, Network, OutletState, Peer, RankProcesses, SenderLogs,
+    Vaults, World,
 };
 
 use crate::roster::{Proposal, Roster};
@@ -202,6 +203,42 @@ impl Machine {
         hosted_rank.handle_rank(event, cx);
     }
 
+    /// Says whether `from` may have a lane to `to`, and from which position it would ship. The driver must then have
+    /// that outlet for [`Lanes`], before it calls anything else.
+    pub fn open_outlet(
+        &mut self,
+        from: IncarnationId,
+        to: IncarnationId,
+        now: Time,
+        world: &mut impl World,
+    ) -> Option<u64> {
+        running(&mut self.slots, from)?.open_outlet(to, context!(self, now, world))
+    }
+
+    /// Likewise for the other end, on the receiver's machine.
+    pub fn open_inlet(
+        &mut self,
+        from: IncarnationId,
+        to: IncarnationId,
+        now: Time,
+        world: &mut impl World,
+    ) -> bool {
+        running(&mut self.slots, to).is_some_and(|it| it.open_inlet(from, context!(self, now, world)))
+    }
+
+    /// The driver may close an end at any time. It does nothing if that has been closed already.
+    pub fn close_outlet(&mut self, from: IncarnationId, to: Rank, now: Time, world: &mut impl World) {
+        running(&mut self.slots, from)
+            .into_iter()
+            .for_each(|it| it.close_outlet(to, context!(self, now, world)));
+    }
+
+    pub fn close_inlet(&mut self, from: Rank, to: IncarnationId, now: Time, world: &mut impl World) {
+        running(&mut self.slots, to)
+            .into_iter()
+            .for_each(|it| it.close_inlet(from, context!(self, now, world)));
+    }
+
     pub fn handle_vault(&mut self, event: VaultEvent, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         match event {
@@ -335,6 +372,16 @@ fn begin_round(
 ) {
     if rounds.begin(cx) {
         hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.handle_call(cx));
+    }
+}
+
+fn running(
+    slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
+    id: IncarnationId,
+) -> Option<&mut HostedRank> {
+    match slots.get_mut(&id.rank)? {
+        (own, RankSlot::Hosted(hosted_rank)) if *own == id => Some(hosted_rank),
+        _ => None,
     }
 }
 

@@ -9,7 +9,7 @@
 //! and nothing is transmitted until replay has caught up and the two digests have agreed.
 
 use super::window;
-use super::{Context, Peer, Tail, World};
+use super::{Context, OutletState, Peer, Tail, World};
 use crate::message::{Ack, Message, Pressure, StreamStatus};
 use crate::{Destination, Incarnation, IncarnationId, Mark, Time};
 use std::ops::Range;
@@ -17,6 +17,9 @@ use std::time::Duration;
 
 const FIRST_REMINDER: Duration = Duration::from_millis(50);
 const LAST_REMINDER: Duration = Duration::from_millis(1600);
+
+/// Released bytes that a rank means to ship by itself are left to it for this long.
+const LEFT_TO_RANK: Duration = Duration::from_millis(2);
 
 /// A restarted sender did not repeat what it sent the first time.
 pub struct Diverged;
@@ -32,6 +35,20 @@ pub enum Unchecked {
 pub enum Stall {
     Link(Peer),
     Disk,
+    /// The rank is expected to ship it on a lane.
+    Rank,
+}
+
+/// What is known of a stream's open [lane](crate::lane).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Outlet {
+    shipped: u64,
+    /// A receiver that lacks what is before this should ask for it again. What follows may be on its way.
+    overdue: u64,
+    /// What is before this has been asked for again, and no longer counts as shipped by the rank.
+    resend_to: u64,
+    /// When the rank was first seen to be sitting on the next released byte.
+    waiting_since: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +71,8 @@ pub struct Outgoing {
     answered: bool,
     /// The furthest position that this incarnation has transmitted, or has been told to check.
     accounted: u64,
+    /// The furthest that the rank has claimed for a lane.
+    claimed: u64,
     /// What an earlier incarnation delivered, and replay has still to match.
     expected: Option<Mark>,
     checked: Mark,
@@ -63,6 +82,7 @@ pub struct Outgoing {
     starved_at: u64,
     status_sent: Option<Time>,
     reminder: Duration,
+    outlet: Option<Outlet>,
     /// Whether its log has it listed for reminders.
     pub is_watched: bool,
     /// Whether its log has it waiting for room on a link.
@@ -87,12 +107,14 @@ impl Outgoing {
             receiver_incarnation: 0,
             answered: false,
             accounted: base,
+            claimed: base,
             expected: None,
             checked: tail.base,
             landmark: tail.base,
             starved_at: 0,
             status_sent: None,
             reminder: FIRST_REMINDER,
+            outlet: None,
             is_watched: false,
             is_stalled: false,
         }
@@ -196,6 +218,11 @@ impl Outgoing {
         ack: &Ack,
         cx: &mut Context<impl World>,
     ) -> Result<(), Unchecked> {
+        if ack.incarnation > self.receiver_incarnation {
+            self.close_outlet(cx);
+        }
+        // The receiver may have what this daemon has yet to hear of, and that is no predecessor's.
+        self.follow_outlet(cx);
         let before = self.clone();
         let outcome = self.apply_ack(peer, ack, cx);
         if let Err(Unchecked::OnDisk) = outcome {
@@ -225,6 +252,9 @@ impl Outgoing {
             self.reminder = FIRST_REMINDER;
         }
         self.confirmed = self.confirmed.max(received);
+        if let Some(outlet) = self.outlet.as_mut().filter(|_| ack.rewind) {
+            outlet.resend_to = outlet.resend_to.max(self.sent).max(outlet.shipped);
+        }
         self.sent = if ack.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
         if ack.limit > self.limit {
             (self.limit, self.limit_used) = (ack.limit, cx.now);
@@ -243,6 +273,7 @@ impl Outgoing {
     /// Notes the receiver's incarnation in the roster, and starts afresh if that is a new one.
     pub fn receiver_is(&mut self, incarnation: Incarnation, cx: &mut Context<impl World>) {
         if incarnation > self.receiver_incarnation {
+            self.close_outlet(cx);
             self.receiver_incarnation = incarnation;
             self.start_afresh(cx);
         }
@@ -254,6 +285,66 @@ impl Outgoing {
         self.stream_status(Pressure::None, cx);
     }
 
+    /// Lets the rank ship to this incarnation of the receiver. Returns the position from which it may.
+    pub fn open_outlet(&mut self, receiver: Incarnation) -> Option<u64> {
+        let (sent, is_ready) = (self.sent, self.receiver.is_some() && self.receiver_incarnation == receiver);
+        (is_ready && self.outlet.is_none()).then(|| {
+            self.outlet = Some(Outlet { shipped: sent, overdue: sent, resend_to: 0, waiting_since: None });
+            sent
+        })
+    }
+
+    /// What was on the lane may be lost, so the receiver is asked at once.
+    pub fn close_outlet(&mut self, cx: &mut Context<impl World>) {
+        if let (Some(_), Destination::Rank(to)) = (self.outlet, self.to) {
+            let state = cx.world.close_outlet(self.from.rank, to);
+            self.note_outlet(state, cx);
+            self.outlet = None;
+            self.reminder = FIRST_REMINDER;
+            self.stream_status(Pressure::None, cx);
+        }
+    }
+
+    /// How far this incarnation has written, including what has left on a lane and has yet to be heard of.
+    pub fn end(&self) -> u64 {
+        self.written.max(self.claimed)
+    }
+
+    /// Returns the position from which the rank means to ship.
+    fn follow_outlet(&mut self, cx: &mut Context<impl World>) -> u64 {
+        let (Some(_), Destination::Rank(to)) = (self.outlet, self.to) else { return u64::MAX };
+        let state = cx.world.outlet(self.from.rank, to);
+        self.note_outlet(state, cx);
+        state.kept_from
+    }
+
+    fn note_outlet(&mut self, state: OutletState, cx: &Context<impl World>) {
+        let Some(outlet) = &mut self.outlet else { return };
+        self.claimed = self.claimed.max(state.claimed);
+        self.accounted = self.accounted.max(state.claimed);
+        if state.shipped > outlet.shipped {
+            // The lane's own flow control has let that much through, so the receiver is taking it.
+            (outlet.shipped, outlet.waiting_since) = (state.shipped, None);
+            self.limit = self.limit.max(state.shipped.saturating_add(window::first(cx)));
+        }
+        if self.sent >= outlet.resend_to {
+            self.sent = self.sent.max(outlet.shipped);
+        }
+    }
+
+    /// How far the daemon should ship. It takes over from a rank that makes no progress.
+    fn due(&mut self, cx: &mut Context<impl World>) -> u64 {
+        let kept_from = self.follow_outlet(cx);
+        let Some(outlet) = &mut self.outlet else { return self.released };
+        if self.sent < outlet.resend_to {
+            return self.released.min(outlet.resend_to);
+        }
+        let is_kept = (kept_from..self.released).contains(&self.sent);
+        outlet.waiting_since = is_kept.then(|| outlet.waiting_since.unwrap_or(cx.now));
+        let is_late = outlet.waiting_since.is_some_and(|since| cx.now >= since + LEFT_TO_RANK);
+        if is_late { self.released } else { self.released.min(kept_from) }
+    }
+
     /// Transmits what has been released, as far as the receiver allows.
     pub fn ship(&mut self, cx: &mut Context<impl World>) -> Option<Stall> {
         let receiver = self.receiver?;
@@ -262,14 +353,15 @@ impl Outgoing {
             return None;
         }
         self.sent = self.sent.max(self.base.position);
-        if self.sent < self.released.min(self.limit) {
+        let due = self.due(cx);
+        if self.sent < due.min(self.limit) {
             let has_lapsed = cx.now >= std::mem::replace(&mut self.limit_used, cx.now) + window::LAPSE;
             if has_lapsed && matches!(self.to, Destination::Rank(_)) {
                 self.limit = self.limit.min(self.sent + window::first(cx));
             }
         }
-        while self.sent < self.released.min(self.limit) {
-            let end = self.released.min(self.limit).min(self.sent + cx.config.limits.piece);
+        while self.sent < due.min(self.limit) {
+            let end = due.min(self.limit).min(self.sent + cx.config.limits.piece);
             if !cx.world.has_room(receiver, end - self.sent) {
                 return Some(Stall::Link(receiver));
             }
@@ -279,12 +371,13 @@ impl Outgoing {
             cx.world.ship(receiver, self.from, self.to, self.sent..end);
             self.sent = end;
             self.accounted = self.accounted.max(end);
+            self.outlet.iter_mut().for_each(|outlet| outlet.overdue = outlet.overdue.max(end));
         }
-        if self.released > self.limit && self.starved_at != self.limit {
+        if due > self.limit && self.starved_at != self.limit {
             self.starved_at = self.limit;
             self.stream_status(Pressure::None, cx);
         }
-        None
+        (due..self.released).contains(&self.sent).then_some(Stall::Rank)
     }
 
     /// Whether it waits for something from its receiver, in a log that is under this pressure.
@@ -310,7 +403,11 @@ impl Outgoing {
             Destination::Rank(rank) => Some(Peer::Machine(cx.roster.placement(rank)?.machine)),
             Destination::Stdout | Destination::Stderr => Some(Peer::Console),
         });
-        let sent = if self.receiver.is_some() { self.sent } else { self.base.position };
+        let sent = match &mut self.outlet {
+            Some(outlet) => std::mem::replace(&mut outlet.overdue, self.sent).min(self.sent),
+            None if self.receiver.is_some() => self.sent,
+            None => self.base.position,
+        };
         let stream_status = StreamStatus {
             from: self.from,
             to: self.to,

@@ -53,6 +53,9 @@ pub struct ReceiptReplicator {
     /// Where each forecast ends that is not yet needed, and how many came before those.
     forecasts: VecDeque<u64>,
     forecasts_passed: u64,
+    /// Likewise for those that are not yet saved.
+    unsaved_forecasts: VecDeque<u64>,
+    forecasts_saved: u64,
     /// When the buffer was last trimmed. Loggers free their copies when they next get a batch.
     trimmed: Option<Time>,
     loggers: Vec<Logger>,
@@ -69,6 +72,8 @@ impl ReceiptReplicator {
             needed: receipt_buffer.end(),
             forecasts: VecDeque::new(),
             forecasts_passed: 0,
+            unsaved_forecasts: VecDeque::new(),
+            forecasts_saved: 0,
             receipt_buffer,
             saved: if incarnation_id.incarnation == 0 { base } else { 0 },
             trimmed: None,
@@ -95,6 +100,11 @@ impl ReceiptReplicator {
         self.saved
     }
 
+    /// How many of this incarnation's forecasts are saved.
+    pub fn forecasts_saved(&self) -> u64 {
+        self.forecasts_saved
+    }
+
     /// How many bytes of this incarnation's own receipts are not saved.
     pub fn unsaved(&self) -> u64 {
         self.end() - self.saved.max(self.inherited)
@@ -118,6 +128,7 @@ impl ReceiptReplicator {
             self.need_all();
         } else if let Receipt::Forecast(_) = receipt {
             self.forecasts.push_back(self.end());
+            self.unsaved_forecasts.push_back(self.end());
         }
     }
 
@@ -233,6 +244,9 @@ impl ReceiptReplicator {
         let acknowledged = self.acknowledged_by(k);
         if acknowledged >= self.inherited {
             self.saved = self.saved.max(acknowledged);
+            while self.unsaved_forecasts.pop_front_if(|end| *end <= self.saved).is_some() {
+                self.forecasts_saved += 1;
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 use super::outgoing::{Diverged, Outgoing, Stall, Unchecked};
 use super::{Context, Peer, Tail, World};
 use crate::message::{Ack, Pressure};
-use crate::{Destination, IncarnationId, Mark, ORIGIN};
+use crate::{Destination, IncarnationId, Mark, ORIGIN, Rank};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many streams get their turn for a reminder at once. When thousands are unanswered the network is
@@ -23,8 +23,10 @@ pub struct SenderLog {
     stirred: Vec<Destination>,
     /// Streams that wait for room on a link, in the order of their turns.
     stalled: BTreeMap<Peer, VecDeque<Destination>>,
-    /// Streams whose next bytes are being read from a disk.
-    on_disk: BTreeSet<Destination>,
+    /// Streams whose next bytes are being read from a disk, or are left to the rank.
+    put_off: BTreeSet<Destination>,
+    /// The receivers to which the rank has been given a lane. Some may have been closed since.
+    outlets: BTreeSet<Rank>,
     /// Acks whose check waits for the disk likewise. A later one replaces an earlier, as if that had been lost.
     unchecked: BTreeMap<Destination, (Peer, Ack)>,
     /// Streams that may need a reminder, in the order of their turns.
@@ -68,7 +70,8 @@ impl SenderLog {
             streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(incarnation_id, tail))).collect(),
             stirred: Vec::new(),
             stalled: BTreeMap::new(),
-            on_disk: BTreeSet::new(),
+            put_off: BTreeSet::new(),
+            outlets: BTreeSet::new(),
             unchecked: BTreeMap::new(),
             watched: VecDeque::new(),
             totals: Totals::default(),
@@ -134,8 +137,37 @@ impl SenderLog {
     pub fn fence(&mut self, receiver: IncarnationId, cx: &mut Context<impl World>) -> u64 {
         self.change(Destination::Rank(receiver.rank), |stream| {
             stream.receiver_is(receiver.incarnation, cx);
-            stream.tail().end
+            stream.end()
         })
+    }
+
+    pub fn open_outlet(&mut self, to: IncarnationId) -> Option<u64> {
+        let from = self.streams.get_mut(&Destination::Rank(to.rank))?.open_outlet(to.incarnation)?;
+        self.outlets.insert(to.rank);
+        Some(from)
+    }
+
+    pub fn close_outlet(&mut self, to: Rank, cx: &mut Context<impl World>) {
+        if self.outlets.remove(&to) {
+            self.change(Destination::Rank(to), |stream| stream.close_outlet(cx));
+            self.stir(Destination::Rank(to));
+        }
+    }
+
+    pub fn close_outlets(&mut self, cx: &mut Context<impl World>) {
+        while let Some(&to) = self.outlets.first() {
+            self.close_outlet(to, cx);
+        }
+    }
+
+    /// Whether a stream has to be looked at again soon, with no event to say so.
+    pub fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
+    /// Whether a receiver has more than replay has produced so far.
+    pub fn is_behind(&self) -> bool {
+        self.totals.behind > 0
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -146,8 +178,8 @@ impl SenderLog {
         if self.is_stalled() {
             self.ship_stalled(cx);
         }
-        if !self.on_disk.is_empty() {
-            self.stirred.extend(std::mem::take(&mut self.on_disk));
+        if !self.put_off.is_empty() {
+            self.stirred.extend(std::mem::take(&mut self.put_off));
         }
         for to in self.stirred.drain(..) {
             let stream = self.streams.get_mut(&to).expect("a stirred stream exists");
@@ -155,7 +187,7 @@ impl SenderLog {
                 Some(Stall::Link(peer)) if !std::mem::replace(&mut stream.is_stalled, true) => {
                     self.stalled.entry(peer).or_default().push_back(to);
                 }
-                Some(Stall::Disk) => _ = self.on_disk.insert(to),
+                Some(Stall::Disk | Stall::Rank) => _ = self.put_off.insert(to),
                 Some(Stall::Link(_)) | None => {}
             }
         }

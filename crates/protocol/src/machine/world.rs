@@ -1,6 +1,7 @@
 //! What a [`Machine`](super::Machine) asks of its driver, and the settings that it runs with.
 
 use super::{Manifest, Task};
+use crate::lane::Clearance;
 use crate::message::Message;
 use crate::roster::Proposal;
 use crate::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
@@ -17,9 +18,9 @@ pub enum Peer {
 /// All the resources that a machine acts on. A driver implements a trait for each.
 ///
 /// No method blocks, and none calls back: what takes time is answered later, by a `handle_` call.
-pub trait World: Network + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus {}
+pub trait World: Network + Lanes + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus {}
 
-impl<W: Network + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus> World for W {}
+impl<W: Network + Lanes + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus> World for W {}
 
 /// Messages to other daemons, to this one, and to the console.
 pub trait Network {
@@ -33,6 +34,42 @@ pub trait Network {
 
     /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>);
+}
+
+/// The ends of the hosted ranks' [lanes](crate::lane). The driver decides which streams get one, and asks the machine
+/// to open and close its ends. Only open ends are asked about, so a driver that has no lanes needs none of this.
+pub trait Lanes {
+    fn clear(&mut self, _rank: Rank, _cleared: Clearance) {}
+
+    fn outlet(&mut self, _rank: Rank, _to: Rank) -> OutletState {
+        unreachable!("no outlet was opened")
+    }
+
+    /// Makes every later claim fail, and then gives the outlet's state.
+    fn close_outlet(&mut self, _rank: Rank, _to: Rank) -> OutletState {
+        unreachable!("no outlet was opened")
+    }
+
+    /// The latest mark that the rank has committed, if any. It is no older than the rank's latest event.
+    fn inlet(&mut self, _rank: Rank, _from: Rank) -> Option<Mark> {
+        unreachable!("no inlet was opened")
+    }
+
+    /// Makes every later commit fail, and then gives the last.
+    fn close_inlet(&mut self, _rank: Rank, _from: Rank) -> Option<Mark> {
+        unreachable!("no inlet was opened")
+    }
+}
+
+/// What a rank has done with a stream that it ships by itself. The rank skips what [`Network::ship`] has sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct OutletState {
+    /// No more than this can have left on the lane.
+    pub claimed: u64,
+    /// All before this has been sent, on the lane or by the daemon. It is no more than `claimed`.
+    pub shipped: u64,
+    /// The rank means to ship what follows this, and leaves what is before it to the daemon.
+    pub kept_from: u64,
 }
 
 /// The bytes of the hosted ranks' sender logs, of which the protocol knows only positions.

@@ -130,6 +130,8 @@ pub enum Report {
         source: Rank,
         end: u64,
     },
+    /// What is appended after this may take a lane only once the daemon has [cleared](crate::lane::Clearance) this number.
+    Hold(u64),
 }
 
 /// What the protocol needs to know of a rank's memory when it is captured.

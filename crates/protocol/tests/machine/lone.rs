@@ -184,6 +184,8 @@ pub struct Acts {
     disk_hangs: bool,
 }
 
+impl regrow_protocol::machine::Lanes for Acts {}
+
 impl Network for Acts {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         self.done.push(Act::Send(to, message.clone(), body.to_vec()));

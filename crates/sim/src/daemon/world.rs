@@ -51,6 +51,8 @@ impl DaemonIo<'_> {
     }
 }
 
+impl regrow_protocol::machine::Lanes for DaemonIo<'_> {}
+
 impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         match *message {

@@ -37,6 +37,7 @@ impl Schedule {
 
 impl HostedRank {
     pub fn handle_capture(&mut self, capture: Capture, image_len: u64, cx: &mut Context<impl World>) {
+        self.incoming.follow_inlets(cx);
         if !self.is_possible(&capture, cx) {
             return self.disown(cx);
         }

@@ -111,6 +111,7 @@ impl HostedRank {
             && cx.world.isolate(self.incarnation_id.rank)
         {
             (self.cut.progress, self.cut.was_isolated) = (Progress::Isolated, true);
+            self.review_lanes(cx);
             self.incoming.withhold(true, cx);
             self.hold(Held::Cut(archive));
         }

@@ -51,6 +51,7 @@ impl HostedRank {
             self.stage = Stage::Exiting(exit);
             self.note_outside_use();
             self.schedule.is_capturing = false;
+            self.review_lanes(cx);
             self.incoming.close(cx);
             self.hold(Held::Exit);
             self.caught_up(cx);
@@ -84,6 +85,7 @@ impl HostedRank {
 
     pub(super) fn halt(&mut self, reason: String, cx: &mut Context<impl World>) {
         if std::mem::replace(&mut self.stage, Stage::Halted) != Stage::Halted {
+            self.review_lanes(cx);
             cx.world.propose(Proposal::Halt { incarnation_id: self.incarnation_id, reason });
         }
     }

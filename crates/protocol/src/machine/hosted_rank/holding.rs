@@ -11,6 +11,8 @@ pub(super) enum Held {
         to: Destination,
         end: u64,
     },
+    /// What follows may go on a lane once this has been released. See [`Report::Hold`](crate::rank::Report::Hold).
+    Lanes(u64),
     Checkpoint,
     /// For the count of saved deliveries.
     Deliveries(u64),
@@ -24,7 +26,10 @@ pub(super) enum Held {
 impl HostedRank {
     pub(super) fn hold(&mut self, held: Held) {
         // Only before a message does the rank say which forecasts it has acted on.
-        if !matches!(held, Held::Bytes { to: Destination::Rank(_), .. } | Held::Deliveries(_)) {
+        if !matches!(
+            held,
+            Held::Bytes { to: Destination::Rank(_), .. } | Held::Lanes(_) | Held::Deliveries(_)
+        ) {
             self.receipt_replicator.need_all();
         }
         self.held.push_back((self.receipt_replicator.needed(), held));
@@ -54,6 +59,7 @@ impl HostedRank {
     fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
         match (held, self.stage) {
             (Held::Bytes { to, end }, _) => return self.log.release(to, end),
+            (Held::Lanes(number), _) => self.cleared.holds = number,
             (Held::Checkpoint, _) => self.checkpoint_replicator.release(cx),
             (Held::Deliveries(count), _) => self.deliveries_saved = count,
             (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),

@@ -4,6 +4,7 @@ mod checkpoints;
 mod cut;
 mod ending;
 mod holding;
+mod lanes;
 mod moving;
 mod round;
 
@@ -14,6 +15,7 @@ use super::recovery::Inheritance;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::wait_for_probe::WaitForProbe;
 use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
+use crate::lane::Clearance;
 use crate::message::{Ack, Message};
 use crate::rank::Report;
 use crate::receipt::{Deliveries, Receipt};
@@ -34,6 +36,9 @@ pub struct HostedRank {
     stage: Stage,
     /// Each with the position up to which receipts must be saved first.
     held: VecDeque<(u64, Held)>,
+    /// How much the rank may ship by itself, and what it has been told of that.
+    cleared: Clearance,
+    published: Clearance,
     log: SenderLog,
     incoming: Incoming,
     receipt_replicator: ReceiptReplicator,
@@ -93,6 +98,8 @@ impl HostedRank {
             incarnation_id,
             stage: Stage::Running,
             held: VecDeque::new(),
+            cleared: Clearance::default(),
+            published: Clearance::default(),
             log: SenderLog::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.tails), cx),
             incoming: Incoming::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.taken), cx),
             receipt_replicator: ReceiptReplicator::new(incarnation_id, base, receipts),
@@ -170,7 +177,10 @@ impl HostedRank {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.held.is_empty() || self.effect.is_some() || self.receipt_replicator.unsaved() > 0
+        !self.held.is_empty()
+            || self.log.has_put_off()
+            || self.effect.is_some()
+            || self.receipt_replicator.unsaved() > 0
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
@@ -289,6 +299,7 @@ impl HostedRank {
             Report::Throttle(source) => self.incoming.throttle(source, true, cx),
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
             Report::Needs { source, end } => self.incoming.handle_need(source, end, cx),
+            Report::Hold(number) => self.hold(Held::Lanes(number)),
             Report::CaughtUp => self.caught_up(cx),
             Report::NewGround => self.on_new_ground = true,
         }
@@ -321,11 +332,13 @@ impl HostedRank {
         if !matches!(self.stage, Stage::Running | Stage::Halted) {
             self.halt_if(self.log.shortfall(), cx);
         }
+        self.review_lanes(cx);
         if self.stage == Stage::Halted {
             return;
         }
         self.receipt_replicator.flush(cx);
         self.release_saved(cx);
+        self.publish_clearance(cx);
         self.log.ship(cx);
         self.permit_effect(cx);
         self.report_exit(cx);

@@ -1,0 +1,68 @@
+//! Makes one gapless stream of what a source's lane and the inbox bring. Either may repeat the other, or be ahead of it.
+
+use crate::rank::Report;
+use crate::{Mark, Rank};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Source {
+    /// Unknown until something has come through the inbox.
+    taken: Option<Mark>,
+    /// Where the last piece from a lane ended.
+    by_lane: u64,
+    is_throttled: bool,
+}
+
+/// There is one for each incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Merger(Vec<Source>);
+
+/// What to do with the oldest piece in a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit<'a> {
+    /// Leave it there for now.
+    Early,
+    /// Drop it.
+    Stale,
+    /// Commit this mark at the inlet. Only if that succeeds, [`Merger::advance`] and take these bytes.
+    Next(&'a [u8], Mark),
+}
+
+impl Merger {
+    pub fn new(ranks: u32) -> Merger {
+        Merger(vec![Source::default(); ranks as usize])
+    }
+
+    /// Call with each report. Says whether a piece that was early may no longer be.
+    #[inline]
+    pub fn note_report(&mut self, report: &Report) -> bool {
+        let (Report::Throttle(source) | Report::Unthrottle(source)) = *report else { return false };
+        self.0[source as usize].is_throttled = matches!(report, Report::Throttle(_));
+        true
+    }
+
+    /// The part of a piece from the inbox that no lane has brought. It must be taken.
+    #[inline]
+    pub fn trim<'a>(&mut self, source: Rank, bytes: &'a [u8], end: Mark) -> Option<&'a [u8]> {
+        let source = &mut self.0[source as usize];
+        let fresh = end.position.checked_sub(source.by_lane).filter(|&fresh| fresh > 0)?;
+        source.taken = Some(end);
+        Some(&bytes[bytes.len().saturating_sub(fresh as usize)..])
+    }
+
+    #[inline]
+    pub fn fit<'a>(&self, source: Rank, at: u64, bytes: &'a [u8]) -> Fit<'a> {
+        let source = &self.0[source as usize];
+        let Some(taken) = source.taken.filter(|taken| at <= taken.position) else { return Fit::Early };
+        match bytes.get((taken.position - at) as usize..) {
+            None | Some([]) => Fit::Stale,
+            Some(_) if source.is_throttled => Fit::Early,
+            Some(fresh) => Fit::Next(fresh, taken.after(fresh)),
+        }
+    }
+
+    #[inline]
+    pub fn advance(&mut self, source: Rank, end: Mark) {
+        let source = &mut self.0[source as usize];
+        (source.taken, source.by_lane) = (Some(end), end.position);
+    }
+}

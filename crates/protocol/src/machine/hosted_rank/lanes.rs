@@ -1,0 +1,46 @@
+//! When a rank may have [lanes](crate::lane). Replay never uses one, so all that it proves stays with the daemons.
+
+use super::{HostedRank, Stage};
+use crate::machine::{Context, World};
+use crate::{IncarnationId, Rank};
+
+impl HostedRank {
+    fn may_use_lanes(&self) -> bool {
+        self.stage == Stage::Running
+            && (self.incarnation_id.incarnation == 0 || self.on_new_ground)
+            && !self.log.is_behind()
+            && !self.is_isolated()
+    }
+
+    pub fn open_outlet(&mut self, to: IncarnationId, cx: &Context<impl World>) -> Option<u64> {
+        (self.may_use_lanes() && !cx.roster.has_replaced(to)).then(|| self.log.open_outlet(to))?
+    }
+
+    pub fn open_inlet(&mut self, from: IncarnationId, cx: &Context<impl World>) -> bool {
+        self.may_use_lanes() && !cx.roster.has_replaced(from) && self.incoming.open_inlet(from)
+    }
+
+    pub fn close_outlet(&mut self, to: Rank, cx: &mut Context<impl World>) {
+        self.log.close_outlet(to, cx);
+    }
+
+    pub fn close_inlet(&mut self, from: Rank, cx: &mut Context<impl World>) {
+        self.incoming.close_inlet(from, cx);
+    }
+
+    /// Call after anything that may have ended its right to lanes.
+    pub(super) fn review_lanes(&mut self, cx: &mut Context<impl World>) {
+        if !self.may_use_lanes() {
+            self.log.close_outlets(cx);
+            self.incoming.close_inlets(cx);
+        }
+    }
+
+    /// Tells the rank how much it may ship by itself.
+    pub(super) fn publish_clearance(&mut self, cx: &mut Context<impl World>) {
+        self.cleared.forecasts = self.receipt_replicator.forecasts_saved();
+        if std::mem::replace(&mut self.published, self.cleared) != self.cleared {
+            cx.world.clear(self.incarnation_id.rank, self.cleared);
+        }
+    }
+}
