@@ -12,11 +12,11 @@ impl HostedRank {
             && !self.is_isolated()
     }
 
-    pub fn open_outlet(&mut self, to: IncarnationId, cx: &Context<impl World>) -> Option<u64> {
+    pub fn open_outlet(&mut self, to: IncarnationId, cx: &mut Context<impl World>) -> Option<u64> {
         (self.may_use_lanes() && !cx.roster.has_replaced(to)).then(|| self.log.open_outlet(to))?
     }
 
-    pub fn open_inlet(&mut self, from: IncarnationId, cx: &Context<impl World>) -> bool {
+    pub fn open_inlet(&mut self, from: IncarnationId, cx: &mut Context<impl World>) -> bool {
         self.may_use_lanes() && !cx.roster.has_replaced(from) && self.incoming.open_inlet(from)
     }
 
