@@ -53,6 +53,20 @@ pub enum Bug {
     SkipTheFence,
     /// A source that is itself waiting does not pass the question on.
     NeverPassOn,
+    /// A rank ships on a lane without waiting for its hold to be cleared.
+    ShipUncleared,
+    /// A rank ships on a lane without waiting for the forecasts that have stood in for receipts.
+    ShipBeforeForecastIsSaved,
+    /// A rank can still commit at an inlet after its source's successor has been answered.
+    LeaveInletOpen,
+    /// Closing an inlet overlooks what was committed since the daemon last looked.
+    ForgetLastCommit,
+    /// A rank can still claim at an outlet after the fence.
+    LeaveOutletOpen,
+    /// The daemon, and so the fence, goes by the rank's events alone.
+    IgnoreClaims,
+    /// The fence counts what has left on a lane, but not what is about to.
+    CountOnlyShipped,
 }
 
 impl Bug {

@@ -66,6 +66,29 @@ catalogue! {
     /// Both replay at once, and their forecasts may wait for each other.
     FORECAST_CYCLE = Scenario::new(BOTH_FORETELL, &[Crash(0), Crash(1)]).calm(1).replicas(1, 2).brisk();
 
+    /// With no fault, a lane is closed and opened, loses pieces, and is overtaken by the daemons.
+    LANE = Scenario::new(&[&[Send, Send, Send], &[Receive, Receive, Receive]], &[])
+        .calm(1).replicas(1, 2).lanes(&[(0, 1)]).whims(2);
+    /// The sender becomes a zombie that keeps its lane. One send needs a clearance, and one does not.
+    LANE_SENDER_LOST = Scenario::new(&[&[Send, Send, Choose, Send], &[Receive]], &[Replace(HomeOf(0))])
+        .calm(1).replicas(2, 3).lanes(&[(0, 1)]).brisk();
+    /// The receiver becomes a zombie that keeps its lane, and may checkpoint what came on it.
+    LANE_RECEIVER_LOST = Scenario::new(&[&[Send, Send], &[Receive, Checkpoint]], &[Replace(HomeOf(1))])
+        .calm(1).replicas(2, 3).lanes(&[(0, 1)]).brisk();
+    /// A restarted sender breaks new ground and gets a lane of its own, while its predecessor's may still bring pieces.
+    LANE_REOPENED = Scenario::new(&[&[Send, Send, Choose, Send], &[Receive]], &[Crash(0)])
+        .calm(1).replicas(1, 2).lanes(&[(0, 1)]).whims(2).brisk();
+    /// A zombie runs on by its forecast, fed on a lane by a source whose daemon has yet to hear of that send.
+    LANE_FENCE = Scenario::new(
+        &[&[Post(Some(1)), Wait, Foretell, Post(None), Wait, SendTo(1), Finish], &[SendTo(0), SendTo(0), Finish]],
+        &[Move(0)],
+    ).calm_by_rank(3, 1).replicas(1, 3).lanes(&[(1, 0)]).brisk();
+    /// A rank answers on a lane by its forecast, and dies before or after that is saved.
+    LANE_FORECAST = Scenario::new(
+        &[&[SendTo(1), Foretell, Post(None), Wait, SendTo(1), Finish], &[SendTo(0), Finish]],
+        &[Die(HomeOf(0))],
+    ).calm(1).replicas(2, 3).lanes(&[(0, 1)]).brisk();
+
     // These take up to a few minutes each.
     LARGE_RECEIPTS = Scenario::new(&[&[Choose, Choose]], &[Move(0), Move(0), Replace(HomeOf(0))]);
     LARGE_CHECKPOINTS =

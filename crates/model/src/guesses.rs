@@ -19,9 +19,11 @@ impl Scenario {
 
     fn options(&self, rank: usize) -> Vec<Vec<Forecast>> {
         let program = self.programs[rank];
-        if !program.contains(&Step::Foretell) {
+        let Some(foretell) = program.iter().position(|&step| step == Step::Foretell) else {
             return vec![Vec::new()];
-        }
+        };
+        let (before, program) = program.split_at(foretell);
+        let posted = before.iter().filter(|step| matches!(step, Step::Post(_))).count() as u64;
         let mut cycles = vec![Vec::new()];
         for step in program {
             let &Step::Post(source) = step else { continue };
@@ -29,12 +31,14 @@ impl Scenario {
             let longer = |cycle: Vec<Turn>| turns.iter().map(move |&turn| [&cycle[..], &[turn]].concat());
             cycles = cycles.into_iter().flat_map(longer).collect();
         }
-        let forecast = |outcomes| Forecast { first: ORIGIN, outcomes };
+        let forecast = |first, outcomes| Forecast { first, outcomes };
         let mut options = Vec::new();
         for cycle in cycles {
-            let deliveries = forecast(Outcomes::Deliveries { count: cycle.len() as u32, lead: 0, cycle });
+            let deliveries =
+                forecast(ORIGIN + posted, Outcomes::Deliveries { count: cycle.len() as u32, lead: 0, cycle });
             if program.contains(&Step::WaitAny) {
-                options.push(vec![deliveries.clone(), forecast(Outcomes::Choices { count: u32::MAX })]);
+                options
+                    .push(vec![deliveries.clone(), forecast(ORIGIN, Outcomes::Choices { count: u32::MAX })]);
             }
             options.push(vec![deliveries]);
         }

@@ -1,4 +1,4 @@
-//! Checks sealing, trimming, recovery and forecasts in every order of events, at a small size.
+//! Checks sealing, trimming, recovery, forecasts and lanes in every order of events, at a small size.
 //!
 //! What is checked is the real [`Machine`](regrow_protocol::machine::Machine) under the real
 //! [`Ledger`](regrow_control::Ledger). Disks and the network are models, and so are ranks, except
@@ -11,6 +11,7 @@ mod bug;
 pub mod catalogue;
 mod engine;
 mod guesses;
+mod lanes;
 mod node;
 mod packet;
 mod process;

@@ -1,13 +1,15 @@
 //! One daemon: the real [`Machine`], in a `World` that is plain data.
 
+use crate::lanes::{Duty, Inlet, Whim};
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
+use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{
-    ArchiveStore, Config, Consensus, Limits, Machine, Manifest, Network, Peer, RankEvent, RankProcesses,
-    SenderLogs, Task, VaultEvent, Vaults,
+    ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer, RankEvent,
+    RankProcesses, SenderLogs, Task, VaultEvent, Vaults,
 };
-use regrow_protocol::message::Message;
+use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
@@ -19,6 +21,8 @@ use std::time::Duration;
 /// Clocks stand still, or no two states would be alike. But each receipt takes this long, which
 /// sends it to the loggers on standby too, so that any k may be the ones that save it.
 const RECEIPT_TIME: Duration = Duration::from_millis(50);
+/// As long as a daemon leaves released bytes to its rank.
+const DAWDLE: Duration = Duration::from_millis(2);
 /// Longer than the protocol waits for anything.
 const TIMEOUT: Duration = Duration::from_secs(11);
 
@@ -27,6 +31,8 @@ pub enum Input {
     Packet(Box<Packet>),
     Roster(Arc<Roster>),
     Step(Rank),
+    Duty(Rank, Duty),
+    Whim(Rank, Whim),
     Rot(CheckpointId),
     Timeout,
 }
@@ -96,13 +102,35 @@ impl Node {
         Node { machine: Machine::new(config), state, now: RECEIPT_TIME }
     }
 
-    /// Does one round of the daemon's loop, in which it also hears all that it says to itself.
+    /// Does one round of the daemon's loop, in which it also hears all that it says to itself. There is no round for
+    /// what a rank does with its lanes, so the daemon's next input finds that unnoticed.
     pub fn handle(&mut self, input: &Input, scenario: &Scenario) -> Output {
         let mut output = Output::default();
         match input {
-            Input::Packet(packet) => self.receive(Packet::clone(packet), scenario, &mut output),
+            Input::Packet(packet) => {
+                if let Some(piece) = packet.lane_piece() {
+                    let process = self.state.processes.get_mut(&piece.to.rank);
+                    process
+                        .into_iter()
+                        .filter(|it| it.incarnation_id == piece.to)
+                        .for_each(|it| it.take_from_lane(piece));
+                    return output;
+                }
+                self.receive(Packet::clone(packet), scenario, &mut output);
+            }
             Input::Roster(roster) => self.learn(roster, scenario, &mut output),
-            &Input::Step(rank) => self.step(rank, scenario, &mut output),
+            &Input::Step(rank) | &Input::Duty(rank, _) => {
+                let events = self.act(rank, input, scenario, &mut output);
+                if events.is_empty() && !scenario.lanes.is_empty() {
+                    return output;
+                }
+                self.hear(rank, events, scenario, &mut output);
+            }
+            &Input::Whim(rank, whim) => {
+                if !self.indulge(rank, whim, scenario, &mut output) {
+                    return output;
+                }
+            }
             &Input::Rot(id) => drop(self.state.vault.insert(id, None)),
             Input::Timeout => self.now += TIMEOUT,
         }
@@ -121,9 +149,53 @@ impl Node {
         }
     }
 
-    fn step(&mut self, rank: Rank, scenario: &Scenario, output: &mut Output) {
-        let process = self.state.processes.get_mut(&rank);
-        let events = process.map_or_else(Vec::new, |process| process.step(scenario));
+    /// Lets a rank take a step or do a duty, and returns what its daemon hears now.
+    fn act(&mut self, rank: Rank, input: &Input, scenario: &Scenario, output: &mut Output) -> Vec<RankEvent> {
+        let Some(process) = self.state.processes.get_mut(&rank) else { return Vec::new() };
+        let &Input::Duty(_, duty) = input else { return process.step(scenario) };
+        match duty {
+            Duty::Claim(to) => process.ends().claim(to, scenario.bug),
+            Duty::Ship => output.packets.extend(process.ship().map(|(to, piece)| Packet {
+                from: self.state.me,
+                to,
+                content: Content::Lane(piece),
+            })),
+            Duty::TakeFromInbox => process.take_from_inbox(),
+            Duty::BeHeard => return Vec::from_iter(process.ends().unread.pop_front()),
+        }
+        Vec::new()
+    }
+
+    /// Says whether anything came of it.
+    fn indulge(&mut self, rank: Rank, whim: Whim, scenario: &Scenario, output: &mut Output) -> bool {
+        let world = &mut DaemonIo { state: &mut self.state, output, scenario };
+        let own = world.process(rank).incarnation_id;
+        let ends = world.process(rank).ends();
+        match whim {
+            Whim::OpenOutlet(to, machine) => {
+                let Some(from) = self.machine.open_outlet(own, to, self.now, world) else { return false };
+                world.process(rank).ends().open_outlet(to, machine, from);
+            }
+            Whim::OpenInlet(from) => {
+                if !self.machine.open_inlet(from, own, self.now, world) {
+                    return false;
+                }
+                world.process(rank).ends().inlets.insert(from.rank, Inlet { from, committed: None });
+            }
+            Whim::CloseOutlet(to) if ends.outlets.contains_key(&to) => {
+                self.machine.close_outlet(own, to, self.now, world)
+            }
+            Whim::CloseInlet(from) if ends.inlets.contains_key(&from) => {
+                self.machine.close_inlet(from, own, self.now, world)
+            }
+            Whim::Forget(to) if ends.outlets.contains_key(&to) => return ends.forget(to),
+            Whim::Dawdle if !ends.outlets.is_empty() && self.machine.is_waiting() => self.now += DAWDLE,
+            _ => return false,
+        }
+        true
+    }
+
+    fn hear(&mut self, rank: Rank, events: Vec<RankEvent>, scenario: &Scenario, output: &mut Output) {
         if events.iter().any(|event| matches!(event, RankEvent::Report(Report::Receipt(_)))) {
             self.now += RECEIPT_TIME;
         }
@@ -223,6 +295,7 @@ impl DaemonIo<'_> {
                     self.state.fetched.insert(id.rank, checkpoint);
                 }
             }
+            Content::Lane(_) => unreachable!("no daemon reads a lane"),
             Content::Fetched(id, None) => {
                 machine.handle_vault(VaultEvent::FetchFailed { id, from, reason }, now, self);
             }
@@ -244,11 +317,47 @@ impl DaemonIo<'_> {
     }
 }
 
-impl regrow_protocol::machine::Lanes for DaemonIo<'_> {}
+impl Lanes for DaemonIo<'_> {
+    fn clear(&mut self, rank: Rank, cleared: Clearance) {
+        self.process(rank).ends.iter_mut().for_each(|ends| ends.cleared = cleared);
+    }
+
+    fn outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        let state = self.process(rank).ends().outlet(to);
+        match self.scenario.bug {
+            Some(Bug::IgnoreClaims) => OutletState { claimed: 0, shipped: 0, ..state },
+            Some(Bug::CountOnlyShipped) => OutletState { claimed: state.shipped, ..state },
+            _ => state,
+        }
+    }
+
+    fn close_outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        let state = self.outlet(rank, to);
+        if self.scenario.bug != Some(Bug::LeaveOutletOpen) {
+            self.process(rank).ends().outlets.remove(&to);
+        }
+        state
+    }
+
+    fn inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
+        self.process(rank).ends().inlets[&from].committed
+    }
+
+    fn close_inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
+        let committed = self.inlet(rank, from);
+        if self.scenario.bug != Some(Bug::LeaveInletOpen) {
+            self.process(rank).ends().inlets.remove(&from);
+        }
+        committed.filter(|_| self.scenario.bug != Some(Bug::ForgetLastCommit))
+    }
+}
 
 impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
         let Peer::Machine(to) = to else { unreachable!("no rank prints") };
+        if let Message::Ack(ack @ Ack { by: Destination::Rank(rank), .. }) = message {
+            self.process(*rank).ends.iter_mut().for_each(|ends| ends.note_ack(ack));
+        }
         let mut message = message.clone();
         if let (Some(Bug::HideDamage), Message::Sealed { checkpoint, .. }) = (self.scenario.bug, &mut message)
         {
@@ -260,10 +369,8 @@ impl Network for DaemonIo<'_> {
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         let body = self.read(from.rank, stream, range.clone());
         let process = self.process(from.rank);
-        if process.memory.driver.is_some() {
-            let shipped = &mut process.shipped[peer_of(stream)];
-            *shipped = offset(range.end).max(*shipped);
-        }
+        process.note_shipped(peer_of(stream), range.end);
+        process.ends.iter_mut().for_each(|ends| ends.skip(peer_of(stream) as Rank, range.end));
         self.send(to, &Message::Payload { from, to: stream, at: range.start }, &body);
     }
 }
@@ -284,7 +391,7 @@ impl SenderLogs for DaemonIo<'_> {
 
 impl RankProcesses for DaemonIo<'_> {
     fn deliver(&mut self, rank: Rank, source: Rank, bytes: &[u8], end: Mark) -> bool {
-        self.process(rank).deliver(source, bytes, end);
+        self.process(rank).put_in_inbox(source, bytes, end);
         true
     }
 

@@ -1,8 +1,9 @@
 //! What is on its way from one machine to another.
 
+use crate::lanes::LanePiece;
 use crate::process::Checkpoint;
 use regrow_protocol::message::Message;
-use regrow_protocol::{CheckpointId, Destination, MachineId, Rank};
+use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Rank};
 use std::mem::{Discriminant, discriminant};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,11 +21,20 @@ pub enum Content {
     DepositFailed(CheckpointId),
     Fetch(CheckpointId),
     Fetched(CheckpointId, Option<Checkpoint>),
+    /// It goes from rank to rank, and no daemon sees it.
+    Lane(LanePiece),
 }
 
 /// Packets of one kind between two machines. They keep their order among themselves, barring mishaps.
-/// Each question of a wait-for probe has a flow to itself, where it may wait for its answer.
-pub type Flow = (MachineId, MachineId, Discriminant<Content>, Option<Discriminant<Message>>, Option<Message>);
+/// Each question of a wait-for probe has a flow to itself, where it may wait for its answer. So has each lane.
+pub type Flow = (
+    MachineId,
+    MachineId,
+    Discriminant<Content>,
+    Option<Discriminant<Message>>,
+    Option<Message>,
+    Option<[IncarnationId; 2]>,
+);
 
 impl Packet {
     pub fn flow(&self) -> Flow {
@@ -34,11 +44,16 @@ impl Packet {
             discriminant(&self.content),
             self.message().map(discriminant),
             self.question().cloned(),
+            self.lane_piece().map(|piece| [piece.from, piece.to]),
         )
     }
 
     pub fn message(&self) -> Option<&Message> {
         if let Content::Message(message, _) = &self.content { Some(message) } else { None }
+    }
+
+    pub fn lane_piece(&self) -> Option<&LanePiece> {
+        if let Content::Lane(piece) = &self.content { Some(piece) } else { None }
     }
 
     pub fn question(&self) -> Option<&Message> {
@@ -50,7 +65,7 @@ impl Packet {
         use Message::*;
         match &self.content {
             Content::Message(Receipts { .. }, body) => !body.is_empty(),
-            Content::Message(Payload { .. } | Awaited { .. } | InVain(_), _) => true,
+            Content::Message(Payload { .. } | Awaited { .. } | InVain(_), _) | Content::Lane(_) => true,
             _ => false,
         }
     }

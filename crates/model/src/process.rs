@@ -1,6 +1,7 @@
 //! A rank and its sender log, cut down to what recovery must preserve.
 
 use crate::engine::{Driver, Inbox, Link};
+use crate::lanes::Ends;
 use crate::{Scenario, Step};
 use regrow_protocol::machine::{Manifest, RankEvent};
 use regrow_protocol::rank::{Capture, Report, Stall};
@@ -49,6 +50,8 @@ pub struct Process {
     pub shipped: [usize; MOST_RANKS],
     pub ground: Option<[usize; MOST_RANKS]>,
     pub is_capture_wanted: bool,
+    /// In a scenario with lanes.
+    pub ends: Option<Box<Ends>>,
 }
 
 /// The index of a position in its stream.
@@ -82,8 +85,11 @@ impl Process {
         for tail in checkpoint.iter().flat_map(|checkpoint| &checkpoint.manifest.tails) {
             freed[peer_of(tail.stream)] = offset(tail.base.position);
         }
+        let written = memory.sent.each_ref().map(|sent| ORIGIN + sent.len() as u64);
         Process {
             incarnation_id,
+            ends: (!scenario.lanes.is_empty())
+                .then(|| Box::new(Ends::new(incarnation_id, written, scenario))),
             restored_at: memory.step,
             inherited: memory.choices.iter().copied().chain(to_replay).collect(),
             freed,
@@ -117,8 +123,28 @@ impl Process {
         }
     }
 
-    /// Takes the next step if it can, and returns what the daemon has to hear of it.
+    pub fn note_shipped(&mut self, peer: usize, end: u64) {
+        if self.memory.driver.is_some() {
+            self.shipped[peer] = offset(end).max(self.shipped[peer]);
+        }
+    }
+
+    /// Takes the next step if it can, and returns what the daemon hears of at once.
     pub fn step(&mut self, scenario: &Scenario) -> Vec<RankEvent> {
+        let was_on_old_ground =
+            self.incarnation_id.incarnation > 0 && self.memory.choices.len() <= self.inherited.len();
+        let events = self.step_program(scenario);
+        let Some(ends) = &mut self.ends else { return events };
+        let was_behind = !ends.unread.is_empty();
+        // Without an engine to say so, new ground begins at the first choice that was not inherited.
+        if was_on_old_ground && self.memory.choices.len() > self.inherited.len() {
+            ends.note(RankEvent::Report(Report::NewGround));
+        }
+        events.into_iter().for_each(|event| ends.note(event));
+        ends.heard_at_once(was_behind)
+    }
+
+    fn step_program(&mut self, scenario: &Scenario) -> Vec<RankEvent> {
         let program = scenario.programs[self.incarnation_id.rank as usize];
         let Memory { driver: Some(driver), sent, step: next, .. } = &mut self.memory else {
             return Vec::from_iter(self.step_without_engine(program));

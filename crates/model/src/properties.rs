@@ -19,6 +19,8 @@ pub enum Property {
     StreamsAgree,
     /// Whatever any incarnation ships, even as a zombie, every later one sends before it breaks new ground.
     NewGroundIsNew,
+    /// A receiver takes no more from a lane than the sender's successor is first told, and so checks its replay against.
+    SuccessorIsToldAll,
     /// Once faults stop, every rank finishes its program and regains its k copies. None halts.
     RecoveryIsPossible,
 }
@@ -102,6 +104,8 @@ impl Promised {
     }
 
     pub fn check(&self, processes: &[&Process], roster: &Roster) -> Result<(), Property> {
+        let mut ends = processes.iter().flat_map(|process| &process.ends);
+        require(ends.all(|ends| ends.has_told_all()), Property::SuccessorIsToldAll)?;
         let is_newest = |process: &&&Process| !roster.has_replaced(process.incarnation_id);
         for process in processes.iter().filter(is_newest) {
             for sender in

@@ -1,6 +1,7 @@
 //! What one search covers: the machines, the programs, and what goes wrong.
 
 use crate::Bug;
+use crate::process::MOST_RANKS;
 use regrow_protocol::Rank;
 
 /// One step of a rank's program.
@@ -16,7 +17,7 @@ pub enum Step {
     Receive,
     /// Answers the daemon's request for a capture, which follows any new receipt. Replay skips it.
     Checkpoint,
-    /// Forecasts all of the program's receives and choices. Every possible forecast is tried.
+    /// Forecasts all of the program's later receives, and its choices. Every possible forecast is tried.
     Foretell,
     /// Posts a receive from this source, or from any.
     Post(Option<Rank>),
@@ -62,17 +63,21 @@ pub struct Scenario {
     /// Indexed by rank. Each rank starts on the machine with its number.
     pub programs: &'static [&'static [Step]],
     /// How many steps of each program are run, and all their messages delivered, before the search.
-    pub calm: usize,
+    pub calm: [usize; MOST_RANKS],
     /// These happen in this order, each at any moment.
     pub faults: &'static [Fault],
     /// How often a packet may overtake its like, be repeated, fail, or have its answers delayed.
     /// Delaying a packet, even for ever, is always free.
     pub mishaps: u8,
+    /// The source and the receiver of each lane. Those ends that can be are opened after the calm steps.
+    pub lanes: &'static [(Rank, Rank)],
+    /// How often a driver may open or close an end, lose a piece on a lane, or leave a rank's bytes to its daemon.
+    pub whims: u8,
     /// Whether machines that have no rank hear of rosters, and so retire their replicas.
     pub bystanders_learn: bool,
     /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
     pub in_rounds: bool,
-    /// Only payloads, receipts, wait-for probes and rosters take time. All else arrives, or is decided, at once.
+    /// Only payloads, lanes, receipts, wait-for probes and rosters take time. All else arrives, or is decided, at once.
     pub is_brisk: bool,
     /// In a brisk scenario, the only machine that hears of rosters late. Without one, any may.
     pub laggard: Option<usize>,
@@ -89,9 +94,11 @@ impl Scenario {
             k: 2,
             machines: 4,
             programs,
-            calm: 0,
+            calm: [0; MOST_RANKS],
             faults,
             mishaps: 0,
+            lanes: &[],
+            whims: 0,
             bystanders_learn: false,
             in_rounds: false,
             is_brisk: false,
@@ -107,7 +114,19 @@ impl Scenario {
     }
 
     pub const fn calm(self, calm: usize) -> Scenario {
-        Scenario { calm, ..self }
+        Scenario { calm: [calm; MOST_RANKS], ..self }
+    }
+
+    pub const fn calm_by_rank(self, first: usize, second: usize) -> Scenario {
+        Scenario { calm: [first, second, 0], ..self }
+    }
+
+    pub const fn lanes(self, lanes: &'static [(Rank, Rank)]) -> Scenario {
+        Scenario { lanes, ..self }
+    }
+
+    pub const fn whims(self, whims: u8) -> Scenario {
+        Scenario { whims, ..self }
     }
 
     pub const fn mishaps(self, mishaps: u8) -> Scenario {
@@ -132,6 +151,10 @@ impl Scenario {
 
     pub const fn may_halt(self) -> Scenario {
         Scenario { may_halt: true, ..self }
+    }
+
+    pub const fn guess(self, guess: usize) -> Scenario {
+        Scenario { guess, ..self }
     }
 
     pub const fn with(self, bug: Bug) -> Scenario {

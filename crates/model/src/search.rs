@@ -3,7 +3,7 @@
 use crate::node::Input;
 use crate::packet::Content;
 use crate::steps::{Steps, machine_id};
-use crate::system::{Action, System};
+use crate::system::{Action, System, TO_THE_END};
 use crate::{Property, Scenario};
 use rustc_hash::FxHashSet;
 use std::fmt;
@@ -39,7 +39,7 @@ impl Scenario {
     /// Makes one search for each of its guesses.
     pub fn check(self) -> Result<Coverage, Counterexample> {
         (0..self.guesses()).try_fold(Coverage::default(), |sum, guess| {
-            let more = Scenario { guess, ..self }.search()?;
+            let more = self.guess(guess).search()?;
             Ok(Coverage {
                 searches: sum.searches + 1,
                 states: sum.states + more.states,
@@ -82,13 +82,14 @@ impl Search {
             return Ok(());
         }
         system.check(&self.steps)?;
-        let mut actions = system.ordinary_actions(usize::MAX, &mut self.steps);
+        let mut actions = system.ordinary_actions(TO_THE_END, &mut self.steps);
         if actions.is_empty() {
             self.coverage.recoveries += 1;
             system.clone().check_recovery(&mut self.steps)?;
         }
         system.add_faults(&mut actions, &mut self.steps);
         system.add_mishaps(&mut actions, &mut self.steps);
+        system.add_whims(&mut actions, &mut self.steps);
         for action in actions {
             self.coverage.transitions += 1;
             self.path.push(action);
@@ -102,12 +103,12 @@ impl Search {
 
     fn tell(&self, action: Action) -> String {
         match action {
-            Action::Local { machine, input } | Action::Befall { machine, input } => {
-                match &self.steps.inputs[input] {
-                    Input::Roster(roster) => format!("{:?} learns {:?}", machine_id(machine), roster.ranks),
-                    input => format!("{:?}: {input:?}", machine_id(machine)),
-                }
-            }
+            Action::Local { machine, input }
+            | Action::Befall { machine, input }
+            | Action::Whim { machine, input } => match &self.steps.inputs[input] {
+                Input::Roster(roster) => format!("{:?} learns {:?}", machine_id(machine), roster.ranks),
+                input => format!("{:?}: {input:?}", machine_id(machine)),
+            },
             Action::Deliver { flight, mishap } => {
                 let packet = self.steps.packet(flight);
                 let what = match &packet.content {
@@ -118,6 +119,7 @@ impl Search {
                 let how = mishap.map(|mishap| format!(" ({mishap:?})")).unwrap_or_default();
                 format!("{:?} -> {:?}{how}: {what}", packet.from, packet.to)
             }
+            Action::Lose { flight } => format!("lost: {:?}", self.steps.packet(flight).content),
             Action::Decide { command } | Action::Strike { command, .. } => {
                 format!("decided: {:?}", self.steps.commands[command])
             }

@@ -1,7 +1,9 @@
 //! The state of all machines and the network, and everything that can happen next.
 
+use crate::lanes::{Duty, Whim};
 use crate::node::{Input, Node};
 use crate::packet::{Content, Packet};
+use crate::process::MOST_RANKS;
 use crate::properties::{Promised, require};
 use crate::steps::{Flight, Steps, index_of, machine_id};
 use crate::table::Id;
@@ -14,6 +16,7 @@ use std::collections::BTreeSet;
 const MOST_MACHINES: usize = 6;
 /// How many rounds of timeouts a recovery may need, once nothing else goes wrong.
 const MOST_TIMEOUTS: usize = 8;
+pub const TO_THE_END: [usize; MOST_RANKS] = [usize::MAX; MOST_RANKS];
 
 #[derive(Clone, Hash)]
 pub struct System {
@@ -26,6 +29,7 @@ pub struct System {
     promised: Id,
     faults: u8,
     mishaps: u8,
+    whims: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +56,14 @@ pub enum Action {
         machine: usize,
         input: Id,
     },
+    Whim {
+        machine: usize,
+        input: Id,
+    },
+    /// A lane loses a piece, which counts as a whim.
+    Lose {
+        flight: Flight,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +87,7 @@ impl System {
             promised: steps.promised.id(Promised::default()),
             faults: 0,
             mishaps: 0,
+            whims: 0,
         };
         let (_, roster) = steps.consensus[system.consensus].rosters[0];
         for machine in 0..steps.scenario.machines {
@@ -84,11 +97,19 @@ impl System {
             system.apply(Action::Local { machine, input: roster }, steps)?;
         }
         system.run_fairly(steps.scenario.calm, steps)?;
+        for &(from, to) in steps.scenario.lanes {
+            let first = |rank| IncarnationId { rank, incarnation: 0 };
+            let outlet = (from, Whim::OpenOutlet(first(to), machine_id(to as usize)));
+            for (rank, whim) in [outlet, (to, Whim::OpenInlet(first(from)))] {
+                let input = steps.inputs.id(Input::Whim(rank, whim));
+                system.apply(Action::Local { machine: rank as usize, input }, steps)?;
+            }
+        }
         Ok(system)
     }
 
     /// What can happen if nothing more goes wrong, with programs stopping short of step `until`.
-    pub fn ordinary_actions(&self, until: usize, steps: &mut Steps) -> Vec<Action> {
+    pub fn ordinary_actions(&self, until: [usize; MOST_RANKS], steps: &mut Steps) -> Vec<Action> {
         let mut actions = Vec::new();
         for flow in self.network.chunk_by(|a, b| a.flow == b.flow) {
             if !self.is_idle(flow[0], steps) {
@@ -104,13 +125,11 @@ impl System {
                 actions.extend(news.map(|&(_, input)| Action::Local { machine, input }));
             }
             for rank in 0..steps.scenario.programs.len() as Rank {
-                if steps.nodes[node]
-                    .state
-                    .processes
-                    .get(&rank)
-                    .is_some_and(|process| process.memory.step < until)
-                {
-                    let input = steps.inputs.id(Input::Step(rank));
+                let Some(process) = steps.nodes[node].state.processes.get(&rank) else { continue };
+                let step = (process.memory.step < until[rank as usize]).then_some(Input::Step(rank));
+                let duties: Vec<Duty> = process.ends.iter().flat_map(|ends| ends.duties()).collect();
+                for input in step.into_iter().chain(duties.into_iter().map(|duty| Input::Duty(rank, duty))) {
+                    let input = steps.inputs.id(input);
                     if !steps.run(node, input).is_idle {
                         actions.push(Action::Local { machine, input });
                     }
@@ -134,6 +153,42 @@ impl System {
             add(Mishap::AnsweredLate);
             if failure_of(steps.packet(flight)).is_some() {
                 add(Mishap::Fails);
+            }
+        }
+    }
+
+    pub fn add_whims(&self, actions: &mut Vec<Action>, steps: &mut Steps) {
+        if self.whims == steps.scenario.whims {
+            return;
+        }
+        let on_lanes = self.network.iter().filter(|&&flight| steps.packet(flight).lane_piece().is_some());
+        actions.extend(on_lanes.map(|&flight| Action::Lose { flight }));
+        // The far end may be any incarnation that has a process, even a zombie.
+        let mut processes = Vec::new();
+        for (machine, node) in self.live() {
+            processes.extend(
+                steps.nodes[node].state.processes.values().map(|it| (machine, node, it.incarnation_id)),
+            );
+        }
+        for &(machine, node, own) in &processes {
+            let mut whims = vec![Whim::Dawdle];
+            for &(from, to) in steps.scenario.lanes {
+                let incarnations = |rank| processes.iter().filter(move |(.., far)| far.rank == rank);
+                if from == own.rank {
+                    whims.extend([Whim::CloseOutlet(to), Whim::Forget(to)]);
+                    whims.extend(
+                        incarnations(to).map(|&(home, _, far)| Whim::OpenOutlet(far, machine_id(home))),
+                    );
+                } else if to == own.rank {
+                    whims.push(Whim::CloseInlet(from));
+                    whims.extend(incarnations(from).map(|&(.., far)| Whim::OpenInlet(far)));
+                }
+            }
+            for whim in whims {
+                let input = steps.inputs.id(Input::Whim(own.rank, whim));
+                if !steps.run(node, input).is_idle {
+                    actions.push(Action::Whim { machine, input });
+                }
             }
         }
     }
@@ -213,6 +268,14 @@ impl System {
                 self.faults += 1;
                 self.feed(machine, input, true, steps)?;
             }
+            Action::Whim { machine, input } => {
+                self.whims += 1;
+                self.feed(machine, input, true, steps)?;
+            }
+            Action::Lose { flight } => {
+                self.whims += 1;
+                self.network.retain(|&other| other != flight);
+            }
         }
         self.sweep(steps);
         self.hurried(steps).map_or(Ok(()), |action| self.apply(action, steps))
@@ -254,7 +317,7 @@ impl System {
             for (machine, _) in self.clone().live() {
                 self.apply(Action::Local { machine, input }, steps)?;
             }
-            self.run_fairly(usize::MAX, steps)?;
+            self.run_fairly(TO_THE_END, steps)?;
         }
         require(steps.scenario.may_halt, Property::RecoveryIsPossible)
     }
@@ -270,7 +333,7 @@ impl System {
         })
     }
 
-    fn run_fairly(&mut self, until: usize, steps: &mut Steps) -> Result<(), Property> {
+    fn run_fairly(&mut self, until: [usize; MOST_RANKS], steps: &mut Steps) -> Result<(), Property> {
         while let Some(&action) = self.ordinary_actions(until, steps).first() {
             self.apply(action, steps)?;
             self.check(steps)?;
@@ -310,7 +373,7 @@ impl System {
     }
 
     /// Drops what would be ignored, or states would differ only in their litter. What a rank that
-    /// has yet to start would ignore is kept.
+    /// has yet to start would ignore is kept, and so is a piece that is early on its lane.
     fn sweep(&mut self, steps: &mut Steps) {
         let mut network = std::mem::take(&mut self.network);
         network.retain(|&flight| !self.is_idle(flight, steps) || self.is_early(flight, steps));
@@ -325,6 +388,11 @@ impl System {
     }
 
     fn is_early(&self, flight: Flight, steps: &Steps) -> bool {
+        if let (Some(node), Some(piece)) = (self.nodes[flight.to as usize], steps.packet(flight).lane_piece())
+        {
+            let process = steps.nodes[node].state.processes.get(&piece.to.rank);
+            return process.is_some_and(|process| process.may_take(piece, self.whims < steps.scenario.whims));
+        }
         let (Some(node), Some(rank)) = (self.nodes[flight.to as usize], steps.packet(flight).addressee())
         else {
             return false;

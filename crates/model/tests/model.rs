@@ -1,7 +1,7 @@
 //! Every property holds in each small scenario, and each deliberate bug breaks the one that it should.
 
 use regrow_model::catalogue::*;
-use regrow_model::{Bug, Property, Scenario};
+use regrow_model::{Bug, Property};
 
 macro_rules! holds {
     ($($test:ident: $scenario:expr;)*) => {$(
@@ -44,6 +44,12 @@ holds! {
     any_forecast_may_be_lost_or_lose_its_correction: FORECAST_LOST;
     a_zombie_ships_nothing_by_forecast_that_its_successor_does_not_retrace: FORECAST_ZOMBIE;
     forecasts_never_wait_for_each_other_for_ever: FORECAST_CYCLE;
+    a_lane_may_be_closed_or_lose_pieces_at_any_moment: LANE;
+    a_zombies_lane_brings_nothing_that_its_successor_is_not_told_of: LANE_SENDER_LOST;
+    a_lost_receiver_finds_what_came_on_a_lane: LANE_RECEIVER_LOST;
+    a_restarted_sender_may_have_a_lane_again: LANE_REOPENED;
+    the_fence_counts_what_was_claimed_for_a_lane: LANE_FENCE;
+    a_lane_waits_for_the_forecast_that_was_relied_on: LANE_FORECAST;
 }
 
 caught! {
@@ -70,12 +76,19 @@ caught! {
     a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerDuringReplay breaks NewGroundIsNew;
     a_cycle_that_is_never_found_is_caught: FORECAST_CYCLE, NeverPassOn breaks RecoveryIsPossible;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
+    shipping_without_clearance_is_caught: LANE_SENDER_LOST.may_halt(), ShipUncleared breaks StreamsAgree;
+    shipping_on_a_lane_before_a_forecast_is_saved_is_caught: LANE_FORECAST.may_halt(), ShipBeforeForecastIsSaved breaks NewGroundIsNew;
+    an_inlet_that_is_left_open_is_caught: LANE_SENDER_LOST, LeaveInletOpen breaks SuccessorIsToldAll;
+    overlooking_the_last_commit_is_caught: LANE_SENDER_LOST, ForgetLastCommit breaks SuccessorIsToldAll;
+    an_outlet_that_is_left_open_is_caught: LANE_FENCE.may_halt(), LeaveOutletOpen breaks NewGroundIsNew;
+    a_fence_that_ignores_claims_is_caught: LANE_FENCE.may_halt(), IgnoreClaims breaks NewGroundIsNew;
+    a_fence_that_counts_only_what_has_left_is_caught: LANE_FENCE.may_halt(), CountOnlyShipped breaks NewGroundIsNew;
 }
 
 #[test]
 #[ignore = "it takes half a minute"]
 fn passing_a_question_on_without_a_fence_is_caught() {
     // The first and third ranks forecast rightly, and the second a message that is never sent.
-    let circle = Scenario { guess: 16, ..LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence) };
+    let circle = LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence).guess(16);
     assert_eq!(circle.search().expect_err("the bug went unnoticed").broken, Property::NewGroundIsNew);
 }
