@@ -43,6 +43,9 @@ pub enum Stall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Outlet {
     shipped: u64,
+    /// What takes the lane needs no room in the receiver's daemon, so the unused window moves on with it, to end here.
+    /// Only an ack adds to that window, and what is sent again gets no share of it.
+    limit: u64,
     /// A receiver that lacks what is before this should ask for it again. What follows may be on its way.
     overdue: u64,
     /// What is before this has been asked for again, and no longer counts as shipped by the rank.
@@ -254,6 +257,7 @@ impl Outgoing {
         self.confirmed = self.confirmed.max(received);
         if let Some(outlet) = self.outlet.as_mut().filter(|_| ack.rewind) {
             outlet.resend_to = outlet.resend_to.max(self.sent).max(outlet.shipped);
+            outlet.limit = 0;
         }
         self.sent = if ack.rewind { self.confirmed } else { self.sent.max(self.confirmed) };
         if ack.limit > self.limit {
@@ -289,7 +293,8 @@ impl Outgoing {
     pub fn open_outlet(&mut self, receiver: Incarnation) -> Option<u64> {
         let (sent, is_ready) = (self.sent, self.receiver.is_some() && self.receiver_incarnation == receiver);
         (is_ready && self.outlet.is_none()).then(|| {
-            self.outlet = Some(Outlet { shipped: sent, overdue: sent, resend_to: 0, waiting_since: None });
+            self.outlet =
+                Some(Outlet { shipped: sent, limit: 0, overdue: sent, resend_to: 0, waiting_since: None });
             sent
         })
     }
@@ -323,12 +328,11 @@ impl Outgoing {
         self.claimed = self.claimed.max(state.claimed);
         self.accounted = self.accounted.max(state.claimed);
         if state.shipped > outlet.shipped {
-            // The lane's own flow control has let that much through, so the receiver is taking it.
             (outlet.shipped, outlet.waiting_since) = (state.shipped, None);
-            self.limit = self.limit.max(state.shipped.saturating_add(window::first(cx)));
         }
-        if self.sent >= outlet.resend_to {
-            self.sent = self.sent.max(outlet.shipped);
+        if (outlet.resend_to..outlet.shipped).contains(&self.sent) {
+            let unused = self.limit.max(outlet.limit).saturating_sub(self.sent).min(window::first(cx));
+            (self.sent, outlet.limit) = (outlet.shipped, outlet.shipped.saturating_add(unused));
         }
     }
 
@@ -360,8 +364,9 @@ impl Outgoing {
                 self.limit = self.limit.min(self.sent + window::first(cx));
             }
         }
-        while self.sent < due.min(self.limit) {
-            let end = due.min(self.limit).min(self.sent + cx.config.limits.piece);
+        let limit = self.outlet.map_or(self.limit, |outlet| outlet.limit.max(self.limit));
+        while self.sent < due.min(limit) {
+            let end = due.min(limit).min(self.sent + cx.config.limits.piece);
             if !cx.world.has_room(receiver, end - self.sent) {
                 return Some(Stall::Link(receiver));
             }
