@@ -64,6 +64,14 @@ pub enum Bug {
     IsolateChild,
     /// The others are held at a cut for as long as a rank cannot be captured.
     HoldForLaggard,
+    /// A rank ships on its lanes without waiting for a clearance.
+    ShipUncleared,
+    /// A rank goes on taking from the lane of a sender whose successor has been answered.
+    InletStaysOpen,
+    /// What a rank sends after a capture takes a lane at once.
+    CaptureIsNoHold,
+    /// A source says that it has sent no more, because its daemon has not read of what left on a lane.
+    FenceIgnoresClaims,
     /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
     SkipFence,
 }
@@ -72,7 +80,9 @@ impl Bug {
     /// The promise whose checker must notice.
     pub fn breaks(self) -> Promise {
         match self {
-            Bug::ReleaseEarly | Bug::ForgetMisses | Bug::IgnoreForeseen => Promise::SavedFirst,
+            Bug::ReleaseEarly | Bug::ForgetMisses | Bug::IgnoreForeseen | Bug::ShipUncleared => {
+                Promise::SavedFirst
+            }
             Bug::SkipSeal | Bug::WipedReplica => Promise::SavedForGood,
             Bug::TrimEarly
             | Bug::LeaveTailOut
@@ -80,8 +90,8 @@ impl Bug {
             | Bug::ForgetCommit
             | Bug::CommitEarly
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
-            Bug::IgnoreReceipts => Promise::OneHistory,
-            Bug::VerdictUnasked | Bug::SkipFence => Promise::NewGroundIsNew,
+            Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
+            Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour => Promise::SurvivorsGoOn,
             Bug::CryWolf => Promise::HaltsOnlyBeyondLimits,
@@ -90,7 +100,7 @@ impl Bug {
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
             Bug::NeverSettle | Bug::NeverScrub => Promise::RedundancyReturns,
-            Bug::CutEarly | Bug::IsolateChild => Promise::OneCut,
+            Bug::CutEarly | Bug::IsolateChild | Bug::CaptureIsNoHold => Promise::OneCut,
             Bug::HoldForLaggard => Promise::CutsAreBrief,
         }
     }

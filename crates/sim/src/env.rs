@@ -8,7 +8,7 @@ use crate::network::{Network, Node, node};
 use crate::{Bug, Moment, Scenario, consensus, console, daemon, faults};
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
-use regrow_protocol::{CheckpointId, Rank, Time};
+use regrow_protocol::{CheckpointId, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub struct Env {
     pub censor: Option<Censor>,
     /// A machine that a story keeps from hearing of rosters.
     pub uninformed: Option<Node>,
+    /// A rank whose daemon a story keeps from reading its events.
+    pub neglected: Option<IncarnationId>,
     /// The moment that the next fault is waiting for, and how many more of them to let pass.
     pub ambush: Option<(Moment, usize)>,
     pub fails_next_start: bool,
@@ -82,6 +84,7 @@ impl Env {
             meter: None,
             censor: None,
             uninformed: None,
+            neglected: None,
             ambush: None,
             fails_next_start: false,
             may_finish: false,

@@ -1,6 +1,6 @@
 //! Everything that a run depends on, and how a seed draws it.
 
-use crate::daemon::Archive;
+use crate::daemon::{Archive, LaneSettings};
 use crate::dice::Dice;
 use crate::workload::{Op, Workload};
 use crate::{Bug, Fault, Trigger, Weather, faults};
@@ -31,6 +31,7 @@ pub struct Scenario {
     pub limits: Limits,
     pub inbox_size: usize,
     pub log_size: usize,
+    pub lanes: Option<LaneSettings>,
     pub checkpoint_every: Duration,
     pub archive_every: Option<Duration>,
     /// When the user asks the job to stop.
@@ -99,6 +100,9 @@ pub struct Focus {
     /// Write archives in every run, with ranks that are away for seconds. Stop some, and go on from an archive in a second run
     #[arg(long)]
     pub archives: bool,
+    /// Leave every payload to the daemons, rather than in one run of five
+    #[arg(long)]
+    pub no_lanes: bool,
 }
 
 impl Scenario {
@@ -120,6 +124,7 @@ impl Scenario {
             limits: Limits::default(),
             inbox_size: 1 << 20,
             log_size: 1 << 20,
+            lanes: None,
             checkpoint_every: Duration::from_secs(1 << 20),
             archive_every: None,
             stop_after: None,
@@ -148,9 +153,22 @@ impl Scenario {
     }
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
+        let mut scenario = Scenario::draw_without_lanes(seed, focus);
+        let dice = &mut Dice::new(seed.rotate_left(16) ^ 1);
+        if !dice.one_in(5) && !focus.no_lanes {
+            scenario.lanes = Some(LaneSettings::draw(dice, scenario.log_size));
+            for _ in 0..dice.pick(&[0, 0, 1, 2]) {
+                let fault = faults::in_mid_claim(scenario.protected, dice);
+                scenario.faults.insert(dice.between(0, scenario.faults.len()), fault);
+            }
+        }
+        scenario
+    }
+
+    fn draw_without_lanes(seed: u64, focus: Focus) -> Scenario {
         let dice = &mut Dice::new(seed);
         if focus.archives {
-            let mut scenario = Scenario::draw_with(seed, Focus { archives: false, ..focus });
+            let mut scenario = Scenario::draw_without_lanes(seed, Focus { archives: false, ..focus });
             let dice = &mut Dice::new(seed.rotate_left(32));
             let (every, stop_after) = (dice.millis(20, 5000), dice.one_in(3).then(|| dice.millis(10, 5000)));
             for _ in 0..dice.pick(&[0, 0, 1, 3, 8]) {

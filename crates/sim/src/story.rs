@@ -199,9 +199,30 @@ impl Story {
         self
     }
 
+    /// The rank's daemon reads none of its events until `heal`.
+    pub fn neglect(&mut self, rank: Rank) -> &mut Story {
+        self.0.env.neglected = self.process(rank).map(|process| process.incarnation_id);
+        self
+    }
+
+    #[track_caller]
+    pub fn freeze(&mut self, rank: Rank, lasts: Duration) -> &mut Story {
+        assert!(self.0.freeze(rank, lasts), "rank {rank} is not running");
+        self
+    }
+
+    pub fn has_lane(&self, from: Rank, to: Rank) -> bool {
+        self.process(from).is_some_and(|process| process.ends.has_outlet_to(to))
+    }
+
+    /// Whether the rank has claimed bytes for a lane, and has yet to ship them.
+    pub fn is_in_mid_frame(&self, rank: Rank) -> bool {
+        self.process(rank).is_some_and(Process::is_in_mid_frame)
+    }
+
     /// Ends every pause, cut and loss of messages, empties full disks, and brings the console back.
     pub fn heal(&mut self) -> &mut Story {
-        (self.0.env.censor, self.0.env.uninformed) = (None, None);
+        (self.0.env.censor, self.0.env.uninformed, self.0.env.neglected) = (None, None, None);
         self.0.console.revive(&mut self.0.env);
         for node in 0..self.0.daemons.len() {
             self.0.daemons[node].here.vault.is_full = false;

@@ -25,8 +25,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            // The last takes more luck than seeds have, and has a story in forecasts.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::SkipFence], Bug::value_variants());
+            // The last two take more luck than seeds have, and have stories in lanes.rs and forecasts.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::FenceIgnoresClaims, Bug::SkipFence], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -61,4 +61,7 @@ caught! {
     letting_ranks_past_a_cut_early_is_caught: CutEarly,
     isolating_a_rank_that_runs_a_child_is_caught: IsolateChild,
     holding_the_others_for_a_laggard_is_caught: HoldForLaggard,
+    shipping_without_a_clearance_is_caught: ShipUncleared,
+    an_inlet_that_outlives_its_sender_is_caught: InletStaysOpen,
+    a_lane_that_crosses_a_cut_is_caught: CaptureIsNoHold,
 }

@@ -57,9 +57,29 @@ fn every_promise_holds_under_every_fault() {
         "throttles",
         "waits for a spilled log",
         "zombies dismissed",
+        "fault: rank frozen",
+        "lanes opened",
+        "lane ends refused",
+        "lanes that lost their tail",
+        "pieces that waited for a clearance",
+        "claims ahead of the daemon",
+        "claims that needed a forecast",
+        "claims by restarted ranks",
+        "claims by zombies",
+        "claims for zombies",
+        "claims refused",
+        "commits refused",
+        "outlets closed between a claim and its shipping",
+        "ranks frozen between a claim and its shipping",
+        "ranks killed between a claim and its shipping",
+        "inbox pieces that a lane had brought",
+        "lane pieces that the inbox had brought",
+        "pieces taken from a zombie's lane",
+        "pieces that a zombie took from a lane",
     ] {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");
     }
+    assert!(summary.tally["pieces taken from lanes"] > summary.runs / 2, "{:?}", summary.tally);
 }
 
 #[test]
@@ -88,6 +108,7 @@ fn every_promise_holds_while_machines_are_drained() {
         Scenario::draw_with(seed, Focus { drains: true, real_control: seed % 4 == 0, ..Focus::default() })
     });
     assert!(summary.tally["machines drained"] > 100, "{:?}", summary.tally);
+    assert!(summary.tally["movable ranks that had a lane"] > 20, "{:?}", summary.tally);
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Ground {
                     streams.shipped.iter().try_for_each(|(&to, &end)| self.check(earlier, to, end))?;
                 }
             }
-            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes } => {
+            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes, .. } => {
                 let shipped = self.of(incarnation_id).shipped.entry(to).or_default();
                 *shipped = (at + bytes.len() as u64).max(*shipped);
                 self.check(incarnation_id, to, at + bytes.len() as u64)?;

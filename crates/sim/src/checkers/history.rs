@@ -2,19 +2,32 @@
 //!
 //! Whatever any incarnation has let out is that history. Its successors must write the same bytes
 //! again, and receivers must get exactly those bytes, in order, in each of their own incarnations.
+//! A successor checks its replay against what a receiver says it has, so no predecessor may add to that afterwards.
 
 use super::{Common, Fact, Verdict, agrees, ensure, offset};
-use regrow_protocol::{Destination, Rank};
+use regrow_protocol::{Destination, Incarnation, IncarnationId, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct History {
     streams: BTreeMap<(Rank, Destination), Vec<u8>>,
+    /// The latest incarnation of each source that each receiver has answered.
+    answered: BTreeMap<(IncarnationId, Rank), Incarnation>,
 }
 
 impl History {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        if let Fact::Delivered { incarnation_id, source, lane: Some(sender), .. } = *fact {
+            ensure!(
+                self.answered.get(&(incarnation_id, source)).is_none_or(|&answered| answered <= sender),
+                "{incarnation_id:?} took bytes from a lane of rank {source} after its successor had been answered"
+            );
+        }
         match *fact {
+            Fact::Answered { sender, by } if sender.incarnation > 0 => {
+                let answered = self.answered.entry((by, sender.rank)).or_default();
+                *answered = sender.incarnation.max(*answered);
+            }
             _ if common.diverges => {}
             Fact::Appended { incarnation_id, to, at, bytes }
                 if incarnation_id.incarnation > 0 && common.is_current(incarnation_id) =>
@@ -25,7 +38,7 @@ impl History {
                     "{incarnation_id:?} wrote other bytes for {to:?} at {at} than had left"
                 );
             }
-            Fact::Shipped { incarnation_id, to, at, bytes } => {
+            Fact::Shipped { incarnation_id, to, at, bytes, .. } => {
                 let known = self.streams.entry((incarnation_id.rank, to)).or_default();
                 ensure!(offset(at) <= known.len(), "{incarnation_id:?} skipped bytes for {to:?} before {at}");
                 ensure!(
@@ -34,7 +47,7 @@ impl History {
                 );
                 known.extend(bytes.get(known.len() - offset(at)..).unwrap_or_default());
             }
-            Fact::Delivered { incarnation_id, source, bytes, end } => {
+            Fact::Delivered { incarnation_id, source, bytes, end, .. } => {
                 let known = self.streams.entry((source, Destination::Rank(incarnation_id.rank))).or_default();
                 ensure!(
                     known.get(..offset(end)).is_some_and(|sent| sent.ends_with(bytes)),

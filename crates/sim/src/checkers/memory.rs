@@ -2,8 +2,9 @@
 //!
 //! Inboxes and sender logs have fixed sizes, so they show up as hangs. This checks the rest: what is
 //! sent ahead of a receiver, at every moment, and all that daemons and vaults keep, once the job is at rest.
+//! A lane has a fixed size too, and what is in one needs no room in a daemon, unless a daemon sends it again.
 
-use super::{Common, Fact, Survey, Verdict, ensure};
+use super::{Common, Fact, Route, Survey, Verdict, ensure};
 use regrow_protocol::{Destination, ORIGIN, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
@@ -16,6 +17,8 @@ const PER_STREAM: usize = 400;
 pub struct Memory {
     /// How far any incarnation of a receiver has had each source's stream in its inbox.
     delivered: BTreeMap<(Rank, Rank), u64>,
+    /// The positions beyond that which were last sent on a lane.
+    by_lane: BTreeMap<(Rank, Rank), BTreeSet<u64>>,
     /// What comes for a rank that has ended is dropped at once.
     closed: BTreeSet<Rank>,
 }
@@ -26,13 +29,25 @@ impl Memory {
             Fact::Delivered { incarnation_id, source, end, .. } => {
                 let delivered = self.delivered.entry((source, incarnation_id.rank)).or_default();
                 *delivered = end.max(*delivered);
+                if let Some(by_lane) = self.by_lane.get_mut(&(source, incarnation_id.rank)) {
+                    *by_lane = by_lane.split_off(delivered);
+                }
             }
             Fact::Closed(rank) => drop(self.closed.insert(rank)),
-            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes }
+            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes, route }
                 if !self.closed.contains(&to) =>
             {
                 let delivered = self.delivered.get(&(incarnation_id.rank, to)).map_or(ORIGIN, |&end| end);
-                let ahead = (at + bytes.len() as u64).saturating_sub(delivered);
+                let end = at + bytes.len() as u64;
+                if route != Route::Daemon {
+                    self.by_lane.entry((incarnation_id.rank, to)).or_default().extend(at.max(delivered)..end);
+                    return Ok(());
+                }
+                let in_lanes = self.by_lane.get_mut(&(incarnation_id.rank, to)).map_or(0, |by_lane| {
+                    by_lane.extract_if(at..end, |_| true).for_each(drop);
+                    by_lane.range(..end).count() as u64
+                });
+                let ahead = end.saturating_sub(delivered + in_lanes);
                 ensure!(
                     ahead <= common.scenario.limits.window.end,
                     "{incarnation_id:?} has sent {ahead} bytes that rank {to} has no room for"

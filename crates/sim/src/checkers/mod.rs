@@ -71,6 +71,16 @@ pub struct Violation {
 /// How far a rank has taken the stream of each source that it has heard from.
 pub type Taken = BTreeMap<Rank, u64>;
 
+/// How bytes leave a rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Daemon,
+    /// The rank had reported this many receipts of outcomes before it wrote them. Its daemon may have read fewer.
+    Lane {
+        outcomes: usize,
+    },
+}
+
 /// Something that happened. `taken` is `None` if the rank has exited and needs nothing more.
 #[derive(Debug)]
 pub enum Fact<'a> {
@@ -103,6 +113,8 @@ pub enum Fact<'a> {
         incarnation_id: IncarnationId,
         receipt: &'a Receipt,
     },
+    /// The latest receipt came from the rank, and is not one that its daemon wrote.
+    WasReported(IncarnationId),
     /// A logger was given these receipts, and told that a checkpoint covers all before `base`.
     Handed {
         logger: MachineId,
@@ -126,12 +138,20 @@ pub enum Fact<'a> {
         to: Destination,
         at: u64,
         bytes: &'a [u8],
+        route: Route,
     },
+    /// They are in its inbox, or it has taken them from the `lane` of this incarnation of the source.
     Delivered {
         incarnation_id: IncarnationId,
         source: Rank,
         bytes: &'a [u8],
         end: u64,
+        lane: Option<Incarnation>,
+    },
+    /// A sender has been told how much of its stream the receiver has.
+    Answered {
+        sender: IncarnationId,
+        by: IncarnationId,
     },
     Freed {
         rank: Rank,

@@ -5,9 +5,12 @@
 //!
 //! A message need not wait for a forecast of what is still to come. But all that the program's diary
 //! says it saw before must be stated, by a receipt or a forecast, in what has been acknowledged.
+//!
+//! What leaves on a lane may be ahead of the daemon. It is judged by the receipts that the rank had reported, whether
+//! or not the daemon has read them. Those that the daemon writes are for output, and have no order with it.
 
 use super::stated::Statements;
-use super::{Common, Fact, ensure, offset};
+use super::{Common, Fact, Route, ensure, offset};
 use crate::workload::{Entry, Letter, Sight};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{Destination, IncarnationId, MachineId, ORIGIN, Rank};
@@ -29,6 +32,8 @@ struct Dependencies {
     receipts: Statements,
     /// Where the last of them ends that is inherited, or records an outcome.
     outcomes_end: u64,
+    /// Where the inherited ones end, and then each outcome that the rank has reported.
+    reported: Vec<u64>,
     sights: Vec<Sight>,
     /// For each of the first sights, where the statements of all up to it end.
     stated: Vec<u64>,
@@ -47,16 +52,20 @@ impl Saved {
     /// Returns the position up to which an incarnation's receipts have just been relied on, if any have.
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Result<Option<(IncarnationId, u64)>, String> {
         let (incarnation_id, (needed, sights), what) = match *fact {
-            Fact::Shipped { incarnation_id, to, at, bytes } => {
+            Fact::Shipped { incarnation_id, to, at, bytes, route } => {
                 let (known, end) = (self.of(incarnation_id), at + bytes.len() as u64);
                 if known.tails.get(&to).is_some_and(|&tail| end <= tail) {
                     return Ok(None);
                 }
-                (
-                    incarnation_id,
-                    (reaching(&known.appends[&to], end), reaching(&known.writes[&to], end)),
-                    "bytes",
-                )
+                let needed = match route {
+                    Route::Daemon => reaching(&known.appends[&to], end),
+                    Route::Lane { outcomes } => *known.reported.get(outcomes).ok_or_else(|| {
+                        format!(
+                            "{incarnation_id:?} shipped bytes after a receipt that its daemon has not read"
+                        )
+                    })?,
+                };
+                (incarnation_id, (needed, reaching(&known.writes[&to], end)), "bytes")
             }
             Fact::Deposited(id) => {
                 let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
@@ -114,6 +123,7 @@ impl Saved {
                 known.receipts.extend(&covered);
                 known.receipts.extend(receipts);
                 known.outcomes_end = known.receipts.end();
+                known.reported.push(known.outcomes_end);
                 known.tails = tails.iter().map(|tail| (tail.stream, tail.end)).collect();
             }
             Fact::Noted(incarnation_id, &Entry::Sent(sequence, letter)) => {
@@ -137,6 +147,12 @@ impl Saved {
                 if !matches!(receipt, Receipt::Forecast(_) | Receipt::Sent(_)) {
                     known.outcomes_end = known.receipts.end();
                 }
+            }
+            Fact::WasReported(incarnation_id) => {
+                let known = self.of(incarnation_id);
+                known
+                    .reported
+                    .extend((known.outcomes_end == known.receipts.end()).then_some(known.outcomes_end));
             }
             Fact::Appended { incarnation_id, to, at, bytes } => {
                 let known = self.of(incarnation_id);

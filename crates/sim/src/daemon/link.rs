@@ -1,5 +1,6 @@
 //! The memory that a rank shares with its daemon: an inbox, the sender log, reports and a pipe for output.
 
+use super::lanes::RankLanes;
 use crate::checkers::Taken;
 use crate::dice::mix;
 use crate::workload::{Entry, System};
@@ -26,8 +27,9 @@ pub struct Stream {
     pub base: Mark,
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Link {
+    pub lanes: Option<RankLanes>,
     inbox: VecDeque<(Rank, Vec<u8>, Mark)>,
     inbox_room: usize,
     /// The daemon has been refused, and waits to hear of room.
@@ -72,10 +74,11 @@ impl Link {
         log_size: usize,
         taken: Taken,
         streams: BTreeMap<Destination, Stream>,
+        lanes: Option<RankLanes>,
         clock: u64,
     ) -> Link {
         let backlog = streams.range(..Destination::Stdout).map(|(_, stream)| stream.bytes.len()).sum();
-        Link { inbox_room: inbox_size, taken, streams, log_size, backlog, clock, ..Link::default() }
+        Link { lanes, inbox_room: inbox_size, taken, streams, log_size, backlog, clock, ..Link::default() }
     }
 
     pub fn stream(&mut self, to: Destination) -> &mut Stream {
@@ -83,7 +86,23 @@ impl Link {
     }
 
     pub fn has_mail(&self) -> bool {
-        !self.inbox.is_empty()
+        !self.inbox.is_empty() || self.lanes.as_ref().is_some_and(RankLanes::has_mail)
+    }
+
+    fn take_from_inbox(&mut self) -> Option<(Rank, Vec<u8>, Mark)> {
+        loop {
+            let (source, bytes, end) = self.inbox.pop_front()?;
+            self.inbox_room += bytes.len();
+            self.inbox_has_room |= std::mem::take(&mut self.inbox_is_awaited);
+            let Some(lanes) = &mut self.lanes else { return Some((source, bytes, end)) };
+            let fresh = lanes.merger.trim(source, &bytes, end);
+            if fresh != Some(&bytes) {
+                lanes.noteworthy.push("inbox pieces that a lane had brought");
+            }
+            if let Some(fresh) = fresh {
+                return Some((source, fresh.to_vec(), end));
+            }
+        }
     }
 
     pub fn deliver(&mut self, source: Rank, bytes: &[u8], end: Mark) -> bool {
@@ -117,20 +136,25 @@ impl Link {
 
 impl Port for Link {
     fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
-        let (source, bytes, end) = self.inbox.pop_front()?;
-        self.inbox_room += bytes.len();
-        self.inbox_has_room |= std::mem::take(&mut self.inbox_is_awaited);
+        let first = self.lanes.as_mut().and_then(|lanes| lanes.dice.one_in(2).then(|| lanes.take())?);
+        let (source, bytes, end) =
+            first.or_else(|| self.take_from_inbox()).or_else(|| self.lanes.as_mut()?.take())?;
         *self.taken.entry(source).or_insert(ORIGIN) += bytes.len() as u64;
         Some(consume(source, &bytes, end))
     }
 
-    fn append(&mut self, to: Rank, [header, payload]: [&[u8]; 2]) -> usize {
-        let (to, wanted) = (Destination::Rank(to), header.len() + payload.len());
+    fn append(&mut self, rank: Rank, [header, payload]: [&[u8]; 2]) -> usize {
+        let (to, wanted) = (Destination::Rank(rank), header.len() + payload.len());
         let len = wanted.min(self.log_size - self.backlog);
         self.is_full = len < wanted;
         if len > 0 {
             self.backlog += len;
-            self.stream(to).bytes.extend(header.iter().chain(payload).take(len));
+            let stream = self.stream(to);
+            let at = stream.start + stream.bytes.len() as u64;
+            stream.bytes.extend(header.iter().chain(payload).take(len));
+            if let Some(hold) = self.lanes.as_mut().and_then(|it| it.before_append(rank, at, len as u64)) {
+                self.report(hold);
+            }
             self.diary.push(Entry::Wrote(to, len as u64));
             self.events.push_back(RankEvent::Appended { to, len: len as u64 });
         }
@@ -138,7 +162,9 @@ impl Port for Link {
     }
 
     fn report(&mut self, report: Report) {
-        self.events.push_back(RankEvent::Report(report));
+        if self.lanes.as_mut().is_none_or(|lanes| lanes.note_report(&report)) {
+            self.events.push_back(RankEvent::Report(report));
+        }
     }
 
     fn missed(&mut self, call: Call) {

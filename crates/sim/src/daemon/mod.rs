@@ -1,6 +1,7 @@
 //! A simulated daemon: the driver around a real [`Machine`], with its ranks' processes and its vault.
 
 mod archivist;
+mod lanes;
 mod link;
 mod process;
 mod relay;
@@ -13,11 +14,12 @@ use crate::consensus::member::{self, Member};
 use crate::env::{Env, Packet, trace};
 use crate::network::Node;
 pub use archivist::Archive;
+pub use lanes::LaneSettings;
 pub use process::{Process, State};
 use regrow_protocol::machine::{Config, Machine, Peer, TICK};
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::roster::{self, Roster};
-use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +44,7 @@ pub enum Event {
     },
     /// The daemon looks at what the rank has done.
     Relay(IncarnationId),
+    Lane(lanes::Event),
     Vault(vault::Event),
     Archive(archivist::Event),
     Roster(Arc<Roster>),
@@ -134,6 +137,11 @@ impl Daemon {
                     .for_each(|process| process.run(turn, env));
             }
             Event::Relay(incarnation_id) => self.relay(incarnation_id, env),
+            Event::Lane(event @ (lanes::Event::Open(..) | lanes::Event::Close(..))) => {
+                self.handle_lane(event, env)
+            }
+            // The daemon knows nothing of these, so they bring no flush about.
+            Event::Lane(event) => return self.handle_lane(event, env),
             Event::Archive(event) => self.handle_archive(event, env),
             Event::Vault(event) => self.handle_vault(event, env),
             Event::Roster(_) if env.uninformed == Some(self.here.node) => {
@@ -198,6 +206,9 @@ impl Daemon {
                     base: span.base,
                     range,
                 });
+            }
+            Message::Payload { from: sender, to: Destination::Rank(rank), .. } => {
+                self.consider_lane(from, sender, rank, env);
             }
             Message::Ack(ref ack) if env.has(Bug::HideDivergence) => self.here.overheard.push(ack.received),
             Message::Seal { .. } if env.has(Bug::SkipSeal) => return self.answer_and_forget(packet, env),

@@ -4,6 +4,7 @@
 //! have gone on by itself shows as a hang, as it would in the library.
 
 use super::Event;
+use super::lanes::{OpenEnds, RankLanes};
 use super::link::{Link, Stream};
 use super::relay::Relay;
 use super::vault::Checkpoint;
@@ -11,7 +12,7 @@ use crate::checkers::Fact;
 use crate::env::{self, Env, trace};
 use crate::network::Node;
 use crate::workload::{Program, Step};
-use crate::{Moment, consensus};
+use crate::{Bug, Moment, consensus};
 use regrow_protocol::machine::{RankEvent, diverged};
 use regrow_protocol::rank::Stall;
 use regrow_protocol::roster::{Circumstance, Proposal};
@@ -50,7 +51,10 @@ pub struct Process {
     /// The daemon has left its events unread, because its loggers lag.
     pub is_held_up: bool,
     pub(super) relay: Relay,
-    node: Node,
+    pub ends: OpenEnds,
+    /// Until when the kernel keeps it from running.
+    pub frozen_until: Time,
+    pub(super) node: Node,
     /// The receipts to resume with, until its first turn.
     script: Option<Vec<u8>>,
     turn: u64,
@@ -67,6 +71,7 @@ impl Process {
         script: &[u8],
         env: &mut Env,
     ) -> Process {
+        let lanes = env.scenario.lanes.map(|_| RankLanes::new(incarnation_id.incarnation, env));
         let scenario = &env.scenario;
         let tails = from.iter().flat_map(|from| from.manifest.tails.iter().zip(&from.tails));
         let streams = tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base, bytes.clone())));
@@ -75,12 +80,21 @@ impl Process {
             incarnation_id,
             program: from
                 .map_or_else(|| Program::new(&scenario.workload, incarnation_id.rank), |c| c.program.clone()),
-            link: Link::new(scenario.inbox_size, scenario.log_size, taken, streams.collect(), env.dice.any()),
+            link: Link::new(
+                scenario.inbox_size,
+                scenario.log_size,
+                taken,
+                streams.collect(),
+                lanes,
+                env.dice.any(),
+            ),
             state: State::Exited,
             must_capture: false,
             child_until: Time::ZERO,
             is_held_up: false,
             relay: Relay::default(),
+            ends: OpenEnds::default(),
+            frozen_until: Time::ZERO,
             node,
             script: (incarnation_id.incarnation > 0).then(|| script.to_vec()),
             turn: 0,
@@ -109,7 +123,8 @@ impl Process {
 
     pub fn call_daemon(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.relay.is_due, true) {
-            let delay = env.dice.up_to(env.scenario.reaction);
+            let neglect = env.scenario.lanes.filter(|_| self.ends.has_outlet()).map(|lanes| lanes.neglect);
+            let delay = env.dice.up_to(env.scenario.reaction + neglect.unwrap_or_default());
             env.tell(self.node, delay, Event::Relay(self.incarnation_id));
         }
     }
@@ -118,6 +133,9 @@ impl Process {
         self.state = State::Dead;
         if self.program.engine.is_in_replay() {
             env.count("crashes while replaying");
+        }
+        if self.is_in_mid_frame() {
+            env.count("ranks killed between a claim and its shipping");
         }
         self.link.events.retain(|event| !matches!(event, RankEvent::Captured { .. }));
         env.observe(Fact::Crashed(self.incarnation_id));
@@ -134,11 +152,15 @@ impl Process {
         if turn != self.turn || !matches!(self.state, State::Busy | State::Asleep) {
             return;
         }
+        if env.now < self.frozen_until {
+            return self.next_turn(State::Busy, self.frozen_until - env.now, env);
+        }
         self.state = State::Asleep;
         let before = self.program.progress();
         self.link.time = self.link.time.max(env.now.as_nanos() as u64);
         let worked = self.work(env);
         self.link.diary.drain(..).for_each(|entry| env.observe(Fact::Noted(self.incarnation_id, &entry)));
+        self.serve_lanes(env);
         let deadline = self.holds_out_until.unwrap_or(env.now + HOLD_OUT);
         self.holds_out_until = self.program.engine.is_holding_out().then_some(deadline);
         match worked {
@@ -175,7 +197,7 @@ impl Process {
             env.count("choices that held out in vain");
             self.program.engine.stop_holding_out();
         }
-        if self.link.events.len() >= MOST_EVENTS {
+        if self.link.events.len() >= env.scenario.lanes.map_or(MOST_EVENTS, |lanes| lanes.most_events) {
             return Ok(());
         }
         // The library notices a request at its next call, or in the middle of a pending one.
@@ -225,6 +247,9 @@ impl Process {
 
     fn capture(&mut self, env: &mut Env) -> Result<(), Stall> {
         let capture = self.program.engine.capture(&mut self.link)?;
+        if let Some(lanes) = self.link.lanes.as_mut().filter(|_| !env.has(Bug::CaptureIsNoHold)) {
+            lanes.gate.note_capture();
+        }
         if self.program.engine.is_replaying_receipts() {
             env.count("captures during replay");
         } else if self.program.engine.is_in_replay() {

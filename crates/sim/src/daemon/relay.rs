@@ -10,7 +10,7 @@ use super::process::State;
 use crate::checkers::Fact;
 use crate::env::{Env, trace};
 use crate::{Bug, Moment};
-use regrow_protocol::machine::{Misses, RankEvent};
+use regrow_protocol::machine::{Misses, RankEvent, TICK};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::{Call, Deliveries, Receipt};
@@ -49,6 +49,9 @@ impl Relay {
 impl Daemon {
     pub(super) fn relay(&mut self, incarnation_id: IncarnationId, env: &mut Env) {
         let Some(process) = self.here.process(incarnation_id) else { return };
+        if env.neglected == Some(incarnation_id) {
+            return env.tell(process.node, TICK, super::Event::Relay(incarnation_id));
+        }
         process.relay.is_due = false;
         let pressure = process.link.pressure();
         let has_changed = std::mem::replace(&mut process.relay.pressure, pressure) != pressure;
@@ -93,7 +96,11 @@ impl Daemon {
         // A rank stands still after any other event, and all of its output must be read before that one.
         let is_routine = |event: &mut _| matches!(event, RankEvent::Report(_) | RankEvent::Appended { .. });
         if let Some(event) = link.events.pop_front_if(is_routine) {
+            let is_receipt = matches!(event, RankEvent::Report(Report::Receipt(_)));
             self.pass(incarnation_id, event, env);
+            if is_receipt {
+                env.observe(Fact::WasReported(incarnation_id));
+            }
         } else if let Some(note) = relay.note.take() {
             let output = std::mem::take(&mut relay.output);
             output.iter().for_each(|(to, bytes)| link.stream(*to).bytes.extend(bytes));

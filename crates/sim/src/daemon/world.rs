@@ -3,13 +3,13 @@
 use super::DaemonState;
 use super::process::{Process, State};
 use super::vault::Checkpoint;
-use crate::checkers::Fact;
+use crate::checkers::{Fact, Route};
 use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
 use regrow_protocol::machine::{
     ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
 };
-use regrow_protocol::message::Message;
+use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
 use std::ops::Range;
@@ -21,7 +21,7 @@ pub struct DaemonIo<'a> {
     pub env: &'a mut Env,
 }
 
-fn hosted(here: &mut DaemonState, rank: Rank) -> &mut Process {
+pub fn hosted(here: &mut DaemonState, rank: Rank) -> &mut Process {
     here.processes.get_mut(&rank).expect("the protocol names only ranks that it has started")
 }
 
@@ -46,12 +46,10 @@ impl DaemonIo<'_> {
         let process = hosted(self.here, rank);
         let (incarnation_id, at, bytes) =
             (process.incarnation_id, range.start, process.link.stream(to).read(range));
-        self.env.observe(Fact::Shipped { incarnation_id, to, at, bytes });
+        self.env.observe(Fact::Shipped { incarnation_id, to, at, bytes, route: Route::Daemon });
         bytes.to_vec()
     }
 }
-
-impl regrow_protocol::machine::Lanes for DaemonIo<'_> {}
 
 impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
@@ -62,6 +60,9 @@ impl Network for DaemonIo<'_> {
                     incarnation_id: writer.incarnation_id,
                     end,
                 });
+            }
+            Message::Ack(Ack { of, by: Destination::Rank(rank), incarnation, .. }) => {
+                self.env.observe(Fact::Answered { sender: of, by: IncarnationId { rank, incarnation } });
             }
             Message::Seal { by, .. } => self.reach(Moment::Seal, by.rank),
             Message::Taken { by, .. } => self.reach(Moment::Notice, by),
@@ -85,6 +86,7 @@ impl Network for DaemonIo<'_> {
             self.env.count("payloads shipped by zombies");
         }
         let message = Message::Payload { from, to: stream, at: range.start };
+        hosted(self.here, from.rank).ends.note_shipped(stream, range.end);
         let body = self.expose(from.rank, stream, range);
         self.env.transmit(self.here.peer(), to, message, body);
         self.reach(Moment::Ship, from.rank);
@@ -137,6 +139,7 @@ impl RankProcesses for DaemonIo<'_> {
                 source,
                 bytes,
                 end: end.position,
+                lane: None,
             });
             process.wake(State::Asleep, self.env);
         }
@@ -225,6 +228,9 @@ impl RankProcesses for DaemonIo<'_> {
         }
         self.env.observe(Fact::Isolated { incarnation_id: process.incarnation_id, archive });
         self.env.count("isolated ranks");
+        if process.ends.has_outlet() {
+            self.env.count("isolated ranks that had a lane");
+        }
         true
     }
 }
@@ -330,7 +336,12 @@ impl Consensus for DaemonIo<'_> {
                 self.reach(Moment::Commit, rank);
             }
             Proposal::Copies { .. } => self.env.count("shortages of copies reported"),
-            Proposal::Movable { incarnation_id, .. } => self.reach(Moment::Movable, incarnation_id.rank),
+            Proposal::Movable { incarnation_id, .. } => {
+                if hosted(self.here, incarnation_id.rank).ends.has_outlet() {
+                    self.env.count("movable ranks that had a lane");
+                }
+                self.reach(Moment::Movable, incarnation_id.rank);
+            }
             Proposal::Archive(Step::Done { number, phase: phase @ Phase::Cutting, .. })
                 if self.env.has(Bug::CutEarly) =>
             {

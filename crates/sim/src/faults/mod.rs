@@ -28,6 +28,8 @@ pub enum Fault {
     CrashRank(Rank),
     /// SIGKILL for most ranks at once, which then recover together.
     CrashMany,
+    /// A rank stands still for a while, and its daemon does not.
+    FreezeRank,
     /// The next rank to be started cannot be, on that machine.
     FailStart,
     ResetLinks,
@@ -50,6 +52,8 @@ pub enum Fault {
 pub enum Moment {
     Launch,
     Ship,
+    /// A rank has claimed bytes for a lane, and has yet to ship them.
+    Claim,
     Lease,
     Exit,
     // The stages of a checkpoint.
@@ -99,6 +103,7 @@ impl Fault {
             Fault::Partition => "fault: too many cut off, then healed",
             Fault::CrashAnyRank | Fault::CrashRank(_) => "fault: rank crashed",
             Fault::CrashMany => "fault: many ranks crashed",
+            Fault::FreezeRank => "fault: rank frozen",
             Fault::FailStart => "fault: rank could not start",
             Fault::ResetLinks => "fault: links reset",
             Fault::DamageCopies => "fault: copies damaged",
@@ -189,6 +194,14 @@ pub(crate) fn in_mid_forecast(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
         (when, dice.pick(&kinds))
     };
     (0..count).map(draw).collect()
+}
+
+/// A fault for a rank that is about to put bytes on a lane. An unprotected job survives only a freeze.
+pub(crate) fn in_mid_claim(is_protected: bool, dice: &mut Dice) -> (Trigger, Fault) {
+    use Fault::*;
+    let kinds = [FreezeRank, FreezeRank, CrashAnyRank, CrashAnyRank, Pause, CutOff(Cut::Control)];
+    let fault = if is_protected { dice.pick(&kinds) } else { FreezeRank };
+    (Trigger::At(Moment::Claim, dice.scale(1, 16) - 1), fault)
 }
 
 /// One loss after another, each as soon as the job claims that it can take it.

@@ -161,6 +161,7 @@ impl Sim {
                 let ranks = 0..self.env.scenario.workload.ranks();
                 return ranks.filter(|&rank| !self.env.dice.one_in(4) && self.crash(rank)).count() > 1;
             }
+            Fault::FreezeRank => return self.freeze(rank, lasts),
             // A few such failures in a row, or one with nowhere else to go, rightly halt a job.
             Fault::FailStart
                 if self.env.scenario.odd_platform || self.env.tally.contains_key(fault.name()) =>
@@ -300,6 +301,17 @@ impl Sim {
         };
         let process = self.daemons[home].here.processes.get_mut(&rank).filter(|process| process.is_alive());
         process.map(|process| process.kill(SIGKILL, &mut self.env)).is_some()
+    }
+
+    pub(crate) fn freeze(&mut self, rank: Rank, lasts: Duration) -> bool {
+        let process = self.home(rank).and_then(|home| self.daemons[home].here.processes.get_mut(&rank));
+        let Some(process) = process.filter(|process| process.is_alive()) else { return false };
+        process.frozen_until = self.env.now + lasts;
+        self.nemesis.mended = self.nemesis.mended.max(process.frozen_until);
+        if process.is_in_mid_frame() {
+            self.env.count("ranks frozen between a claim and its shipping");
+        }
+        true
     }
 
     fn note_failure(&mut self, node: Node) {

@@ -1,0 +1,335 @@
+//! Lanes, on which a rank ships a stream by itself. This file is the daemon's part, and what lies between the ends.
+//!
+//! A real daemon opens lanes for busy streams, and closes them for a reason. This one does both whenever the dice
+//! say so, and never tells one end what has become of the other.
+
+mod rank;
+
+pub use rank::RankLanes;
+
+use super::world::{DaemonIo, hosted};
+use super::{Daemon, State};
+use crate::Bug;
+use crate::dice::Dice;
+use crate::env::{Env, trace};
+use crate::network::node;
+use regrow_protocol::lane::Clearance;
+use regrow_protocol::machine::{Lanes, OutletState, Peer};
+use regrow_protocol::message::Message;
+use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, Rank, Time};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// How the daemons and ranks of one run treat lanes.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneSettings {
+    /// One in this many payloads that a daemon receives makes it open a lane for their stream.
+    pub opened: usize,
+    /// The longest that each step of opening takes.
+    pub setup: Duration,
+    /// The longest that an end stays open, unless the driver leaves it so for good.
+    pub lifetime: Option<Duration>,
+    /// The most bytes that a lane holds.
+    pub credit: u64,
+    /// The percentage of its turns in which a rank forgets some of a backlog.
+    pub forgotten: usize,
+    /// The longest that a daemon leaves unread the events of a rank that has an outlet.
+    pub neglect: Duration,
+    /// A rank waits once this many of its events are unread.
+    pub most_events: usize,
+}
+
+impl LaneSettings {
+    /// Every stream soon gets a roomy lane, and keeps it.
+    pub const STEADY: LaneSettings = LaneSettings {
+        opened: 1,
+        setup: Duration::ZERO,
+        lifetime: None,
+        credit: 1 << 16,
+        forgotten: 0,
+        neglect: Duration::ZERO,
+        most_events: 1000,
+    };
+
+    pub(crate) fn draw(dice: &mut Dice, log_size: usize) -> LaneSettings {
+        LaneSettings {
+            opened: dice.pick(&[1, 1, 2, 8]),
+            setup: dice.micros(1, 10_000),
+            lifetime: dice.percent(70).then(|| dice.millis(2, 5000)),
+            credit: dice.scale(16, 2 * log_size.min(4096)) as u64,
+            forgotten: dice.pick(&[0, 0, 2, 30]),
+            neglect: if dice.one_in(2) { Duration::ZERO } else { dice.micros(100, 30_000) },
+            most_events: dice.scale(24, 400),
+        }
+    }
+}
+
+/// One opening of a lane, between two incarnations.
+pub struct Lane {
+    from: IncarnationId,
+    to: IncarnationId,
+    machines: [MachineId; 2],
+    outlet: OutletState,
+    is_outlet_closed: bool,
+    /// How far the sender's daemon has shipped.
+    by_daemon: u64,
+    credit: u64,
+    /// Pieces with their positions. The first `arrived` of them can be taken.
+    pieces: VecDeque<(u64, Vec<u8>)>,
+    arrived: usize,
+    last_arrival: Time,
+    /// Nothing more arrives.
+    is_broken: bool,
+    committed: Option<Mark>,
+    is_inlet_closed: bool,
+}
+
+type Shared = Rc<RefCell<Lane>>;
+
+impl std::fmt::Debug for Lane {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the lane from {:?} to {:?}", self.from, self.to)
+    }
+}
+
+/// The ends that a daemon has open for one rank, by the rank at the far end.
+#[derive(Default)]
+pub struct OpenEnds {
+    outlets: BTreeMap<Rank, Shared>,
+    inlets: BTreeMap<Rank, Shared>,
+}
+
+impl OpenEnds {
+    pub fn has_outlet(&self) -> bool {
+        !self.outlets.is_empty()
+    }
+
+    pub fn has_outlet_to(&self, to: Rank) -> bool {
+        self.outlets.contains_key(&to)
+    }
+
+    /// The daemon has shipped a stream up to `end`, so the rank need not.
+    pub fn note_shipped(&self, to: Destination, end: u64) {
+        if let Destination::Rank(to) = to
+            && let Some(lane) = self.outlets.get(&to)
+        {
+            let by_daemon = &mut lane.borrow_mut().by_daemon;
+            *by_daemon = end.max(*by_daemon);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Outlet,
+    Inlet,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Open(Shared, End),
+    /// The rank hears that an end is its own.
+    Learn(Shared, End),
+    Close(Shared, End),
+    /// The rank puts on its lanes what it has claimed.
+    Put(IncarnationId),
+    /// The next piece arrives, which was sent then.
+    Arrive(Shared, Time),
+}
+
+fn tell(machine: MachineId, delay: Duration, event: Event, env: &mut Env) {
+    env.tell(node(machine), delay, super::Event::Lane(event));
+}
+
+impl Daemon {
+    /// A payload has come from a daemon, so its stream has no lane, or one that is of little use.
+    pub(super) fn consider_lane(&mut self, peer: Peer, from: IncarnationId, to: Rank, env: &mut Env) {
+        let (Some(settings), Peer::Machine(sender), Some(process)) =
+            (env.scenario.lanes, peer, self.here.processes.get(&to))
+        else {
+            return;
+        };
+        let odds = match process.ends.inlets.get(&from.rank) {
+            None => settings.opened,
+            Some(_) if settings.lifetime.is_none() => return,
+            Some(_) => 16 * settings.opened,
+        };
+        if env.dice.one_in(odds) {
+            let lane = Lane {
+                from,
+                to: process.incarnation_id,
+                machines: [sender, self.here.id],
+                outlet: OutletState::default(),
+                is_outlet_closed: false,
+                by_daemon: 0,
+                credit: settings.credit,
+                pieces: VecDeque::new(),
+                arrived: 0,
+                last_arrival: Time::ZERO,
+                is_broken: false,
+                committed: None,
+                is_inlet_closed: false,
+            };
+            let delay = env.dice.up_to(settings.setup);
+            tell(self.here.id, delay, Event::Open(Rc::new(RefCell::new(lane)), End::Inlet), env);
+        }
+    }
+
+    pub(super) fn handle_lane(&mut self, event: Event, env: &mut Env) {
+        match event {
+            Event::Open(lane, end) => self.open(&lane, end, env),
+            Event::Learn(lane, end) => {
+                let owner = lane.borrow().owner(end);
+                if let Some(process) = self.here.process(owner) {
+                    process.link.lanes.as_mut().expect("the job has lanes").learn(lane, end);
+                    process.wake(State::Asleep, env);
+                }
+            }
+            Event::Close(lane, end) if lane.borrow().is_closed(end) => {}
+            Event::Close(lane, end) => self.close(&lane, end, env),
+            Event::Put(incarnation_id) => {
+                self.here.process(incarnation_id).into_iter().for_each(|process| process.put_claimed(env));
+            }
+            Event::Arrive(lane, sent) => {
+                let lane = &mut *lane.borrow_mut();
+                if lane.arrive(sent, env)
+                    && let Some(process) = self.here.process(lane.to)
+                {
+                    process.wake(State::Asleep, env);
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, lane: &Shared, end: End, env: &mut Env) {
+        let settings = env.scenario.lanes.expect("the job has lanes");
+        let Lane { from, to, machines: [sender, _], .. } = *lane.borrow();
+        // Otherwise the protocol has to refuse, if the stream has such an end already.
+        if settings.lifetime.is_some() && env.dice.one_in(2) {
+            self.close(lane, end, env);
+        }
+        let mut is_open = false;
+        self.drive(env, |machine, now, world| match end {
+            End::Inlet => is_open = machine.open_inlet(from, to, now, world),
+            End::Outlet => {
+                let Some(at) = machine.open_outlet(from, to, now, world) else { return };
+                let lane = &mut *lane.borrow_mut();
+                lane.outlet = OutletState { claimed: at, shipped: at, kept_from: u64::MAX };
+                is_open = true;
+            }
+        });
+        trace!(env, "{:?} opens the {end:?} of {:?}: {is_open}", self.here.id, lane.borrow());
+        if !is_open {
+            return env.count("lane ends refused");
+        }
+        let owner = lane.borrow().owner(end);
+        let ends = &mut self.here.process(owner).expect("only a running rank gets a lane").ends;
+        let earlier = match end {
+            End::Outlet => ends.outlets.insert(to.rank, lane.clone()),
+            End::Inlet => ends.inlets.insert(from.rank, lane.clone()),
+        };
+        assert!(earlier.is_none(), "a stream has one open {end:?} at most");
+        let [learnt, handed_on] = [(); 2].map(|()| env.dice.up_to(settings.setup));
+        tell(self.here.id, learnt, Event::Learn(lane.clone(), end), env);
+        match end {
+            End::Inlet => tell(sender, handed_on, Event::Open(lane.clone(), End::Outlet), env),
+            End::Outlet => env.count("lanes opened"),
+        }
+        if let Some(lifetime) = settings.lifetime.filter(|_| !env.dice.one_in(4)) {
+            tell(self.here.id, env.dice.up_to(lifetime), Event::Close(lane.clone(), end), env);
+        }
+    }
+
+    /// Closes this end of whichever lane the same stream has.
+    fn close(&mut self, lane: &Shared, end: End, env: &mut Env) {
+        let Lane { from, to, .. } = *lane.borrow();
+        self.drive(env, |machine, now, world| match end {
+            End::Outlet => machine.close_outlet(from, to.rank, now, world),
+            End::Inlet => machine.close_inlet(from.rank, to, now, world),
+        });
+    }
+}
+
+impl Lane {
+    fn owner(&self, end: End) -> IncarnationId {
+        if end == End::Outlet { self.from } else { self.to }
+    }
+
+    fn is_closed(&self, end: End) -> bool {
+        if end == End::Outlet { self.is_outlet_closed } else { self.is_inlet_closed }
+    }
+
+    fn put(shared: &Shared, at: u64, bytes: Vec<u8>, env: &mut Env) {
+        let lane = &mut *shared.borrow_mut();
+        lane.outlet.shipped = at + bytes.len() as u64;
+        lane.pieces.push_back((at, bytes));
+        let ([sender, receiver], latency) = (lane.machines, env.scenario.latency);
+        let mut delay = if sender == receiver { Duration::ZERO } else { latency + env.dice.up_to(latency) };
+        if env.dice.percent(env.network.weather.delayed) {
+            delay += env.dice.millis(5, 3000);
+        }
+        lane.last_arrival = lane.last_arrival.max(env.now + delay);
+        tell(receiver, lane.last_arrival - env.now, Event::Arrive(shared.clone(), env.now), env);
+    }
+
+    /// Says whether the next piece has got through. Once one has not, none does.
+    fn arrive(&mut self, sent: Time, env: &mut Env) -> bool {
+        if self.is_broken {
+            return false;
+        }
+        let [from, to] = self.machines.map(Peer::Machine);
+        let (at, stream) = (self.pieces[self.arrived].0, Destination::Rank(self.to.rank));
+        let payload = Message::Payload { from: self.from, to: stream, at };
+        self.is_broken = env.censor.as_ref().is_some_and(|censor| censor(from, to, &payload))
+            || !env.network.lets_through(from, to, sent, &mut env.dice)
+            || env.dice.percent(env.network.weather.lost) && env.dice.one_in(4);
+        if self.is_broken {
+            env.count("lanes that lost their tail");
+        } else {
+            self.arrived += 1;
+        }
+        !self.is_broken
+    }
+}
+
+impl Lanes for DaemonIo<'_> {
+    fn clear(&mut self, rank: Rank, cleared: Clearance) {
+        let process = hosted(self.here, rank);
+        if process.link.lanes.as_mut().is_some_and(|lanes| lanes.clear(cleared)) {
+            process.wake(State::Asleep, self.env);
+        }
+    }
+
+    fn outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        let process = hosted(self.here, rank);
+        let mut state = process.ends.outlets[&to].borrow().outlet;
+        if self.env.has(Bug::FenceIgnoresClaims) {
+            state.claimed = state.claimed.min(process.link.stream(Destination::Rank(to)).announced);
+        }
+        state
+    }
+
+    fn close_outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        let state = self.outlet(rank, to);
+        let lane = hosted(self.here, rank).ends.outlets.remove(&to).expect("it is open");
+        lane.borrow_mut().is_outlet_closed = true;
+        if state.shipped < state.claimed {
+            self.env.count("outlets closed between a claim and its shipping");
+        }
+        state
+    }
+
+    fn inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
+        hosted(self.here, rank).ends.inlets[&from].borrow().committed
+    }
+
+    fn close_inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
+        let lane = hosted(self.here, rank).ends.inlets.remove(&from).expect("it is open");
+        let lane = &mut *lane.borrow_mut();
+        lane.is_inlet_closed =
+            !(self.env.has(Bug::InletStaysOpen) && self.env.checkers.is_replaced(lane.from));
+        lane.committed
+    }
+}

@@ -1,0 +1,234 @@
+//! A rank's part in its lanes: the protocol's gate, backlogs and merger, and the two steps of shipping.
+
+use super::{End, Event, Lane, Shared, tell};
+use crate::checkers::{Fact, Route};
+use crate::daemon::{Process, State};
+use crate::dice::Dice;
+use crate::env::Env;
+use crate::{Bug, Moment};
+use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
+use regrow_protocol::rank::Report;
+use regrow_protocol::receipt::Receipt;
+use regrow_protocol::{Destination, Incarnation, IncarnationId, Mark, Rank};
+use std::collections::{BTreeMap, VecDeque};
+
+const EVERY_CLEARANCE: Clearance = Clearance { holds: u64::MAX, forecasts: u64::MAX };
+
+pub struct RankLanes {
+    pub gate: Gate,
+    pub merger: Merger,
+    is_protected: bool,
+    cleared: Clearance,
+    /// How many receipts of outcomes the rank has reported. Each piece keeps this count for the checkers.
+    outcomes: usize,
+    outlets: BTreeMap<Rank, (Shared, Backlog<usize>)>,
+    inlets: BTreeMap<Rank, Shared>,
+    /// What has been claimed, and is not yet on its lane.
+    claimed: VecDeque<(Shared, u64, Vec<u8>)>,
+    /// What has been taken in this turn, and what else has happened in it.
+    taken: Vec<(IncarnationId, Vec<u8>, u64)>,
+    pub noteworthy: Vec<&'static str>,
+    pub dice: Dice,
+}
+
+impl RankLanes {
+    pub fn new(incarnation: Incarnation, env: &mut Env) -> RankLanes {
+        RankLanes {
+            gate: Gate::new(incarnation),
+            merger: Merger::new(env.scenario.workload.ranks()),
+            is_protected: env.scenario.protected,
+            cleared: Clearance::default(),
+            outcomes: 0,
+            outlets: BTreeMap::new(),
+            inlets: BTreeMap::new(),
+            claimed: VecDeque::new(),
+            taken: Vec::new(),
+            noteworthy: Vec::new(),
+            dice: Dice::new(env.dice.any()),
+        }
+    }
+
+    pub(super) fn learn(&mut self, lane: Shared, end: End) {
+        let Lane { from, to, .. } = *lane.borrow();
+        match end {
+            _ if lane.borrow().is_closed(end) && self.dice.one_in(2) => {}
+            End::Outlet => drop(self.outlets.insert(to.rank, (lane, Backlog::default()))),
+            End::Inlet => drop(self.inlets.insert(from.rank, lane)),
+        }
+    }
+
+    /// Says whether anything may have been waiting for this.
+    pub(super) fn clear(&mut self, cleared: Clearance) -> bool {
+        assert!(cleared.covers(self.cleared), "a clearance is never taken back");
+        self.cleared = cleared;
+        self.outlets.values().any(|(_, backlog)| !backlog.pieces.is_empty())
+    }
+
+    /// Says whether the report goes to the daemon.
+    pub fn note_report(&mut self, report: &Report) -> bool {
+        if let Report::Receipt(receipt) = report {
+            if !self.is_protected {
+                return false;
+            }
+            self.outcomes += usize::from(!matches!(receipt, Receipt::Forecast(_) | Receipt::Sent(_)));
+        }
+        self.gate.note_report(report);
+        self.merger.note_report(report);
+        true
+    }
+
+    /// Says what must be reported before these bytes.
+    pub fn before_append(&mut self, to: Rank, at: u64, len: u64) -> Option<Report> {
+        let (hold, needs) = self.gate.before_append(to);
+        if let Some((_, backlog)) = self.outlets.get_mut(&to) {
+            backlog.pieces.push_back(Piece { at, len, needs, place: self.outcomes });
+        }
+        hold
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.inlets.iter().any(|(&source, lane)| {
+            let lane = lane.borrow();
+            let mut arrived = lane.pieces.iter().take(lane.arrived);
+            arrived.next().is_some_and(|(at, bytes)| self.merger.fit(source, *at, bytes) != Fit::Early)
+        })
+    }
+
+    /// The next piece of some lane, if any fits and can be committed.
+    pub fn take(&mut self) -> Option<(Rank, Vec<u8>, Mark)> {
+        let mut sources = Vec::from_iter(self.inlets.keys().copied());
+        self.dice.shuffle(&mut sources);
+        sources.into_iter().find_map(|source| self.take_from(source))
+    }
+
+    fn take_from(&mut self, source: Rank) -> Option<(Rank, Vec<u8>, Mark)> {
+        let lane = self.inlets[&source].clone();
+        let lane = &mut *lane.borrow_mut();
+        while lane.arrived > 0 {
+            let (at, bytes) = &lane.pieces[0];
+            let next = match self.merger.fit(source, *at, bytes) {
+                Fit::Early => break,
+                Fit::Stale => None,
+                Fit::Next(..) if lane.is_inlet_closed => {
+                    self.noteworthy.push("commits refused");
+                    self.inlets.remove(&source);
+                    break;
+                }
+                Fit::Next(fresh, end) => Some((fresh.to_vec(), end)),
+            };
+            lane.credit += bytes.len() as u64;
+            lane.pieces.pop_front();
+            lane.arrived -= 1;
+            let Some((fresh, end)) = next else {
+                self.noteworthy.push("lane pieces that the inbox had brought");
+                continue;
+            };
+            lane.committed = Some(end);
+            self.merger.advance(source, end);
+            self.taken.push((lane.from, fresh.clone(), end.position));
+            return Some((source, fresh, end));
+        }
+        None
+    }
+}
+
+impl Process {
+    /// Ends a turn. Nothing else happens during one, so this is as early as a claim can be made.
+    pub(in crate::daemon) fn serve_lanes(&mut self, env: &mut Env) {
+        let (incarnation_id, Some(lanes)) = (self.incarnation_id, &mut self.link.lanes) else { return };
+        lanes.noteworthy.drain(..).for_each(|what| env.count(what));
+        for (from, bytes, end) in lanes.taken.drain(..) {
+            let (source, lane) = (from.rank, Some(from.incarnation));
+            env.observe(Fact::Delivered { incarnation_id, source, bytes: &bytes, end, lane });
+            env.count("pieces taken from lanes");
+            if env.checkers.is_replaced(from) {
+                env.count("pieces taken from a zombie's lane");
+            }
+            if env.checkers.is_replaced(incarnation_id) {
+                env.count("pieces that a zombie took from a lane");
+            }
+        }
+        if self.state == State::Dead {
+            return;
+        }
+        let is_ignored = !lanes.is_protected || env.has(Bug::ShipUncleared);
+        let cleared = if is_ignored { EVERY_CLEARANCE } else { lanes.cleared };
+        let (settings, before) = (env.scenario.lanes.expect("the job has lanes"), lanes.claimed.len());
+        lanes.outlets.retain(|&rank, (shared, backlog)| {
+            let (lane, to) = (&mut *shared.borrow_mut(), Destination::Rank(rank));
+            let Some(stream) = self.link.streams.get(&to) else { return true };
+            if !backlog.pieces.is_empty() && env.dice.percent(settings.forgotten) {
+                backlog.pieces.remove(env.dice.below(backlog.pieces.len()));
+            }
+            while let at = lane.outlet.claimed.max(lane.by_daemon)
+                && let Some(piece) = backlog.next(at, cleared)
+                && lane.credit > 0
+            {
+                if lane.is_outlet_closed {
+                    env.count("claims refused");
+                    return false;
+                }
+                let end = (piece.at + piece.len).min(at + lane.credit);
+                (lane.outlet.claimed, lane.credit) = (end, lane.credit - (end - at));
+                // The receiver may have had these bytes from an earlier lane, and let the daemon free them.
+                let bytes = &stream.bytes[(at - stream.start) as usize..(end - stream.start) as usize];
+                // From here on nothing can keep them back, so this is when the checkers judge them.
+                let route = Route::Lane { outcomes: piece.place };
+                env.observe(Fact::Shipped { incarnation_id, to, at, bytes, route });
+                lanes.claimed.push_back((shared.clone(), at, bytes.to_vec()));
+                env.count("pieces claimed for lanes");
+                let circumstances = [
+                    (end > stream.announced, "claims ahead of the daemon"),
+                    (piece.needs.forecasts > 0, "claims that needed a forecast"),
+                    (incarnation_id.incarnation > 0, "claims by restarted ranks"),
+                    (env.checkers.is_replaced(incarnation_id), "claims by zombies"),
+                    (env.checkers.is_replaced(lane.to), "claims for zombies"),
+                ];
+                circumstances.into_iter().filter(|it| it.0).for_each(|(_, what)| env.count(what));
+            }
+            if backlog.pieces.front().is_some_and(|piece| !cleared.covers(piece.needs)) {
+                env.count("pieces that waited for a clearance");
+            }
+            // A rank that is about to be stopped or descheduled cannot say that it will be away.
+            let is_away = self.state != State::Asleep && env.dice.one_in(2);
+            let written = stream.start + stream.bytes.len() as u64;
+            let start = backlog.pieces.front().map_or(written, |piece| piece.at);
+            lane.outlet.kept_from = if is_away { u64::MAX } else { start };
+            true
+        });
+        if lanes.claimed.len() > before {
+            env.reach(Moment::Claim, self.node, incarnation_id.rank);
+            env.reach(Moment::Ship, self.node, incarnation_id.rank);
+            if before == 0 {
+                self.put_later(env);
+            }
+        }
+    }
+
+    /// Whether it has claimed bytes that are not yet on their lane.
+    pub fn is_in_mid_frame(&self) -> bool {
+        self.link.lanes.as_ref().is_some_and(|lanes| !lanes.claimed.is_empty())
+    }
+
+    fn put_later(&mut self, env: &mut Env) {
+        let machine = self.link.lanes.as_ref().expect("the job has lanes").claimed[0].0.borrow().machines[0];
+        let delay = self.frozen_until.saturating_sub(env.now) + env.dice.up_to(env.scenario.reaction);
+        tell(machine, delay, Event::Put(self.incarnation_id), env);
+    }
+
+    pub(super) fn put_claimed(&mut self, env: &mut Env) {
+        if self.state == State::Dead {
+            return;
+        }
+        let claimed = &mut self.link.lanes.as_mut().expect("the job has lanes").claimed;
+        while env.now >= self.frozen_until
+            && !env.dice.one_in(8)
+            && let Some((lane, at, bytes)) = claimed.pop_front()
+        {
+            Lane::put(&lane, at, bytes, env);
+        }
+        if !claimed.is_empty() {
+            self.put_later(env);
+        }
+    }
+}
