@@ -92,7 +92,7 @@ impl Step {
     fn entry(&mut self, path: &Path) -> Result<((Inode, Name), Option<Inode>), Stop> {
         let found = self.resolve(path, false)?;
         let entry = found.entry.ok_or(Stop::Barred)?;
-        self.touch(entry.0, Aspect::IncarnationId, Mode::Update);
+        self.touch(entry.0, Aspect::Life, Mode::Update);
         Ok((entry, found.inode))
     }
 
@@ -132,7 +132,7 @@ impl Step {
         let is_gone = self.tree.nodes[inode].links == 0;
         self.touch(inode, Aspect::Metadata, Mode::Update);
         self.touch(inode, Aspect::Place, Mode::Update);
-        self.touch(inode, Aspect::IncarnationId, if is_gone { Mode::Write } else { Mode::Update });
+        self.touch(inode, Aspect::Life, if is_gone { Mode::Write } else { Mode::Update });
         let within = self.tree.working_directories.iter().enumerate().filter(|(_, at)| **at == inode);
         let mut users = self.tree.holders(inode).map(|holder| holder.0).chain(within.map(|(rank, _)| rank));
         let is_needed = users.any(|rank| rank != self.rank) || self.tree.nodes[inode].is_input;
@@ -150,7 +150,7 @@ impl Step {
         let inode = self.inode_of(from)?;
         let (entry, existing) = self.entry(to)?;
         // If another rank removed its only name first, it would be gone.
-        self.touch(inode, Aspect::IncarnationId, Mode::Read);
+        self.touch(inode, Aspect::Life, Mode::Read);
         self.touch(inode, Aspect::Metadata, Mode::Update);
         self.touch(inode, Aspect::Place, Mode::Update);
         let node = &mut self.tree.nodes[inode];
@@ -220,7 +220,7 @@ impl Step {
             (Some(directory), _) if has("O_TMPFILE") => {
                 fail_if(!self.tree.nodes[directory].is_directory())?;
                 bar_if(self.tree.nodes[directory].links == 0)?;
-                self.touch(directory, Aspect::IncarnationId, Mode::Update);
+                self.touch(directory, Aspect::Life, Mode::Update);
                 let inode = self.new_file(mode);
                 self.tree.nodes[inode].awaits_name = !has("O_EXCL");
                 inode
@@ -238,7 +238,7 @@ impl Step {
                 inode
             }
             (None, Some(entry)) if has("O_CREAT") => {
-                self.touch(entry.0, Aspect::IncarnationId, Mode::Update);
+                self.touch(entry.0, Aspect::Life, Mode::Update);
                 let inode = self.new_file(mode);
                 self.gain_name(entry, inode)?;
                 inode
@@ -276,7 +276,7 @@ impl Step {
 
     fn hold(&mut self, slot: Slot, handle: Handle, description: usize) {
         let inode = self.tree.descriptions[description].inode;
-        self.touch(inode, Aspect::IncarnationId, Mode::Update);
+        self.touch(inode, Aspect::Life, Mode::Update);
         self.tree.slots[self.rank][slot] =
             Some(Held { handle, description, version: self.tree.nodes[inode].version });
     }
@@ -310,7 +310,7 @@ impl Step {
         let held = self.tree.slots[self.rank][slot].take().ok_or(Stop::Barred)?;
         let (rank, Description { inode, reads, writes, .. }) =
             (self.rank, self.tree.descriptions[held.description]);
-        self.touch(inode, Aspect::IncarnationId, Mode::Update);
+        self.touch(inode, Aspect::Life, Mode::Update);
         if self.tree.locks.iter().any(|lock| (lock.inode, lock.rank) == (inode, rank)) {
             self.touch(inode, Aspect::Locks, Mode::Write);
         }
@@ -442,8 +442,8 @@ impl Step {
             Use::Enter => {
                 fail_if(!node.is_directory())?;
                 let left = std::mem::replace(&mut self.tree.working_directories[self.rank], inode);
-                self.touch(left, Aspect::IncarnationId, Mode::Update);
-                self.touch(inode, Aspect::IncarnationId, Mode::Update);
+                self.touch(left, Aspect::Life, Mode::Update);
+                self.touch(inode, Aspect::Life, Mode::Update);
             }
         }
         Ok(())

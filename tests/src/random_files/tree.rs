@@ -80,7 +80,7 @@ pub enum Aspect {
     /// Its name and parent.
     Place,
     /// Whether it has a name, and who has it open.
-    IncarnationId,
+    Life,
     Protection,
     Locks,
     Bytes(Range<u64>),
