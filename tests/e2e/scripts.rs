@@ -33,12 +33,9 @@ fn a_script_is_stopped_before_it_deletes_what_has_been_written_since() {
 
 #[test]
 fn a_filter_is_stopped_before_it_appends_a_second_time() {
-    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "plain").through("filter.sh"));
+    let mut job = Job::run(FROM_THE_START, &Program::new("early.c", "plain").through("filter.sh"));
     job.wait_for_file("log").wait_for_growth_from("log", 0).kill_rank(0);
-    assert_eq!(
-        job.assert_halts(&["`cat` was about to append to", "/log"]).read("log").matches("under way").count(),
-        1
-    );
+    assert_eq!(job.assert_halts(&["`cat` was about to append to", "/log"]).read("log"), "under way\n");
 }
 
 #[test]
@@ -139,4 +136,100 @@ fn what_is_read_from_an_inherited_random_device_is_replayed() {
     let outcome = job.stop();
     let next: u32 = outcome.read("next").trim().parse().unwrap();
     assert!(outcome.stdout.ends_with(&format!("run {}\n", next - 2)), "{}", outcome.stdout);
+}
+
+fn early(how: &str, script: &str) -> Job {
+    Job::run(FROM_THE_START, &Program::new("early.c", how).through(script))
+}
+
+#[test]
+fn a_child_that_starts_before_mpi_init_does_not_run_again_after_it() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("early.c", "child"));
+    job.tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().stdout, "under way\nseen 0\n");
+}
+
+#[test]
+fn lines_after_the_program_that_have_changed_a_file_do_not_run_again() {
+    let program = Program::new("early.c", "locked").through("around.sh");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
+    job.tell("go").wait_for_file("joined");
+    let machine = job.status().ranks[0].machine.clone().unwrap();
+    job.tell("stop").wait_for_file("lock").regrow(&format!("kill job --force --machine {machine}"));
+    job.assert_halts(&["the lines after the program"]);
+}
+
+#[test]
+fn a_script_finds_shared_files_where_the_program_left_them() {
+    for is_after_init in [false, true] {
+        let mut job = Job::init(FROM_THE_START, &Program::new("early.c", "shared").through("around.sh"));
+        for name in ["input", "overwritten"] {
+            std::fs::write(job.path(name), "1\n2\n3\n4\n").unwrap();
+        }
+        job.start_nodes(1).attach().wait_for_line("under way");
+        if is_after_init {
+            job.tell("go").wait_for_file("joined");
+        }
+        job.kill_rank(0).tell("go").wait_for_recovery();
+        let outcome = job.stop();
+        assert_eq!([outcome.read("overwritten"), outcome.read("rest")], ["b\nc\nd\n4\n", "2\n3\n4\n"]);
+    }
+}
+
+#[test]
+fn a_process_that_a_script_has_detached_halts_the_job() {
+    let mut job = early("detached", "around.sh");
+    job.tell("go").wait_for_file("joined").kill_rank(0).tell("stop");
+    job.assert_halts(&["beside the rank"]);
+}
+
+#[test]
+fn a_write_to_a_deleted_file_that_another_rank_has_mapped_is_not_missed() {
+    let mut job = Job::run("-n 2 --checkpoint-every 1s", &Program::new("mapped_by_another.c", ""));
+    let status = job.wait_for_file("deleted").status();
+    let count = status.ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    job.wait_for_checkpoints(count + 2).tell("go").wait_for_file("written").kill_rank(0).tell("stop");
+    job.assert_halts(&["since the rank mapped it"]);
+}
+
+#[test]
+fn a_script_that_changes_nothing_runs_again_after_a_kill_before_mpi_init() {
+    let mut job = early("plain", "harmless.sh");
+    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
+    assert_eq!(job.stop().read("afterwards"), "ended with 0\n");
+}
+
+#[test]
+fn redirected_output_is_whole_after_a_kill_before_mpi_init() {
+    let mut job = early("plain", "redirect.sh");
+    job.wait_for_file("printed")
+        .wait_for_growth_from("printed", 0)
+        .kill_rank(0)
+        .tell("go")
+        .wait_for_recovery();
+    assert_eq!(job.stop().read("printed"), "under way\nseen 0\n");
+}
+
+#[test]
+fn tee_is_stopped_before_it_appends_again_what_was_printed_before_mpi_init() {
+    let mut job = early("plain", "tee.sh");
+    job.wait_for_line("under way").wait_for_growth_from("log", 0).kill_rank(0);
+    assert_eq!(job.assert_halts(&["`tee` was about to append to"]).read("log"), "under way\n");
+}
+
+#[test]
+fn tee_logs_each_line_once_after_a_kill_before_mpi_init() {
+    let mut job = early("silent", "tee.sh");
+    job.wait_for_file("waiting").wait_for_file("log").kill_rank(0).tell("go").wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!([outcome.read("log"), outcome.read("afterwards")], ["seen 0\n", "ended with 0\n"]);
+}
+
+#[test]
+fn a_launcher_is_replayed_after_a_kill_before_mpi_init() {
+    let mut job = early("plain", "prepare.py");
+    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
+    let outcome = job.stop();
+    let names = std::fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("prepared.")).count(), 1);
 }

@@ -66,6 +66,8 @@ pub struct Outside {
     files: files::Files,
     children: children::Children,
     script: script::Script,
+    /// Why the latest capture left out a process of the script that does not wait for the rank.
+    detached: Option<String>,
     keeper: Option<regrow_undo::Keeper>,
     /// The files that the rank writes in place of `tee`.
     logs: Vec<RawFd>,
@@ -86,6 +88,7 @@ impl Outside {
             files: files::Files::new(place),
             children: children::Children::default(),
             script: script::Script::None,
+            detached: None,
             keeper: None,
             logs: Vec::new(),
             has_had_helpers: false,
@@ -129,9 +132,9 @@ impl Outside {
 
     /// After [`Session::before_capture`]: why a rank that was restored from the capture would have to halt.
     pub fn flaw(&self) -> Option<String> {
-        match &self.script {
+        match (&self.script, &self.detached) {
             _ if !matches!(DIVERTED.get(), Some(Ok(()))) => Some("cannot have its files recorded".into()),
-            script::Script::Kept(Err(reason)) => {
+            (script::Script::Kept(Err(reason)), _) | (_, Some(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
             _ => code::flaw().or_else(files::handlers::flaw),

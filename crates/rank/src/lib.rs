@@ -29,9 +29,9 @@ regrow_snapshot::interpose_locks!();
 
 /// Joins the job, and returns this rank and the number of ranks. A program that Regrow did not start is a job of one.
 ///
-/// The third result says that ranks may have scripts. Then none may return to the program until all have come this far.
+/// The third result says that ranks may have scripts, as in any protected job. Then none may return to the program until all have come this far.
 pub fn init() -> (u32, u32, bool) {
-    let may_have_scripts = regrow_shm::Board::inherited().is_some_and(|board| board.may_have_scripts());
+    let may_have_scripts = regrow_shm::Board::inherited().is_some();
     let (rank, size) = with(Runtime::init);
     regrow_outside::take_over_from_tee();
     with(Runtime::outlive_script);

@@ -27,10 +27,8 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
         }
         // Later the process may have threads, and then its code cannot be changed safely.
         regrow_outside::divert_system_calls();
-        let is_linked = is_linked_with_mpi();
-        regrow_shm::Board::inherited().inspect(|board| board.note_program(is_linked));
-        let is_rank =
-            (is_interpreter() || is_linked) && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
+        let is_rank = (is_interpreter() || is_linked_with_mpi())
+            && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
         drop(daemon);
         if is_rank {
             regrow_outside::become_kept_program(arguments, environment);

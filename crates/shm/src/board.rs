@@ -28,7 +28,7 @@ const INCARNATION: u64 = 48;
 const RANK: u64 = 52;
 const HAS_SCRIPT: u64 = 56;
 const HAS_CHECKPOINT: u64 = 60;
-const FIRST_PROGRAM: u64 = 64;
+const WITNESS: u64 = 64;
 const CLAIMS: u64 = 72;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
@@ -96,16 +96,13 @@ impl<F: AsFd> Board<F> {
         (self.word(HAS_SCRIPT) != 0 || self.has_changed_files()) && self.word(HAS_CHECKPOINT) == 0
     }
 
-    /// Whether the job's command is not itself linked with MPI. Every rank has the same answer.
-    pub fn may_have_scripts(&self) -> bool {
-        self.word(FIRST_PROGRAM) == 2
+    /// The incarnation whose file proves that the lines after the program have changed nothing, while that is so.
+    pub fn witness(&self) -> Option<u32> {
+        self.word(WITNESS).checked_sub(1)
     }
 
-    /// Only the first program to say so counts.
-    pub fn note_program(&self, is_linked_with_mpi: bool) {
-        if self.word(FIRST_PROGRAM) == 0 {
-            self.set_word(FIRST_PROGRAM, if is_linked_with_mpi { 1 } else { 2 });
-        }
+    pub fn set_witness(&self, incarnation: Option<u32>) {
+        self.set_word(WITNESS, incarnation.map_or(0, |it| it + 1));
     }
 
     pub fn note_script(&self) {

@@ -40,5 +40,5 @@ pub use capture::{Captured, Options, capture};
 pub use error::{CaptureError, RestoreError};
 pub use launcher::launcher_gave;
 pub use platform::platform;
-pub use restore::{Locate, RESTORE_FAILED, restore};
+pub use restore::{Locate, RESTORE_FAILED, restore, restore_sharing};
 pub use staging::Staging;

@@ -209,6 +209,7 @@ impl Session<'_> {
             self.settle();
             self.recorder.bequeath(false);
             pipes::hand_to_script();
+            regrow_shm::Board::inherited().inspect(|board| board.note_script());
             return Start::Unrecorded;
         }
         let unseen = self.intend(Question::about(START, 0), |session| {

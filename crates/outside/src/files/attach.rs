@@ -101,6 +101,24 @@ impl Session<'_> {
         self.require_no_handler_news();
     }
 
+    /// Returns a number for [`Session::last_known`].
+    pub(crate) fn watch_description(&mut self, fd: RawFd) -> u64 {
+        let table = &mut self.outside.files.table;
+        table.watched.insert(table.description(fd), None);
+        table.description(fd)
+    }
+
+    /// Live. The path and offset of a watched description, now or when it was closed.
+    pub(crate) fn last_known(&mut self, description: u64) -> (Vec<u8>, u64) {
+        self.attach();
+        let table = &self.outside.files.table;
+        let Some(fd) = table.descriptors().find(|&fd| table.description(fd) == description) else {
+            return table.watched[&description].clone().expect("it has been closed");
+        };
+        self.require(fd);
+        (path_of(fd), rustix::fs::tell(borrow(fd)).unwrap_or(self.outside.files.table[fd].found.offset))
+    }
+
     pub(super) fn require_all(&mut self, asked: Asked) {
         asked.fds.into_iter().flatten().for_each(|fd| self.require(fd));
     }
@@ -126,6 +144,11 @@ impl Session<'_> {
             Some(attributes) => self.make_stand_in(fd, &attributes).map_err(|errno| errno.to_string())?,
             None => self.open_again(&file.found.clone(), patience)?,
         };
+        // A script that has opened the file again shares its offset with the rank, so that description stays.
+        let identify = |fd| Some((inode_of(&examine(fd, b"").ok()?), rustix::fs::fcntl_getfl(fd).ok()?));
+        let is_same = fd >= 0 && identify(borrow(fd)).is_some_and(|it| Some(it) == identify(opened.as_fd()));
+        let kept = is_same.then(|| rustix::io::fcntl_dupfd_cloexec(borrow(fd), 0).ok()).flatten();
+        let opened = kept.unwrap_or(opened);
         let table = &mut self.outside.files.table;
         if fd == AT_FDCWD {
             rustix::process::fchdir(&opened).map_err(|errno| errno.to_string())?;

@@ -131,8 +131,9 @@ impl Session<'_> {
         let intent = self.announce_names(call, [place], asked);
         let name = &intent.before.1[0];
         let kept = self.keep_if_private(name.shown());
-        let result =
-            self.change_names(call, asked, &intent, Effect::Remove, vec![name.claim(Action::RemoveName)]);
+        let mut claims = vec![name.claim(Action::RemoveName)];
+        claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
+        let result = self.change_names(call, asked, &intent, Effect::Remove, claims);
         if result == 0 {
             self.become_scratch(name.shown(), kept);
             self.outside.files.own_disk.forget(&name.path());
@@ -150,6 +151,7 @@ impl Session<'_> {
         let mut claims = vec![from.claim(Action::RemoveName), to.claim(Action::MakeName)];
         claims.extend((to.file.is_some() || flags == 0).then(|| to.claim(Action::RemoveName)));
         claims.extend(swaps.then(|| from.claim(Action::MakeName)));
+        claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
         let effect = if swaps { Effect::Exchange(to.id()) } else { Effect::Remove };
         let result = self.change_names(call, asked, &intent, effect, claims);
         if result != 0 || is_void {

@@ -5,7 +5,7 @@
 //! which a successor cannot find.
 
 use super::change::{Intent, at};
-use super::claims::{Action, Tick};
+use super::claims::{Action, Claim, Tick};
 use super::descriptors::replace_descriptor;
 use super::location::{Location, THOROUGH, proc_path, reopen};
 use super::names::{Effect, Name};
@@ -90,6 +90,8 @@ impl Attributes {
 pub struct Kept {
     contents: Vec<u8>,
     attributes: Attributes,
+    /// Writes to a scratch file are not claimed. A rank that is recovering may still have it mapped, so this is, once.
+    pub claim: Option<Claim>,
 }
 
 impl Files {
@@ -158,7 +160,9 @@ impl Session<'_> {
             });
         }
         self.check_mappings_of(fd);
-        is_whole.then_some(Kept { contents, attributes })
+        let found = &self.outside.files.table[fd].found;
+        let claim = (found.kind != Kind::Directory).then(|| Claim::whole(found.at.key(), Action::Write));
+        is_whole.then_some(Kept { contents, attributes, claim })
     }
 
     /// `fd` has just been opened with `O_TMPFILE`.
@@ -167,7 +171,7 @@ impl Session<'_> {
         found.is_linkable = can_be_linked;
         let (shown, mode) = (found.shown, found.mode.into());
         let attributes = Attributes { mode, times: [(0, UTIME_NOW); 2], ..Attributes::default() };
-        self.become_scratch(Some(shown), Some(Kept { contents: Vec::new(), attributes }));
+        self.become_scratch(Some(shown), Some(Kept { contents: Vec::new(), attributes, claim: None }));
     }
 
     /// The file's name has gone. Unless it was `kept`, it will be lost if the rank fails.
@@ -361,9 +365,16 @@ fn is_open_elsewhere(inode: Inode) -> bool {
         path.file_name()
             .is_some_and(|name| name.as_bytes()[0].is_ascii_digit() && name.as_bytes() != own.as_bytes())
     };
-    list("/proc".as_ref()).filter(is_other).flat_map(|process| list(&process.join("fd"))).any(|descriptor| {
+    let is_file = |descriptor| {
         let status = rustix::fs::statx(CWD, descriptor, AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
         status.is_ok_and(|status| inode_of(&status) == inode)
+    };
+    // A mapping outlasts its descriptor. Some file systems show another device there, so only the number is compared.
+    let number = inode.1.to_string();
+    let is_mapped =
+        |maps: Vec<u8>| super::show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number));
+    list("/proc".as_ref()).filter(is_other).any(|process| {
+        list(&process.join("fd")).any(is_file) || std::fs::read(process.join("maps")).is_ok_and(is_mapped)
     })
 }
 

@@ -142,6 +142,8 @@ pub struct Table {
     files: BTreeMap<u64, File>,
     descriptors: BTreeMap<RawFd, u64>,
     opened: u64,
+    /// The descriptions that the script has too. Once the rank has closed one, this says where it left it.
+    pub watched: BTreeMap<u64, Option<(Vec<u8>, u64)>>,
 }
 
 impl Table {
@@ -165,7 +167,8 @@ impl Table {
         let Some(file) = self.descriptors.remove(&fd) else { return };
         LISTED.get(fd as usize / 64).map(|word| word.fetch_and(!(1 << (fd % 64)), Relaxed));
         if !self.descriptors.values().any(|&other| other == file) {
-            self.files.remove(&file);
+            let closed = self.files.remove(&file).map(|it| (it.found.at.path, it.found.offset));
+            self.watched.entry(file).and_modify(|last| *last = closed);
         }
     }
 

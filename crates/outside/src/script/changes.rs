@@ -2,7 +2,7 @@
 //!
 //! Much that scripts do changes nothing the second time: `mkdir -p`, `ln -s`, or copying an input again.
 
-use super::{board, halt, turn};
+use super::{board, halt, turn, witness};
 use crate::files::{Place, flags_of, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
@@ -11,6 +11,11 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use std::os::fd::RawFd;
 
 pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
+    if may_change(call, place)
+        && let Some(incarnation) = board().witness()
+    {
+        witness::remove(incarnation);
+    }
     let is_first = turn() == Turn::First;
     match (call.number, place) {
         (SYS_execve, _) if !is_first => check_program(call),
@@ -32,6 +37,31 @@ pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
         _ => {}
     }
     None
+}
+
+/// Whatever the files hold.
+fn may_change(call: Syscall, place: Option<Place>) -> bool {
+    let is_named = |argument| named_file(call.int(argument)).is_some();
+    let has_file = || place.is_none_or(|place| is_a_file(call.path(place.argument)));
+    match call.number {
+        SYS_open | SYS_openat | SYS_creat => {
+            let flags = place.and_then(|place| flags_of(call, place));
+            flags.is_none_or(|flags| flags & (O_ACCMODE | O_CREAT | O_TRUNC) != 0) && has_file()
+        }
+        SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_link | SYS_linkat | SYS_symlink
+        | SYS_symlinkat | SYS_unlink | SYS_unlinkat | SYS_rmdir | SYS_rename | SYS_renameat
+        | SYS_renameat2 | SYS_truncate | SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_fchmodat2
+        | SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat | SYS_utime | SYS_utimes | SYS_futimesat
+        | SYS_utimensat | SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr | SYS_removexattr
+        | SYS_lremovexattr | SYS_fremovexattr | SYS_openat2 | SYS_execveat => true,
+        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate
+        | SYS_fallocate | SYS_sendfile => is_named(0),
+        SYS_copy_file_range | SYS_splice => is_named(2),
+        SYS_ioctl => call.args[1] as u64 == FICLONE,
+        SYS_mmap => is_shared_and_writable(call) && is_named(4),
+        SYS_execve => cannot_be_watched(call),
+        _ => false,
+    }
 }
 
 fn is_shared_and_writable(mmap: Syscall) -> bool {

@@ -45,3 +45,25 @@ pub fn ancestors(pid: u32) -> Vec<u32> {
     let first = line.iter().position(|&pid| Some(pid) == board().first_process());
     line[1..=first.unwrap_or(0)].to_vec()
 }
+
+/// A live process that the script has started, and that is neither above the `rank` nor below it. One whose parent has
+/// gone is known by its process group, or by the board, which no watched process can close.
+pub fn detached(rank: u32) -> Option<u32> {
+    let line = |pid| Vec::from_iter(std::iter::successors(Some(pid), |&pid| parent(pid)));
+    let group = |pid: u32| rustix::process::getpgid(Some(rustix::process::Pid::from_raw(pid as i32)?)).ok();
+    let board_of = |pid| {
+        let name = format!("fd/{}", regrow_shm::fd::BOARD);
+        link(pid, &name).starts_with(b"/memfd:regrow-board").then_some(())?;
+        rustix::fs::stat(format!("/proc/{pid}/{name}")).ok().map(|status| status.st_ino)
+    };
+    let (above, own_board) = (line(rank), board_of(rank));
+    let groups = [group(rank), board().first_process().and_then(group)];
+    let all = rustix::fs::open(c"/proc", OFlags::CLOEXEC, Mode::empty()).and_then(rustix::fs::Dir::new);
+    let pids = all.into_iter().flatten().flatten().filter_map(|it| numbers(it.file_name().to_bytes()).next());
+    pids.filter(|pid| !above.contains(pid))
+        .filter(|&pid| {
+            group(pid).is_some_and(|it| groups.contains(&Some(it)))
+                || board_of(pid).is_some_and(|it| Some(it) == own_board)
+        })
+        .find(|&pid| !link(pid, "exe").is_empty() && !line(pid).contains(&rank))
+}

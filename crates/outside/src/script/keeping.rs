@@ -2,8 +2,9 @@
 //! memory and so in its checkpoints. A restored rank has no ancestors. As it exits, it hands the images to
 //! `regrow __finish`, which restores each in turn.
 
+use super::sharing::Shared;
 use super::waiting::{IMAGE, REFUSAL};
-use super::{board, family};
+use super::{board, family, witness};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
@@ -22,9 +23,15 @@ pub enum Script {
     #[default]
     None,
     Running,
-    /// Innermost first. The error says why there are none.
-    Kept(Result<Vec<Vec<u8>>, String>),
-    Lost(Vec<Vec<u8>>),
+    /// The error says why there are none.
+    Kept(Result<Images, String>),
+    Lost(Images),
+}
+
+pub struct Images {
+    /// Innermost first.
+    processes: Vec<Vec<u8>>,
+    shared: Vec<Shared>,
 }
 
 fn image_of(pid: u32) -> Result<Vec<u8>, String> {
@@ -54,14 +61,33 @@ fn image_of(pid: u32) -> Result<Vec<u8>, String> {
 impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt.
     pub(crate) fn keep_script(&mut self) {
-        if !matches!(self.outside.script, Script::Running) {
+        if matches!(self.outside.script, Script::Running) {
+            self.keep_ancestors();
+        }
+        let had_detached = self.outside.detached.is_some();
+        let is_hopeless = matches!(self.outside.script, Script::Kept(Err(_)));
+        if is_hopeless || !had_detached && !board().awaits_checkpoint() {
             return;
         }
+        self.outside.detached = family::detached(crate::threads::real_pid() as u32)
+            .map(|pid| format!("it has left `{}` running beside the rank", family::name(pid)));
+        match &self.outside.detached {
+            Some(reason) if !had_detached => self.recorder.warn(format!(
+                "is started by a script that no checkpoint can bring back: {reason}. The job will halt if this \
+                 rank fails before a checkpoint without that process"
+            )),
+            None if had_detached => crate::files::sync_working_directory(),
+            _ => {}
+        }
+    }
+
+    fn keep_ancestors(&mut self) {
         let ancestors = family::ancestors(crate::threads::real_pid() as u32);
         let images = match ancestors.is_empty() {
             true => Err("it has left the rank running in the background".into()),
-            false => ancestors.into_iter().map(image_of).collect(),
+            false => ancestors.iter().copied().map(image_of).collect(),
         };
+        let images = images.map(|processes| Images { processes, shared: self.find_shared(&ancestors) });
         if let Err(reason) = &images {
             self.recorder.warn(format!(
                 "is started by a script that no checkpoint can bring back: {reason}. The job will halt if this \
@@ -73,7 +99,8 @@ impl Session<'_> {
 
     /// This process has just been restored.
     pub fn lose_script(&mut self) {
-        self.outside.script = match std::mem::take(&mut self.outside.script) {
+        let script = std::mem::take(&mut self.outside.script);
+        self.outside.script = match self.outside.detached.take().map_or(script, |it| Script::Kept(Err(it))) {
             Script::Kept(Ok(images)) => Script::Lost(images),
             Script::Kept(Err(reason)) => self.recorder.halt(format!(
                 "the script that started it cannot be brought back, so its remaining lines would never run: \
@@ -88,18 +115,30 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::None) {
             return;
         }
-        let in_doubt = self.intend(Question::about(libc::SYS_exit_group, 0), |_| ()).in_doubt;
+        let intent = self.intend(Question::about(libc::SYS_exit_group, 0), |_| witness::leave());
+        let in_doubt = intent.in_doubt;
         self.await_lease_for_others();
+        if in_doubt && !witness::exists(intent.before) {
+            self.recorder.halt(
+                "it failed while the lines after the program were running, and they may have changed files. \
+                 Run those after `regrow run`"
+                    .into(),
+            );
+        }
+        board().set_witness(Some(intent.before));
         board().set_turn(if in_doubt { Turn::InDoubt } else { Turn::First });
-        if let Script::Lost(images) = &self.outside.script {
+        if matches!(self.outside.script, Script::Lost(_))
+            && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
+        {
+            let shared = images.shared.iter().map(|it| self.argument_for(it)).collect();
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
-            let Err(errno) = finish(images);
+            let Err(errno) = finish(&images.processes, shared);
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
     }
 }
 
-fn finish(images: &[Vec<u8>]) -> rustix::io::Result<std::convert::Infallible> {
+fn finish(images: &[Vec<u8>], shared: Vec<Vec<u8>>) -> rustix::io::Result<std::convert::Infallible> {
     let _lifted = crate::lift_limits();
     let mut words = vec![board().regrow(), b"__finish".to_vec()];
     for image in images {
@@ -109,6 +148,7 @@ fn finish(images: &[Vec<u8>]) -> rustix::io::Result<std::convert::Infallible> {
         }
         words.push(file.into_raw_fd().to_string().into_bytes());
     }
+    words.extend(shared);
     for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD]) {
         rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty())?;
     }

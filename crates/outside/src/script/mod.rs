@@ -14,8 +14,10 @@ mod changes;
 mod family;
 mod input;
 mod keeping;
+mod sharing;
 mod tee;
 mod waiting;
+mod witness;
 
 pub use changes::cannot_be_watched;
 pub use family::{link, read};

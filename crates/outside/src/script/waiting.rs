@@ -2,11 +2,11 @@
 //! rank keeps the image. If the rank is restored and then ends, the image is restored too, and its wait returns.
 
 use super::{TURN, board, end_incarnation, family};
-use crate::syscall::{Returned, Syscall, borrow};
+use crate::syscall::{Returned, Syscall};
 use libc::*;
 use regrow_shm::fd;
 use regrow_snapshot::{Captured, Options, Staging};
-use rustix::fs::{FileType, MemfdFlags, OFlags, SeekFrom};
+use rustix::fs::MemfdFlags;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
@@ -109,21 +109,9 @@ fn capture(child: i32) -> Option<OwnedFd> {
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
-            catch_up_with_outputs();
             ENDED_CHILD.store(child, Relaxed);
             let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::CHILD);
             None
-        }
-    }
-}
-
-/// After `exec >log`, the shell and the rank share an offset, which the rank has since moved.
-fn catch_up_with_outputs() {
-    for file in (0..fd::ALL[0]).map(borrow) {
-        let is_output = rustix::fs::fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::WRONLY));
-        if is_output && rustix::fs::fstat(file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
-        {
-            let _ = rustix::fs::seek(file, SeekFrom::End(0));
         }
     }
 }

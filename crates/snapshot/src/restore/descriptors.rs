@@ -63,10 +63,13 @@ impl<'a> Descriptors<'a> {
         file: &File,
         offset: u64,
         locate: Locate,
+        given: &[(RawFd, RawFd)],
     ) -> Result<Self, RestoreError> {
         let mut this = Self { image, opened: BTreeMap::new(), leftovers: Vec::new() };
         for descriptor in &image.descriptors {
-            if let Some(fd) = this.open(descriptor, numbers, file, offset, locate)? {
+            if let Some(&(fd, ours)) = given.iter().find(|(fd, _)| *fd == descriptor.fd) {
+                this.opened.insert(fd, numbers.copy_aside(sys::borrow(ours))?);
+            } else if let Some(fd) = this.open(descriptor, numbers, file, offset, locate)? {
                 this.opened.insert(descriptor.fd, numbers.move_aside(fd)?);
             }
         }

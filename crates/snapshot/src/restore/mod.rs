@@ -42,11 +42,21 @@ pub type Locate<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 /// The caller must have a single thread. Its descriptors are closed, except those that the image
 /// inherits. A failure after its memory is gone writes one line to stderr and exits with [`RESTORE_FAILED`].
 pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
-    let Err(error) = try_restore(image, offset, locate);
+    restore_sharing(image, offset, locate, &[])
+}
+
+/// The same, where each of `given` is a descriptor of the image's, and one of the caller's that takes its place.
+pub fn restore_sharing(image: File, offset: u64, locate: Locate, given: &[(i32, i32)]) -> RestoreError {
+    let Err(error) = try_restore(image, offset, locate, given);
     error
 }
 
-fn try_restore(file: File, offset: u64, locate: Locate) -> Result<Infallible, RestoreError> {
+fn try_restore(
+    file: File,
+    offset: u64,
+    locate: Locate,
+    given: &[(i32, i32)],
+) -> Result<Infallible, RestoreError> {
     let (header, manifest) = Header::read(&file, offset)?;
     let image = Image::parse(&manifest, header.manifest.at)?;
     let host = Host::get().doing("examine the vdso")?;
@@ -68,7 +78,7 @@ fn try_restore(file: File, offset: u64, locate: Locate) -> Result<Infallible, Re
             .map_err(file_error("enter the working directory", image.process.directory))?;
     let directory = numbers.move_aside(directory)?;
     let mut space = AddressSpace::prepare(&image, host, &numbers, locate)?;
-    let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate)?;
+    let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate, given)?;
     space.find_unlinked(&descriptors)?;
 
     let write_script = |script: &mut Script| {

@@ -1,0 +1,38 @@
+//! Proof that the lines after the program have changed no file.
+//!
+//! Lines that run again find what they did the first time, and may then skip the rest: `if mkdir lock; then ...`.
+//! Watching them cannot show that. So the rank leaves a file in the job directory as it exits, and the script deletes
+//! that before its first change. A successor that does not find it halts.
+
+use super::{board, halt};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+fn path(incarnation: u32) -> Vec<u8> {
+    [board().claims(), format!("/script-{}-{incarnation}", board().rank()).into_bytes()].concat()
+}
+
+/// It need not be durable, or even be made: its absence proves nothing.
+pub fn leave() -> u32 {
+    let incarnation = board().incarnation();
+    let _ = rustix::fs::open(path(incarnation), OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR);
+    incarnation
+}
+
+/// Opening it asks the file server, and not a cache.
+pub fn exists(incarnation: u32) -> bool {
+    rustix::fs::open(path(incarnation), OFlags::CLOEXEC, Mode::empty()).is_ok()
+}
+
+pub fn remove(incarnation: u32) {
+    let removed = match rustix::fs::unlink(path(incarnation)) {
+        Ok(()) | Err(Errno::NOENT) => {
+            rustix::fs::open(board().claims(), OFlags::CLOEXEC, Mode::empty()).and_then(rustix::fs::fsync)
+        }
+        failed => failed,
+    };
+    if let Err(errno) = removed {
+        halt(&format!("its script cannot note in the job directory that it changes files: {errno}"));
+    }
+    board().set_witness(None);
+}
