@@ -8,6 +8,7 @@ use std::time::Duration;
 pub enum Cores {
     /// One for every rank, and two for every daemon: for its event loop, and for what it does in the background.
     ToSpare,
+    OneForEachRank,
     Shared,
 }
 
@@ -24,16 +25,29 @@ impl Cores {
         let runs = roster.ranks.runs().filter(|(_, placement)| is_here(&placement.machine));
         let ranks: usize = runs.map(|(ranks, _)| ranks.len()).sum();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        if ranks + 2 * daemons <= cores { Cores::ToSpare } else { Cores::Shared }
+        match cores.checked_sub(ranks) {
+            Some(left) if left >= 2 * daemons => Cores::ToSpare,
+            Some(_) => Cores::OneForEachRank,
+            None => Cores::Shared,
+        }
     }
 
-    /// How long a rank or an event loop keeps looking for work, and offering its core to others, before it sleeps.
+    /// How long a rank keeps looking for work, and offering its core to others, before it sleeps.
     ///
-    /// Being woken costs as much as a whole exchange. But on shared cores, whatever only looks keeps the
-    /// scheduler from seeing where there is room.
-    pub fn spin(self) -> Duration {
+    /// Being woken costs as much as a whole exchange, and delays every rank that waits for this one. But on shared cores,
+    /// whatever only looks keeps the scheduler from seeing where there is room.
+    pub fn rank_spin(self) -> Duration {
+        match self {
+            Cores::ToSpare | Cores::OneForEachRank => Duration::from_millis(5),
+            Cores::Shared => Duration::from_micros(200),
+        }
+    }
+
+    /// The same for the event loop.
+    pub fn daemon_spin(self) -> Duration {
         match self {
             Cores::ToSpare => Duration::from_millis(3),
+            Cores::OneForEachRank => Duration::ZERO,
             Cores::Shared => Duration::from_micros(200),
         }
     }

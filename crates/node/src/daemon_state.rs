@@ -68,6 +68,8 @@ pub struct DaemonState {
     pub loopback: Loopback,
     /// Peers whose links have had no room for a payload, since the last flush.
     pub full_links: Vec<MachineId>,
+    /// Whether the protocol has closed an end of a lane that has yet to be retired.
+    pub has_closed_lane: bool,
 }
 
 /// The daemon's state with its two networks, which are lent out separately while their frames are handled.
@@ -138,7 +140,7 @@ impl DaemonIo<'_> {
         }
     }
 
-    fn rank_process(&mut self, rank: Rank) -> Option<&mut RankProcess> {
+    pub fn rank_process(&mut self, rank: Rank) -> Option<&mut RankProcess> {
         self.state.rank_processes.get_mut(&rank)
     }
 }
@@ -149,8 +151,6 @@ fn log_of(rank_processes: &mut BTreeMap<Rank, RankProcess>, rank: Rank) -> &mut 
         .expect("the protocol reads only the logs of ranks that it has started")
         .log
 }
-
-impl regrow_protocol::machine::Lanes for DaemonIo<'_> {}
 
 impl Network for DaemonIo<'_> {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
@@ -168,6 +168,11 @@ impl Network for DaemonIo<'_> {
     }
 
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
+        if let Destination::Rank(rank) = stream
+            && let Some(outlet) = self.rank_process(from.rank).and_then(|it| it.lanes.outlets.get(&rank))
+        {
+            outlet.note_shipped_by_daemon(range.end);
+        }
         let mut at = range.start;
         if to == Peer::Machine(self.state.me) {
             return log_of(&mut self.state.rank_processes, from.rank).visit(stream, range, |part| {
@@ -254,7 +259,7 @@ impl RankProcesses for DaemonIo<'_> {
         match RankProcess::start(&spawn_config, incarnation_id, fetched.as_ref(), receipts) {
             Ok(rank_process) => {
                 tracing::debug!("starts {incarnation_id:?} from {checkpoint:?}");
-                rank_process.link.set_spin(state.cores.spin());
+                rank_process.link.set_spin(state.cores.rank_spin());
                 state.rank_processes.insert(incarnation_id.rank, rank_process);
                 true
             }

@@ -33,6 +33,7 @@ pub mod fuzz;
 mod gauges;
 #[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
+mod lanes;
 mod left_output;
 mod life;
 #[expect(clippy::disallowed_methods, reason = "runs in commands other than the daemon")]
@@ -43,6 +44,7 @@ mod lookout;
 mod loopback;
 mod member;
 mod metrics;
+mod nap;
 mod notice;
 mod oom;
 #[expect(unsafe_code, reason = "runs between fork and exec")]

@@ -6,7 +6,7 @@ use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use regrow_job::Description;
-use regrow_shm::{RankEnd, Record, fd};
+use regrow_shm::{RankEnd, RankFiles, Record, fd};
 use rustix::event::EventfdFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use std::fs::File;
@@ -34,7 +34,7 @@ pub struct Launcher {
 
 /// The files that a rank inherits, apart from its doorbell.
 pub struct Inherited<'a> {
-    pub link: &'a File,
+    pub link: &'a RankFiles,
     pub staging: &'a File,
     pub receipts: &'a File,
     pub board: &'a File,
@@ -123,7 +123,9 @@ impl Launcher {
         };
         let doorbell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let mut inherited = vec![
-            (files.link.as_fd(), fd::LINK),
+            (files.link.link.as_fd(), fd::LINK),
+            (files.link.grants.as_fd(), fd::GRANTS),
+            (files.link.wake.as_fd(), fd::WAKE),
             (doorbell.as_fd(), fd::DOORBELL),
             (files.staging.as_fd(), fd::STAGING),
             (files.receipts.as_fd(), fd::RECEIPTS),
@@ -154,6 +156,10 @@ impl Launcher {
                 if unsafe { libc::dup2(file.as_raw_fd(), *to) } < 0 {
                     return Err(io::Error::last_os_error());
                 }
+            }
+            for lane in fd::LANES {
+                // SAFETY: as above.
+                unsafe { libc::dup2(fd::DOORBELL, lane) };
             }
             Ok(rustix::process::setrlimit(Resource::Nofile, descriptors)?)
         };

@@ -7,10 +7,12 @@ use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::daemon_state::DaemonState;
 use crate::event_loop::EventLoop;
+use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
 use crate::metrics::Metrics;
+use crate::nap::NapTimer;
 use crate::notice::Notice;
 use crate::process::Launcher;
 use crate::stops::StopDetector;
@@ -117,7 +119,7 @@ pub fn start(
         listener.serve(credentials.clone(), move |connection: Connection| match connection.channel() {
             Channel::Control => control.adopt(connection),
             Channel::Bulk => bulk.adopt(connection),
-            Channel::Data | Channel::Client => notify(Notice::Accepted(Box::new(connection))),
+            Channel::Data | Channel::Client | Channel::Lane => notify(Notice::Accepted(Box::new(connection))),
         })?;
 
     let mesh = |channel, tokens| {
@@ -126,6 +128,8 @@ pub fn start(
     let clock = Clock::new(description.created);
     let event_loop = EventLoop {
         peers: Box::new(mesh(Channel::Data, PEERS)?.closing(idleness(description.checkpoint_every))),
+        lanes: Lanes::new(credentials.clone()),
+        nap_timer: NapTimer::new(poll.registry())?,
         links: Links::new(me, description),
         clients: Clients::new(mesh(Channel::Client, CLIENTS)?),
         machine: Machine::new(Config {
@@ -165,6 +169,7 @@ pub fn start(
             time_to_saved: Default::default(),
             most_logger_bytes: 0,
             full_links: Vec::new(),
+            has_closed_lane: false,
             loopback: Default::default(),
         },
         poll,
@@ -174,6 +179,7 @@ pub fn start(
         metrics: Metrics::serve(job, address.ip()),
         news: Default::default(),
         last_work: clock.now(),
+        last_news: clock.now(),
         last_cleared: clock.now(),
     };
     Ok((event_loop, serving))

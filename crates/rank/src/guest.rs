@@ -5,21 +5,14 @@
 
 use crate::owner_lock::{NAP, OwnerLock, Taken};
 use crate::runtime::Runtime;
-use rustix::thread::futex;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 /// Held by the guest, from when it begins to wait.
 static GUEST: OwnerLock = OwnerLock::new();
 static OFFER: AtomicPtr<Runtime> = AtomicPtr::new(null_mut());
 static IS_LENT: AtomicBool = AtomicBool::new(false);
-/// The futex on which the rank sleeps.
-static DOORBELL: AtomicPtr<AtomicU32> = AtomicPtr::new(null_mut());
-
-pub fn note_doorbell(doorbell: &AtomicU32) {
-    DOORBELL.store(std::ptr::from_ref(doorbell).cast_mut(), Relaxed);
-}
 
 pub fn is_waiting() -> bool {
     GUEST.is_taken()
@@ -46,7 +39,7 @@ pub fn visit<'a>(lock: &'a OwnerLock, action: &mut dyn FnMut(&mut Runtime)) -> O
         if !offered.is_null() {
             return Some(Err(offered));
         }
-        ring();
+        regrow_shm::wake_self();
         lock.try_take().map(Ok)
     });
     arrival
@@ -58,13 +51,6 @@ pub fn visit<'a>(lock: &'a OwnerLock, action: &mut dyn FnMut(&mut Runtime)) -> O
             IS_LENT.store(false, Release);
         })
         .ok()
-}
-
-fn ring() {
-    // SAFETY: only the address is used, and by the kernel, which does no harm if a restore has left it stale.
-    if let Some(doorbell) = unsafe { DOORBELL.load(Relaxed).as_ref() } {
-        let _ = futex::wake(doorbell, futex::Flags::empty(), 1);
-    }
 }
 
 fn pause_until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {

@@ -8,11 +8,12 @@ use crate::recorder::Recorder;
 use regrow_outside::{Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
-use regrow_shm::{Record, fd};
+use regrow_shm::Record;
+use regrow_shm::fd::{self, inherited};
 use rustix::io::FdFlags;
 use rustix::process::Signal;
 use std::cell::UnsafeCell;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 /// Beyond this many bytes of unexpected messages, sources that the program is not waiting for are slowed.
@@ -89,15 +90,14 @@ fn under_lock<T>(_lock: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
 
 #[inline]
 fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
-    let result = crate::stack::apart(|| {
+    crate::stack::apart(|| {
         let result = action(runtime);
         runtime.report_handlers();
+        if let Some(daemon) = runtime.link.daemon() {
+            daemon.leave();
+        }
         result
-    });
-    if let Some(daemon) = runtime.link.daemon() {
-        daemon.wake_daemon();
-    }
-    result
+    })
 }
 
 fn is_inside() -> bool {
@@ -230,6 +230,10 @@ impl Runtime {
     }
 
     pub fn ask(&mut self, query: Query) -> Answer {
+        if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
+            daemon.ship();
+            daemon.read_sockets();
+        }
         let answer = self.call(|engine, link| {
             let mut deadline = None;
             loop {
@@ -294,6 +298,7 @@ impl Runtime {
         &mut self,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
+        self.link.daemon().into_iter().for_each(|daemon| daemon.ship());
         self.attend_to_files();
         self.engine.begin();
         let result = self.drive(poll);
@@ -376,7 +381,6 @@ impl Runtime {
         self.pid = own_pid();
         let Some(daemon) = self.link.daemon() else { return };
         daemon.note_progress(self.progress);
-        guest::note_doorbell(daemon.doorbell());
         let legacy = daemon.hold(self.pid);
         if let Some(legacy) = legacy {
             self.engine.skip_to(legacy.call);
@@ -416,11 +420,6 @@ impl Runtime {
 
 pub fn own_pid() -> u32 {
     rustix::process::getpid().as_raw_nonzero().get() as u32
-}
-
-fn inherited(fd: RawFd) -> BorrowedFd<'static> {
-    // SAFETY: these descriptors were inherited with the link, and are never closed.
-    unsafe { BorrowedFd::borrow_raw(fd) }
 }
 
 /// The last `len` bytes of `file`, or else all of it.

@@ -1,16 +1,20 @@
 //! The daemon's end of the link to one rank.
 
+use crate::doorbell::Address;
+use crate::lane::Grant;
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::stopwatch::Awaited;
+use regrow_protocol::lane::Clearance;
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
@@ -25,6 +29,18 @@ pub struct DaemonEnd {
     pages: Pages,
     /// The rank's count of its uses of files, when it was isolated.
     isolated_at: Option<u64>,
+    /// The rank's count of urgent news, at the last look.
+    urgent: u32,
+    grants: OwnedFd,
+    wake: OwnedFd,
+    address: Address,
+}
+
+/// What the rank inherits as [`fd::LINK`](crate::fd::LINK), [`GRANTS`](crate::fd::GRANTS) and [`WAKE`](crate::fd::WAKE).
+pub struct RankFiles {
+    pub link: File,
+    pub grants: OwnedFd,
+    pub wake: OwnedFd,
 }
 
 /// Reads the sender log, from any thread.
@@ -60,8 +76,7 @@ impl Pages {
 }
 
 impl DaemonEnd {
-    /// Also returns the file, for the rank to inherit as [`fd::LINK`](crate::fd::LINK).
-    pub fn create(setup: &Setup) -> io::Result<(DaemonEnd, File)> {
+    pub fn create(setup: &Setup) -> io::Result<(DaemonEnd, RankFiles)> {
         let file = File::from(rustix::fs::memfd_create(
             "regrow-link",
             MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING,
@@ -78,7 +93,16 @@ impl DaemonEnd {
         let mapping = Arc::new(Mapping::among_others(file.as_fd())?);
         // SAFETY: the mapping is new, and is kept beside the rings.
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
+        let (grants, ranks_grants) =
+            rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let wake =
+            rustix::net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+        rustix::net::bind(&wake, &SocketAddrUnix::new_unnamed())?;
         let end = DaemonEnd {
+            urgent: 0,
+            grants,
+            address: Address::of(wake.as_fd())?,
+            wake: wake.try_clone()?,
             empty_pages: empty_pages.writer(),
             inbox: inbox.writer(),
             outbox: outbox.reader(),
@@ -86,7 +110,7 @@ impl DaemonEnd {
             isolated_at: None,
             pages: Pages { mapping, size: setup.page_size },
         };
-        Ok((end, file))
+        Ok((end, RankFiles { link: file, grants: ranks_grants, wake }))
     }
 
     pub fn pages(&self) -> Pages {
@@ -96,6 +120,43 @@ impl DaemonEnd {
     /// Says whether the rank has said anything. `next_record` gives what it had said by now.
     pub fn look(&mut self) -> bool {
         self.outbox.refresh()
+    }
+
+    /// Whether the rank has news that should not wait, since [`note_urgent_news`](Self::note_urgent_news).
+    pub fn has_urgent_news(&self) -> bool {
+        self.header().from_rank.urgent.load(Acquire) != self.urgent
+    }
+
+    /// Call before a look. Says whether there was any.
+    pub fn note_urgent_news(&mut self) -> bool {
+        let urgent = self.header().from_rank.urgent.load(Acquire);
+        std::mem::replace(&mut self.urgent, urgent) != urgent
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    /// `files` are the lane's memory, and its socket if it has one.
+    pub fn grant(&mut self, grant: &Grant, files: &[BorrowedFd]) -> io::Result<()> {
+        crate::lane::send_grant(self.grants.as_fd(), grant, files).map(|()| self.announce_lanes())
+    }
+
+    /// Makes the rank look for lanes that have been granted or retired.
+    pub fn announce_lanes(&mut self) {
+        self.header().from_daemon.lane_changes.fetch_add(1, Release);
+        self.has_news = true;
+    }
+
+    pub fn clear(&self, cleared: Clearance) {
+        let [holds, forecasts] = &self.header().from_daemon.cleared;
+        holds.store(cleared.holds, Release);
+        forecasts.store(cleared.forecasts, Release);
+    }
+
+    /// Whether the rank has left what it could not ship on its lanes to the daemon.
+    pub fn is_away(&self) -> bool {
+        self.header().from_rank.is_away.load(Acquire) != 0
     }
 
     /// The next record that is not a delivery's receipt. Those on the way to it go into `deliveries`.
@@ -213,13 +274,18 @@ impl DaemonEnd {
     /// Wakes the rank, if it sleeps and there is anything for it.
     pub fn wake_rank(&mut self) {
         if std::mem::take(&mut self.has_news) && self.header().rank_doorbell.ring() {
-            crate::sync::wake_rank(&self.header().rank_doorbell.0);
+            crate::sync::wake_rank(&self.address, self.wake.as_fd());
         }
     }
 
     /// Asks the rank to write to [`fd::DOORBELL`](crate::fd::DOORBELL) when it next has news. Look once more after this.
     pub fn doze(&self) {
         self.header().daemon_doorbell.doze();
+    }
+
+    /// The same for urgent news alone. The daemon must then look by itself before long.
+    pub fn nap(&self) {
+        self.header().daemon_doorbell.nap();
     }
 
     pub fn rise(&self) {

@@ -10,13 +10,32 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 #[repr(C, align(128))]
 pub struct Doorbell(pub AtomicU32);
 
+/// The name of the socket that wakes a rank. Any process of its machine can send to that, with no descriptor of its own.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Address(pub(crate) Vec<u8>);
+
 pub const ASLEEP: u32 = 1;
+/// Asleep, but about to look anyway.
+const NAPPING: u32 = 2;
 const AWAKE: u32 = 0;
+
+impl Address {
+    pub(crate) fn of(socket: std::os::fd::BorrowedFd) -> std::io::Result<Address> {
+        let address = rustix::net::SocketAddrUnix::try_from(rustix::net::getsockname(socket)?)?;
+        Ok(Address(address.abstract_name().unwrap_or_default().to_vec()))
+    }
+}
 
 impl Doorbell {
     /// Says that we are about to sleep. Look for work once more after this.
     pub fn doze(&self) {
         self.0.store(ASLEEP, Relaxed);
+        fence(SeqCst);
+    }
+
+    /// Like `doze`, for a sleep that only urgent news should end.
+    pub fn nap(&self) {
+        self.0.store(NAPPING, Relaxed);
         fence(SeqCst);
     }
 
@@ -27,8 +46,16 @@ impl Doorbell {
     }
 
     /// Call after publishing. Says whether the other side has to be woken.
+    #[inline]
     pub fn ring(&self) -> bool {
         fence(SeqCst);
-        self.0.load(Relaxed) == ASLEEP && self.0.swap(AWAKE, Relaxed) == ASLEEP
+        self.0.load(Relaxed) != AWAKE && self.0.swap(AWAKE, Relaxed) != AWAKE
+    }
+
+    /// Likewise, for news that can wait until the end of a nap.
+    #[inline]
+    pub fn ring_softly(&self) -> bool {
+        fence(SeqCst);
+        self.0.load(Relaxed) == ASLEEP && self.0.swap(AWAKE, Relaxed) != AWAKE
     }
 }

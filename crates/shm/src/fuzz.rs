@@ -26,7 +26,8 @@ pub fn link(bytes: &[u8]) {
     let Some((word, rest)) = bytes.split_first_chunk::<8>() else { return };
     let Some((written, records)) = rest.split_first_chunk::<8>() else { return };
     let (mut daemon, file) = DaemonEnd::create(&setup()).expect("there is memory");
-    let overwrite = |bytes: &[u8], at: usize| file.write_all_at(bytes, at as u64).expect("there is memory");
+    let overwrite =
+        |bytes: &[u8], at: usize| file.link.write_all_at(bytes, at as u64).expect("there is memory");
     overwrite(&word.repeat(size_of::<Header>() / 8), 0);
     overwrite(written, std::mem::offset_of!(Header, rings) + 2 * size_of::<Positions>());
     overwrite(records, OUTBOX_START);

@@ -34,7 +34,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow11");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow12");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +70,10 @@ pub struct FromDaemon {
     pub lease: AtomicU64,
     /// The number of the latest cut that the job had passed when that lease was given.
     pub cut: AtomicU64,
+    /// The rank's [`Clearance`](regrow_protocol::lane::Clearance): its holds, and its forecasts.
+    pub cleared: [AtomicU64; 2],
+    /// Counts the lanes that have been granted or retired.
+    pub lane_changes: AtomicU32,
 }
 
 #[derive(Default)]
@@ -88,6 +92,10 @@ pub struct FromRank {
     pub unreplayed: AtomicU64,
     /// Odd while neither the rank nor a program that it has started can be using a file. It only ever grows.
     pub outside: AtomicU64,
+    /// Counts the news that should not wait for the end of the daemon's nap.
+    pub urgent: AtomicU32,
+    /// Nonzero if the rank has bytes for a lane that it could not ship, and has stopped trying.
+    pub is_away: AtomicU32,
 }
 
 #[repr(C)]
@@ -172,6 +180,13 @@ impl Mapping {
 
     pub fn log_len(&self) -> usize {
         self.len - LOG_START
+    }
+
+    /// Bytes of the sender log, in the rank that has written them.
+    #[inline]
+    pub fn written(&self, range: std::ops::Range<usize>) -> &[u8] {
+        // SAFETY: `log` checks the bounds, and any bytes are valid.
+        unsafe { std::slice::from_raw_parts(self.log(range.start, range.len()), range.len()) }
     }
 
     /// The address of `len` bytes of the sender log.

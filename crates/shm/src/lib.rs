@@ -13,6 +13,8 @@ mod doorbell;
 pub mod fuzz;
 #[cfg(all(test, loom))]
 mod interleavings;
+#[expect(unsafe_code, reason = "maps shared memory, and renumbers sockets")]
+pub mod lane;
 #[expect(unsafe_code, reason = "maps shared memory")]
 mod layout;
 #[expect(unsafe_code, reason = "writes shared memory")]
@@ -23,13 +25,13 @@ mod ring;
 mod runs;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
-#[allow(unsafe_code, reason = "borrows the descriptor of the doorbell")]
 mod sync;
 
 pub use board::{Board, CODE_SERVER_AT, Turn};
-pub use daemon_end::{DaemonEnd, Pages};
+pub use daemon_end::{DaemonEnd, Pages, RankFiles};
+pub use doorbell::Address;
 pub use layout::{HUGE_PAGE, Setup};
-pub use rank_end::{Legacy, RankEnd};
+pub use rank_end::{Legacy, RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
@@ -40,6 +42,14 @@ use std::os::fd::RawFd;
 /// The descriptors that a rank inherits. They are high, so that the program's own are numbered as usual.
 pub mod fd {
     use super::RawFd;
+    use std::ops::Range;
+
+    /// For the sockets of lanes. Those that are not in use are copies of the [`DOORBELL`].
+    pub const LANES: Range<RawFd> = 960..998;
+    /// The socket on which the daemon hands over lanes.
+    pub const GRANTS: RawFd = 998;
+    /// The socket that wakes the rank.
+    pub const WAKE: RawFd = 999;
 
     /// The shared memory.
     pub const LINK: RawFd = 1000;
@@ -53,7 +63,15 @@ pub mod fd {
     pub const BOARD: RawFd = 1004;
     /// The daemon's pipes for stdout and stderr, whatever a script has put in their places.
     pub const OUTPUTS: [RawFd; 2] = [1005, 1006];
-    pub const ALL: [RawFd; 7] = [LINK, DOORBELL, STAGING, RECEIPTS, BOARD, OUTPUTS[0], OUTPUTS[1]];
+    /// All of the above, which have consecutive numbers.
+    pub const ALL: [RawFd; 47] = {
+        let (mut all, mut index) = ([OUTPUTS[1]; _], 0);
+        while index < all.len() {
+            (all[index], index) = (LANES.start + index as RawFd, index + 1);
+        }
+        assert!(all[index - 1] == OUTPUTS[1]);
+        all
+    };
     /// The checkpoint to restore, if there is one. The restored process does not have it.
     pub const CHECKPOINT: RawFd = 1007;
     /// Where a process of the script that started the rank leaves its own image.
@@ -66,12 +84,22 @@ pub mod fd {
     /// A rank keeps these taken while it has no use for them, so that the program is never given one.
     pub const RESERVED: [RawFd; 5] = [CHECKPOINT, IMAGE, LENT_BOARD, LOADER, PROGRAM_DIRECTORY];
     /// What a capture leaves out: [`ALL`] and [`RESERVED`].
-    pub const UNCAPTURED: [RawFd; 12] = {
-        let ([a, b, c, d, e, f, g], [h, i, j, k, l]) = (ALL, RESERVED);
-        [a, b, c, d, e, f, g, h, i, j, k, l]
+    pub const UNCAPTURED: [RawFd; ALL.len() + RESERVED.len()] = {
+        let mut both = [0; _];
+        let (all, reserved) = both.split_at_mut(ALL.len());
+        all.copy_from_slice(&ALL);
+        reserved.copy_from_slice(&RESERVED);
+        both
     };
     /// A lower limit on open files would leave no room for these.
     pub const LEAST_LIMIT: u64 = 1024;
+
+    /// One of [`ALL`], in a rank.
+    #[expect(unsafe_code, reason = "borrows an inherited descriptor")]
+    pub fn inherited(fd: RawFd) -> std::os::fd::BorrowedFd<'static> {
+        // SAFETY: these descriptors were inherited with the link, and are never closed.
+        unsafe { std::os::fd::BorrowedFd::borrow_raw(fd) }
+    }
 }
 
 /// The machine's own clock, which goes on while it is suspended. Both ends measure leases by it.

@@ -1,23 +1,40 @@
 //! A rank's end of the link to its daemon.
 
-use crate::doorbell::ASLEEP;
+use crate::doorbell::{ASLEEP, Address};
 use crate::fd;
+use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
-use crate::ring::{Reader, Writer};
+use crate::ring::{Reader, Writer, footprint};
 use crate::runs::{Cutter, Run};
 use crate::stopwatch::Awaited;
 use crate::sync;
+use regrow_protocol::lane::{Clearance, Gate};
 use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
 
 const SOURCES_IN_A_RECORD: usize = 16;
+
+/// The daemon is woken once this many records have waited for it, or this few empty pages are left.
+const MOST_UNHURRIED: u32 = 16 << 10;
+const FEW_PAGES: u64 = 32;
+
+/// A rank that has waited this long offers its core to others between looks.
+const KEEPS_CORE: Duration = Duration::from_micros(2);
+
+/// Ends the sleep of this process's rank, from another of its threads.
+pub fn wake_self() {
+    let socket = fd::inherited(fd::WAKE);
+    if let Ok(address) = Address::of(socket) {
+        sync::wake_rank(&address, socket);
+    }
+}
 
 /// How far a process had got with the rank's receipts, when it made way for another.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +53,16 @@ pub struct RankEnd {
     runs: Vec<Run>,
     /// Whether the last append stopped for want of a page.
     needs_page: bool,
-    /// Whether the daemon has something to hear.
+    /// Whether the daemon has something to hear, and whether that should not wait for its next look.
     has_news: bool,
+    is_urgent: bool,
+    /// How many records have been written since it was last woken for that reason.
+    unhurried: u32,
+    gate: Gate,
+    sending: Sending,
+    receiving: Receiving,
+    lane_changes: u32,
+    is_away: bool,
     /// Whether room has been made in the inbox, which the daemon may be waiting for.
     has_taken: bool,
     /// Whether a receipt has been made since an effect was last permitted.
@@ -56,8 +81,7 @@ impl RankEnd {
         if !name.is_ok_and(|name| name.as_bytes().starts_with(b"/memfd:regrow-link")) {
             return Ok(None);
         }
-        // SAFETY: the descriptor is open, as its name shows.
-        let mapping = Mapping::new(unsafe { BorrowedFd::borrow_raw(fd::LINK) })?;
+        let mapping = Mapping::new(fd::inherited(fd::LINK))?;
         if mapping.header().version != VERSION {
             return Err(io::Error::other("the library and the daemon are from different versions of Regrow"));
         }
@@ -76,6 +100,13 @@ impl RankEnd {
             runs: vec![Run::default(); setup.ranks as usize],
             needs_page: false,
             has_news: false,
+            is_urgent: false,
+            unhurried: 0,
+            gate: Gate::new(setup.incarnation),
+            sending: Sending::new(setup.ranks, setup.page_size),
+            receiving: Receiving::new(setup.ranks),
+            lane_changes: 0,
+            is_away: false,
             has_taken: false,
             has_unsaved: setup.incarnation > 0,
             has_stamped: false,
@@ -89,6 +120,8 @@ impl RankEnd {
     /// Drops a link that was captured in a checkpoint. Its mapping did not come back, and its
     /// address may belong to something else by now.
     pub fn discard_after_restore(self) {
+        self.sending.discard_after_restore();
+        self.receiving.discard_after_restore();
         std::mem::forget(self.mapping);
     }
 
@@ -119,10 +152,19 @@ impl RankEnd {
 
     /// Puts a record in the outbox, waiting for room. A short one allocates nothing.
     pub fn tell(&mut self, record: &Record) {
+        self.mention(record);
+        self.is_urgent = true;
+    }
+
+    /// The same, for a record that can wait for the daemon's next look.
+    #[inline]
+    fn mention(&mut self, record: &Record) {
+        self.unhurried += 1;
+        self.is_urgent |= self.unhurried >= MOST_UNHURRIED;
         self.scratch.clear();
         postcard::to_io(record, &mut self.scratch).expect("a Vec accepts every write");
         while !self.outbox.push([&self.scratch]) {
-            self.has_news = true;
+            self.is_urgent = true;
             self.wake_daemon();
             // The daemon leaves the outbox alone while the rank is far ahead of its loggers.
             self.header().waits[Awaited::Receipts].start(crate::clock());
@@ -135,13 +177,92 @@ impl RankEnd {
     /// Wakes the daemon, if it sleeps and there is anything for it.
     pub fn wake_daemon(&mut self) {
         self.has_stamped = false;
-        if std::mem::take(&mut self.has_taken) && !self.has_news {
+        if std::mem::take(&mut self.has_taken) && !self.is_urgent {
             // As with a doorbell: either the daemon sees the room when it dozes, or we see its flag.
             sync::fence(SeqCst);
-            self.has_news = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
+            self.is_urgent = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
         }
-        if std::mem::take(&mut self.has_news) && self.header().daemon_doorbell.ring() {
+        let (has_news, header) = (std::mem::take(&mut self.has_news), self.mapping.header());
+        let must_wake = if std::mem::take(&mut self.is_urgent) {
+            self.unhurried = 0;
+            header.from_rank.urgent.store(header.from_rank.urgent.load(Relaxed).wrapping_add(1), Release);
+            header.daemon_doorbell.ring()
+        } else {
+            has_news && header.daemon_doorbell.ring_softly()
+        };
+        if must_wake {
             sync::wake_daemon();
+        }
+    }
+
+    /// Call before returning to the program, or sleeping. Leaves to the daemon whatever could not be shipped.
+    #[inline]
+    pub fn leave(&mut self) {
+        self.set_away(self.sending.is_stuck());
+        self.wake_daemon();
+    }
+
+    #[inline]
+    fn set_away(&mut self, is_away: bool) {
+        if std::mem::replace(&mut self.is_away, is_away) != is_away {
+            self.header().from_rank.is_away.store(is_away.into(), Release);
+            self.is_urgent |= is_away;
+        }
+    }
+
+    /// Ships all that may leave on lanes. Call before each wait or poll.
+    #[inline]
+    pub fn ship(&mut self) {
+        if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
+            self.change_lanes();
+        }
+        self.sending.ship_all(&self.mapping, self.cleared());
+    }
+
+    /// Call before each poll. A wait does this by itself.
+    #[inline]
+    pub fn read_sockets(&mut self) {
+        self.receiving.read_sockets();
+    }
+
+    #[inline]
+    fn cleared(&self) -> Clearance {
+        let [holds, forecasts] = &self.header().from_daemon.cleared;
+        match self.setup.protected {
+            true => Clearance { holds: holds.load(Acquire), forecasts: forecasts.load(Acquire) },
+            false => Clearance { holds: u64::MAX, forecasts: u64::MAX },
+        }
+    }
+
+    #[cold]
+    fn change_lanes(&mut self) {
+        self.lane_changes = self.header().from_daemon.lane_changes.load(Acquire);
+        loop {
+            // The daemon retires a lane before it grants the one that replaces it.
+            let granted = lane::receive_grant();
+            self.sending.drop_retired();
+            self.receiving.drop_retired();
+            let Some((Grant { role, doorbells }, memory, socket)) = granted else { return };
+            let others = self.sending.memories().chain(self.receiving.memories());
+            let Ok(memory) = LaneMemory::open(memory.as_fd(), others) else { continue };
+            let taken = self.sending.sockets().chain(self.receiving.sockets()).map(Socket::number);
+            match (role, socket.map(|socket| Socket::install(socket, taken))) {
+                (_, Some(None)) => {}
+                (Role::Sender(to), socket) => self.sending.add(memory, &to, socket.flatten(), doorbells),
+                (Role::Receiver { source, stream }, socket) => {
+                    self.receiving.add(memory, source, stream, socket.flatten(), doorbells);
+                }
+            }
+        }
+    }
+
+    /// Does what the lanes need of a rank that waits, and says whether anything has arrived.
+    #[inline]
+    fn has_mail(&mut self) -> bool {
+        self.ship();
+        self.receiving.has_mail() || self.inbox.refresh() || {
+            self.receiving.read_sockets();
+            self.receiving.has_mail()
         }
     }
 
@@ -151,24 +272,19 @@ impl RankEnd {
         self.wait_unless(capture_from, || false);
     }
 
-    /// The same, or until `is_wanted`. The thread that makes that true must keep waking the [`doorbell`](Self::doorbell).
+    /// The same, or until `is_wanted`. The thread that makes that true must keep calling [`wake_self`].
     pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
         self.wait_until(if self.needs_page { Awaited::Page } else { Awaited::Message }, |end| {
-            end.inbox.refresh()
+            end.has_mail()
                 || end.needs_page && end.empty_pages.refresh()
                 || end.is_capture_wanted() && crate::clock() >= capture_from
                 || is_wanted()
         });
     }
 
-    /// The futex on which the rank sleeps.
-    pub fn doorbell(&self) -> &sync::AtomicU32 {
-        &self.header().rank_doorbell.0
-    }
-
     /// Waits for the inbox to have something, and says whether it has by `deadline`.
     pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
-        self.wait_at_most(deadline, Awaited::Message, |end| end.inbox.refresh())
+        self.wait_at_most(deadline, Awaited::Message, RankEnd::has_mail)
     }
 
     pub fn is_capture_wanted(&self) -> bool {
@@ -176,7 +292,9 @@ impl RankEnd {
     }
 
     /// Times a capture, until the end of its [`pause`](Self::pause) or until it is given up.
-    pub fn begin_capture(&self, now: Duration) {
+    pub fn begin_capture(&mut self, now: Duration) {
+        self.ship();
+        self.leave();
         self.header().waits[Awaited::Capture].start(now);
     }
 
@@ -187,6 +305,7 @@ impl RankEnd {
     /// Tells the daemon that no thread runs, and waits until it has read all output. Allocates nothing.
     pub fn pause(&mut self) {
         self.captures += 1;
+        self.gate.note_capture();
         // The capture may be for an archive, and a change after it must then wait for all other ranks'.
         self.has_unsaved = true;
         self.tell(&Record::Paused);
@@ -254,10 +373,12 @@ impl RankEnd {
         awaited: Awaited,
         is_ready: impl FnMut(&mut RankEnd) -> bool,
     ) -> bool {
+        let serves_lanes = matches!(awaited, Awaited::Message | Awaited::Page);
+        self.set_away(!serves_lanes && self.sending.is_stuck());
         self.wake_daemon();
         let began = crate::clock();
         self.header().waits[awaited].start(began);
-        let is_in_time = self.spin_then_sleep(began, deadline, is_ready);
+        let is_in_time = self.spin_then_sleep(began, deadline, serves_lanes, is_ready);
         self.header().waits[awaited].stop(crate::clock());
         is_in_time
     }
@@ -266,6 +387,7 @@ impl RankEnd {
         &mut self,
         began: Duration,
         deadline: Duration,
+        serves_lanes: bool,
         mut is_ready: impl FnMut(&mut RankEnd) -> bool,
     ) -> bool {
         let drowsy_from = began + Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
@@ -273,15 +395,24 @@ impl RankEnd {
             let now = crate::clock();
             if now >= deadline {
                 return false;
+            } else if now < drowsy_from.min(began + KEEPS_CORE) {
+                std::hint::spin_loop();
+                continue;
             } else if now < drowsy_from {
                 rustix::thread::sched_yield();
                 continue;
             }
+            self.leave();
             self.header().rank_doorbell.doze();
-            if !is_ready(self) {
-                sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, deadline - now);
+            self.receiving.doze();
+            let lane_changes = self.lane_changes;
+            // A lane that is new since then would not wake it.
+            if !is_ready(self) && self.lane_changes == lane_changes {
+                let sockets = if serves_lanes { self.receiving.polled() } else { &[] };
+                sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, deadline - now, sockets);
             }
             self.header().rank_doorbell.rise();
+            self.receiving.rise();
         }
         true
     }
@@ -293,29 +424,46 @@ impl RankEnd {
 
 impl Port for RankEnd {
     fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
-        let taken = self.inbox.pop(|record| {
+        while let Some((record, next)) = self.inbox.peek().expect(CORRUPT) {
             let (source, bytes, end) = split_piece(record).expect(CORRUPT);
-            consume(source, bytes, end)
-        });
-        taken.expect(CORRUPT).inspect(|_| self.has_taken = true)
+            self.has_taken = true;
+            if let Some(fresh) = self.receiving.merger.trim(source, bytes, end) {
+                let consumed = consume(source, fresh, end);
+                self.inbox.advance(next);
+                return Some(consumed);
+            }
+            self.inbox.advance(next);
+        }
+        self.receiving.take(consume)
     }
 
     fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {
         let mut appended = 0;
         self.needs_page = false;
+        if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
+            self.change_lanes();
+        }
+        let (hold, needs) = self.gate.before_append(to);
+        if let Some(hold) = hold.filter(|_| self.setup.protected) {
+            self.tell(&Record::Report(hold));
+        }
+        let page_size = self.setup.page_size as usize;
         while parts.iter().any(|part| !part.is_empty()) {
             let empty_page = || {
-                self.empty_pages
-                    .pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)))
-                    .expect(CORRUPT)
+                self.empty_pages.refresh();
+                self.is_urgent |= self.empty_pages.unread() < FEW_PAGES * footprint(size_of::<u32>()) as u64;
+                let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
+                let page = page.expect(CORRUPT)?;
+                self.sending.forget(page as usize * page_size..(page as usize + 1) * page_size);
+                Some(page)
             };
             let len = parts[0].len() + parts[1].len();
             let Some(span) = self.cutter.place(&mut self.runs[to as usize], len, empty_page) else {
                 self.needs_page = true;
                 break;
             };
-            let mut at = span.page as usize * self.setup.page_size as usize + span.offset as usize;
-            let end = at + span.len as usize;
+            let start = span.page as usize * page_size + span.offset as usize;
+            let (mut at, end) = (start, start + span.len as usize);
             for part in &mut parts {
                 let (now, later) = part.split_at(part.len().min(end - at));
                 // SAFETY: `log` checks the bounds, and the daemon reads only what it has been told of.
@@ -324,7 +472,13 @@ impl Port for RankEnd {
                 *part = later;
             }
             appended += span.len as usize;
-            self.tell(&Record::Appended { to, span });
+            self.is_urgent |= !self.sending.append(to, start..end, needs);
+            let is_whole = parts.iter().all(|part| part.is_empty());
+            self.sending.ship_latest(to, is_whole, &self.mapping, self.cleared());
+            self.mention(&Record::Appended { to, span });
+            if !is_whole && self.is_urgent {
+                self.wake_daemon();
+            }
         }
         appended
     }
@@ -341,7 +495,15 @@ impl Port for RankEnd {
         {
             self.tell(&Record::Stamp(crate::clock()));
         }
-        self.tell(&Record::Report(report));
+        self.gate.note_report(&report);
+        self.receiving.note_report(&report);
+        match report {
+            Report::Foreseen { .. } => self.mention(&Record::Report(report)),
+            Report::Needs { source, .. } if self.receiving.has_lane_from(source) => {
+                self.mention(&Record::Report(report))
+            }
+            _ => self.tell(&Record::Report(report)),
+        }
     }
 
     fn missed(&mut self, call: u64) {

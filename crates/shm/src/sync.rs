@@ -1,25 +1,38 @@
 //! All that the two ends synchronize with. Under `--cfg loom`, `interleavings/sync.rs` takes its place.
 
+use crate::doorbell::Address;
 use crate::fd;
-use rustix::thread::futex;
+use crate::lane::MOST_SOCKETS_IN;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::net::{RecvFlags, SendFlags, SocketAddrUnix};
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 pub use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 
-pub fn sleep_while(word: &AtomicU32, value: u32, most: Duration) {
+/// Sleeps until the rank is woken, or one of `sockets` has something. `word` is its doorbell, and was set to `value`.
+pub fn sleep_while(_word: &AtomicU32, _value: u32, most: Duration, sockets: &[PollFd<'static>]) {
     // The timeout lets a capture that had to be put off be tried again.
-    let timeout = futex::Timespec { tv_sec: 0, tv_nsec: most.as_nanos().min(250_000_000) as _ };
-    let _ = futex::wait(word, futex::Flags::empty(), value, Some(&timeout));
+    let timeout = Timespec { tv_sec: 0, tv_nsec: most.as_nanos().min(250_000_000) as _ };
+    let wake = fd::inherited(fd::WAKE);
+    let mut polled: [_; 1 + MOST_SOCKETS_IN] = std::array::from_fn(|_| PollFd::new(&wake, PollFlags::IN));
+    let len = sockets.len().min(MOST_SOCKETS_IN);
+    polled[1..][..len].clone_from_slice(&sockets[..len]);
+    let _ = rustix::event::poll(&mut polled[..1 + len], Some(&timeout));
+    if !polled[0].revents().is_empty() {
+        let _ = rustix::net::recv(wake, &mut [0; 1], RecvFlags::DONTWAIT);
+    }
 }
 
-pub fn wake_rank(word: &AtomicU32) {
-    let _ = futex::wake(word, futex::Flags::empty(), 1);
+/// `through` is any socket for datagrams. A full queue wakes its rank as well as another datagram would.
+pub fn wake_rank(rank: &Address, through: BorrowedFd) {
+    if let Ok(address) = SocketAddrUnix::new_abstract_name(&rank.0) {
+        let _ = rustix::net::sendto(through, &[0], SendFlags::DONTWAIT, &address);
+    }
 }
 
 pub fn wake_daemon() {
-    // SAFETY: the descriptor was inherited with the link, and is never closed.
-    let _ = rustix::io::write(unsafe { BorrowedFd::borrow_raw(fd::DOORBELL) }, &1u64.to_ne_bytes());
+    let _ = rustix::io::write(fd::inherited(fd::DOORBELL), &1u64.to_ne_bytes());
 }
 
 /// Declares a plain access to bytes of a ring, which loom could not see otherwise.

@@ -102,8 +102,11 @@ impl Connection {
     fn fill(&mut self) -> Result<bool, Error> {
         while !self.session.inbox.has_frame()? {
             // Bare bytes may follow, and must stay in the socket.
-            let most =
-                if self.channel() == Channel::Bulk { self.session.inbox.missing()? } else { usize::MAX };
+            let most = if matches!(self.channel(), Channel::Bulk | Channel::Lane) {
+                self.session.inbox.missing()?
+            } else {
+                usize::MAX
+            };
             if self.session.inbox.read_from((&self.stream).take(most as u64))? == Filled::Nothing {
                 return Ok(false);
             }

@@ -72,15 +72,18 @@ pub enum Channel {
     Bulk,
     /// `regrow status`, `regrow attach` and the like.
     Client,
+    /// Made by two daemons for their ranks, which use the socket by themselves after one frame each way.
+    Lane,
 }
 
 impl Channel {
-    pub(crate) const ALL: [Channel; 4] = [Channel::Data, Channel::Control, Channel::Bulk, Channel::Client];
+    pub(crate) const ALL: [Channel; 5] =
+        [Channel::Data, Channel::Control, Channel::Bulk, Channel::Client, Channel::Lane];
 
     /// The longest frame on this channel. A whole roster or status report must fit in one.
     pub const fn max_frame(self) -> usize {
         match self {
-            Channel::Data | Channel::Bulk => MAX_FRAME,
+            Channel::Data | Channel::Bulk | Channel::Lane => MAX_FRAME,
             Channel::Control | Channel::Client => 32 << 20,
         }
     }

@@ -63,7 +63,7 @@ pub(crate) fn connect(
 pub(crate) fn tune(socket: &impl AsFd, channel: Channel) -> io::Result<()> {
     // This also limits how long a peer may leave its window shut, as a slow disk or reader does.
     let patience = Duration::from_secs(match channel {
-        Channel::Data | Channel::Control => 6,
+        Channel::Data | Channel::Control | Channel::Lane => 6,
         Channel::Client => 15,
         Channel::Bulk => 60,
     });

@@ -8,9 +8,11 @@ mod notices;
 use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::daemon_state::{DaemonIo, DaemonState};
+use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::metrics::Metrics;
+use crate::nap::{NAP, NapTimer};
 use crate::notice::Notice;
 use crate::rank_process::News;
 use crate::tokens;
@@ -37,13 +39,17 @@ pub struct EventLoop {
     pub machine: Machine,
     pub state: DaemonState,
     pub peers: Box<dyn DataNetwork>,
+    pub nap_timer: NapTimer,
     pub links: Links,
+    pub lanes: Lanes,
     pub clients: Clients,
     pub spiller: Spiller,
     pub metrics: Option<Metrics>,
     pub view: View,
     pub news: News,
     pub last_work: Time,
+    /// When a rank last had news of any kind.
+    pub last_news: Time,
     /// When no frame was last lingering.
     pub last_cleared: Time,
 }
@@ -74,6 +80,7 @@ impl EventLoop {
         crate::watchdog::note_tick();
         let mut now = self.state.clock.now();
         let end = now + TICK;
+        self.lanes.tick(&mut self.machine, now, world!(self));
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
         self.clients.tick(&self.view, now);
@@ -121,7 +128,7 @@ impl EventLoop {
         !self.state.is_leaving_output()
     }
 
-    /// Says whether any rank had news.
+    /// Says whether any rank had urgent news.
     fn round(&mut self, now: Time) -> bool {
         while let Ok(notice) = self.notices.try_recv() {
             self.handle_notice(notice, now);
@@ -143,6 +150,8 @@ impl EventLoop {
         self.wake_ranks();
         self.clients.serve(&mut self.machine, &mut self.state, &mut *self.peers, &self.view, now);
         let has_worked = self.attend_ranks(now);
+
+        self.lanes.advance(&mut self.machine, now, world!(self));
 
         // Leases are reckoned from this moment, so it must not be earlier than what was just heard.
         let now = self.state.clock.now();
@@ -166,20 +175,27 @@ impl EventLoop {
         let has_backlog = self.peers.has_completions()
             || self.clients.mesh.has_backlog()
             || !self.state.loopback.is_empty();
-        let is_drowsy = !has_backlog && now >= self.last_work + self.state.cores.spin();
+        let is_drowsy = !has_backlog && now >= self.last_work + self.state.cores.daemon_spin();
         let most = most.min(self.flush_lingering(now, has_worked));
         let mut timeout = Duration::ZERO;
         // If one of those writes failed, its link has just been listed for reading.
         if is_drowsy && !self.peers.has_completions() {
-            self.state.rank_processes.values().for_each(|rank_process| rank_process.link.doze());
+            let is_napping = now < self.last_news + 2 * NAP;
+            let links = self.state.rank_processes.values().map(|rank_process| &rank_process.link);
+            links.for_each(|link| if is_napping { link.nap() } else { link.doze() });
             let machine = &self.machine;
             if !self
                 .state
                 .rank_processes
                 .iter_mut()
-                .any(|(&rank, rank_process)| rank_process.has_news() && !machine.is_congested(rank))
+                .any(|(&rank, rank_process)| rank_process.has_news(is_napping) && !machine.is_congested(rank))
             {
                 timeout = if machine.is_waiting() { most.min(DOZE) } else { most };
+                // The next tick can wait for the end of the nap.
+                if is_napping {
+                    self.nap_timer.set();
+                    timeout = if self.peers.has_lingering() { timeout } else { TICK };
+                }
             }
         } else if !has_backlog && !has_worked {
             std::thread::yield_now();
@@ -200,7 +216,7 @@ impl EventLoop {
                 rank_process.stirred = true;
             }
         }
-        Ok(!self.events.is_empty())
+        Ok(self.events.iter().any(|event| event.token() != tokens::NAP))
     }
 
     /// Writes the frames that have lingered long enough. Says how soon to ask again.
@@ -224,12 +240,14 @@ impl EventLoop {
                 rank_process.finish_starting(&self.state.job, &mut self.news);
                 self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
             }
-            if (rank_process.has_news() || rank_process.stirred) && !self.machine.is_congested(rank) {
+            if (rank_process.has_news(false) || rank_process.stirred) && !self.machine.is_congested(rank) {
+                has_worked |= rank_process.has_news(true) || rank_process.stirred;
+                self.last_news = now;
                 rank_process.attend(&mut self.news, &self.state.registry);
                 if self.state.cores == Cores::ToSpare {
                     rank_process.log.prepare();
                 }
-                has_worked |= self.pass_on_news(rank, now);
+                self.pass_on_news(rank, now);
             }
         }
         has_worked
@@ -269,13 +287,11 @@ impl EventLoop {
         }
     }
 
-    fn pass_on_news(&mut self, rank: Rank, now: Time) -> bool {
-        let has_news = !self.news.events.is_empty();
+    fn pass_on_news(&mut self, rank: Rank, now: Time) {
         for event in self.news.events.drain(..) {
             self.machine.handle_rank(rank, event, now, world!(self));
         }
         self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
-        has_news
     }
 
     /// Hands over what this machine has sent to itself. Says whether there was anything.

@@ -16,6 +16,9 @@ impl EventLoop {
             Notice::Accepted(connection) if connection.channel() == Channel::Data => {
                 self.peers.adopt(*connection)
             }
+            Notice::Accepted(connection) if connection.channel() == Channel::Lane => {
+                self.lanes.adopt(*connection, &self.state);
+            }
             Notice::Accepted(connection) => self.clients.mesh.adopt(*connection),
             Notice::Vault(event) => self.machine.handle_vault(event, now, world!(self)),
             Notice::Fetch { id, from, outcome } => self.handle_fetch(id, from, outcome, now),
@@ -48,7 +51,7 @@ impl EventLoop {
         self.state
             .rank_processes
             .values()
-            .for_each(|rank_process| rank_process.link.set_spin(self.state.cores.spin()));
+            .for_each(|rank_process| rank_process.link.set_spin(self.state.cores.rank_spin()));
         self.machine.handle_roster(self.view.roster.clone(), now, world!(self));
         for (&id, _) in self.view.roster.machines.iter().filter(|(_, machine)| machine.lost) {
             self.peers.forget(id);

@@ -38,6 +38,8 @@ const SPILL_RETRY: Duration = Duration::from_secs(1);
 
 struct Stream {
     extents: Extents,
+    /// Where this incarnation's own bytes begin.
+    origin: u64,
     /// Of a stream to a rank.
     run: Run,
     /// Of output: the page that is being filled, and how far.
@@ -104,6 +106,10 @@ impl Log {
         self.streams.get(&to).map(|stream| &stream.extents)
     }
 
+    pub fn origin(&self, to: Rank) -> u64 {
+        self.streams.get(&Destination::Rank(to)).map_or(ORIGIN, |stream| stream.origin)
+    }
+
     /// Whether [`visit`](Self::visit) may be called. If not, the range is read in the background.
     pub fn is_in_memory(&mut self, to: Destination, range: Range<u64>) -> bool {
         !self.has_used_disk || {
@@ -146,7 +152,7 @@ impl Log {
     pub fn inherit(&mut self, checkpoint: &Fetched) {
         for (to, extents) in checkpoint.tails() {
             *self.total(to) += extents.size();
-            self.streams.insert(to, Stream { extents, ..Stream::new() });
+            self.streams.insert(to, Stream { origin: extents.range().end, extents, ..Stream::new() });
         }
         checkpoint.pages.iter().for_each(|page| self.scrubber.watch(page));
         self.has_used_disk = !checkpoint.pages.is_empty();
@@ -311,7 +317,7 @@ impl Log {
 
 impl Stream {
     fn new() -> Stream {
-        Stream { extents: Extents::starting_at(ORIGIN), run: Run::default(), open: None }
+        Stream { extents: Extents::starting_at(ORIGIN), origin: ORIGIN, run: Run::default(), open: None }
     }
 
     /// Adds the next `len` bytes of the open page. Returns the page if that fills it.

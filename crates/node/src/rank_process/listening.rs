@@ -4,11 +4,11 @@ use super::{Phase, RankProcess};
 use crate::process::{Death, Process};
 use crate::tokens;
 use mio::Registry;
-use regrow_protocol::Destination;
 use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::roster::{Circumstance, Proposal};
+use regrow_protocol::{Destination, Rank};
 use regrow_shm::{Corrupt, Record, Turn};
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
@@ -24,10 +24,50 @@ pub struct News {
     pub proposals: Vec<Proposal>,
 }
 
+impl News {
+    /// The latest events, as far back as their order among themselves does not matter. The daemon would spend a
+    /// twentieth of a rank's core on busy lanes if it passed each append on by itself.
+    fn unordered(&mut self) -> impl Iterator<Item = &mut RankEvent> {
+        const MOST: usize = 64;
+        let latest = self.events.iter_mut().rev().take(MOST);
+        latest.take_while(|it| {
+            matches!(it, RankEvent::Appended { .. } | RankEvent::Report(Report::Foreseen { .. }))
+        })
+    }
+
+    /// Bytes that have a lane may join earlier ones, though never those from before a receipt or a forecast that they need.
+    fn add_append(&mut self, rank: Rank, len: u64, has_lane: bool) {
+        let to = Destination::Rank(rank);
+        let mut appends =
+            self.unordered().take_while(|it| has_lane && matches!(it, RankEvent::Appended { .. }));
+        let earlier = appends.find_map(|event| match event {
+            RankEvent::Appended { to: earlier, len } if *earlier == to => Some(len),
+            _ => None,
+        });
+        drop(appends);
+        match earlier {
+            Some(earlier) => *earlier += len,
+            None => self.events.push(RankEvent::Appended { to, len }),
+        }
+    }
+
+    fn add_foreseen(&mut self, forecasts: u64, deliveries: u64) {
+        let earlier = self.unordered().find_map(|event| match event {
+            RankEvent::Report(Report::Foreseen { forecasts, deliveries }) => Some((*forecasts, deliveries)),
+            _ => None,
+        });
+        match earlier {
+            Some((same, earlier)) if same == forecasts => *earlier = earlier.saturating_add(deliveries),
+            _ => self.events.push(RankEvent::Report(Report::Foreseen { forecasts, deliveries })),
+        }
+    }
+}
+
 impl RankProcess {
     /// Whether `attend` has something to do that no further event will announce.
-    pub fn has_news(&mut self) -> bool {
-        self.process.is_some() && (self.link.look() || self.may_read()) || self.link.inbox_has_emptied()
+    pub fn has_news(&mut self, only_urgent: bool) -> bool {
+        let has_said = self.link.has_urgent_news() || !only_urgent && self.link.look();
+        self.process.is_some() && (has_said || self.may_read()) || self.link.inbox_has_emptied()
     }
 
     pub fn attend(&mut self, news: &mut News, registry: &Registry) {
@@ -72,9 +112,10 @@ impl RankProcess {
         }
         let missed = if with_output { self.link.missed() } else { 0 };
         let mut is_paused = false;
+        self.link.note_urgent_news();
         self.link.look();
         while let Some(record) = self.next_record(news)? {
-            is_paused |= record == Record::Paused;
+            is_paused |= matches!(record, Record::Paused);
             self.handle(record, news, registry)?;
         }
         if is_paused {
@@ -118,7 +159,14 @@ impl RankProcess {
             Record::Appended { to, span } => {
                 self.log.appended(to, span)?;
                 self.payload_bytes += u64::from(span.len);
-                news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
+                let has_lane = self.lanes.outlets.contains_key(&to);
+                if !has_lane {
+                    self.lanes.note_append(to);
+                }
+                news.add_append(to, span.len.into(), has_lane);
+            }
+            Record::Report(Report::Foreseen { forecasts, deliveries }) => {
+                news.add_foreseen(forecasts, deliveries)
             }
             Record::Report(report) => {
                 if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {

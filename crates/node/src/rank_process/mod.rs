@@ -7,6 +7,7 @@ pub use listening::News;
 use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::gauges::Gauges;
+use crate::lanes::Ends;
 use crate::left_output::LeftOutput;
 use crate::log::{LargeFile, Log, Spiller};
 use crate::oom::OomKills;
@@ -60,6 +61,7 @@ pub struct RankProcess {
     pub incarnation_id: IncarnationId,
     pub link: DaemonEnd,
     pub log: Log,
+    pub lanes: Ends,
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
@@ -127,7 +129,7 @@ impl RankProcess {
             page_size,
             pages,
         };
-        let (link, link_file) = DaemonEnd::create(&setup)?;
+        let (link, link_files) = DaemonEnd::create(&setup)?;
         let mut log = Log::new(&setup, &link, spawn_config.store.into(), job.log_spill, spawn_config.workers);
         checkpoint.into_iter().for_each(|checkpoint| log.inherit(checkpoint));
 
@@ -160,7 +162,7 @@ impl RankProcess {
                 drop_stale_caches(&job, &launcher, blocking)?;
                 let input = (incarnation_id.rank == 0).then(|| open_input(&job, blocking)).flatten();
                 let inherited = Inherited {
-                    link: &link_file,
+                    link: &link_files,
                     staging: staging.file(),
                     receipts: &receipts,
                     board: &board.0,
@@ -187,6 +189,7 @@ impl RankProcess {
             incarnation_id,
             link,
             log,
+            lanes: Ends::default(),
             restored_deliveries: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.deliveries),
             payload_bytes: 0,
             pauses: Pauses::default(),

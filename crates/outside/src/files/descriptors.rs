@@ -23,7 +23,7 @@ pub(super) const SETTABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
 /// Whether Regrow has this descriptor, or needs it to restore the rank or to start a program.
 pub(super) fn is_reserved(fd: RawFd) -> bool {
-    fd::UNCAPTURED.contains(&fd)
+    fd >= fd::ALL[0] && fd::UNCAPTURED.contains(&fd)
 }
 
 /// Whether this descriptor is the program's, and calls on it go straight to the kernel.
@@ -35,7 +35,7 @@ pub fn concerns_us(call: Syscall) -> bool {
     let listed = |index| is_listed(call.int(index));
     match call.number {
         SYS_close_range | SYS_getcwd | SYS_fchdir => true,
-        SYS_close => listed(0) || fd::UNCAPTURED.contains(&call.int(0)),
+        SYS_close => listed(0) || is_reserved(call.int(0)),
         SYS_mmap => call.int(3) & MAP_ANONYMOUS == 0 && listed(4),
         SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => true,
         SYS_dup2 | SYS_dup3 | SYS_sendfile => listed(0) || listed(1),

@@ -26,7 +26,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             pages: 2,
         };
         let (mut daemon_end, file) = DaemonEnd::create(&setup).unwrap();
-        let mut rank_end = RankEnd::new(Mapping::new(file.as_fd()).unwrap(), setup);
+        let mut rank_end = RankEnd::new(Mapping::new(file.link.as_fd()).unwrap(), setup);
         let process = loom::thread::spawn(move || {
             rank(&mut rank_end);
             rank_end.wake_daemon();

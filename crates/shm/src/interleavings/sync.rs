@@ -62,14 +62,14 @@ impl Mapping {
     }
 }
 
-pub fn sleep_while(word: &AtomicU32, value: u32, _most: std::time::Duration) {
+pub fn sleep_while(word: &AtomicU32, value: u32, _most: Duration, _: &[rustix::event::PollFd]) {
     let queue = KERNEL.futex.0.lock().unwrap();
     if word.load(Relaxed) == value {
         drop(KERNEL.futex.1.wait(queue));
     }
 }
 
-pub fn wake_rank(_: &AtomicU32) {
+pub fn wake_rank(_: &crate::doorbell::Address, _: std::os::fd::BorrowedFd) {
     let _queue = KERNEL.futex.0.lock().unwrap();
     KERNEL.futex.1.notify_one();
 }

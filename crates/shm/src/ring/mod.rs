@@ -92,7 +92,7 @@ impl Ring {
     }
 }
 
-fn footprint(len: usize) -> usize {
+pub const fn footprint(len: usize) -> usize {
     PREFIX + len.next_multiple_of(PREFIX)
 }
 
@@ -133,6 +133,11 @@ impl Writer {
         true
     }
 
+    /// Goes on from where another writer has left off, which must have finished.
+    pub fn resume(&mut self) {
+        self.written = self.ring.written().load(Acquire);
+    }
+
     /// The room that unread records take.
     pub fn unread(&self) -> u64 {
         self.written.wrapping_sub(self.ring.read().load(Acquire))
@@ -146,8 +151,9 @@ impl Reader {
         self.read != self.written
     }
 
-    /// Passes the next record to `consume`, of those that the last `refresh` saw.
-    pub fn pop_seen<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Corrupt> {
+    /// The next record of those that the last `refresh` saw, and what to `advance` to once it has been used.
+    #[inline]
+    fn peek_seen(&self) -> Result<Option<(&[u8], u64)>, Corrupt> {
         if self.read == self.written {
             return Ok(None);
         }
@@ -169,10 +175,35 @@ impl Reader {
             return Err(Corrupt);
         }
         // SAFETY: the record is inside the ring, and the writer keeps off it until `read` moves on.
-        let consumed = consume(unsafe { std::slice::from_raw_parts(at.add(PREFIX), len as usize) });
+        let record = unsafe { std::slice::from_raw_parts(at.add(PREFIX), len as usize) };
         self.ring.accessing(at, footprint(len as usize));
-        self.read = start + footprint(len as usize) as u64;
-        self.ring.read().store(self.read, Release);
+        Ok(Some((record, start + footprint(len as usize) as u64)))
+    }
+
+    #[inline]
+    pub fn peek(&mut self) -> Result<Option<(&[u8], u64)>, Corrupt> {
+        if self.read == self.written {
+            self.refresh();
+        }
+        self.peek_seen()
+    }
+
+    #[inline]
+    pub fn advance(&mut self, to: u64) {
+        self.read = to;
+        self.ring.read().store(to, Release);
+    }
+
+    /// The room that the records take which the last `refresh` saw.
+    pub fn unread(&self) -> u64 {
+        self.written.wrapping_sub(self.read)
+    }
+
+    /// Passes the next record to `consume`, of those that the last `refresh` saw.
+    pub fn pop_seen<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Corrupt> {
+        let Some((record, next)) = self.peek_seen()? else { return Ok(None) };
+        let consumed = consume(record);
+        self.advance(next);
         Ok(Some(consumed))
     }
 

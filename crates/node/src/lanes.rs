@@ -1,0 +1,459 @@
+//! Decides which streams get [lanes](regrow_shm::lane), makes them, and retires them.
+//!
+//! A rank gets one lane to each machine that it often sends to. To another machine, its daemon dials and names the
+//! receivers, and the daemon there answers with those that it has given the lane. After that the socket is the ranks'.
+//! The protocol may close any end at any time. That, or anything else that is wrong, retires the whole lane.
+
+use crate::blocking::Pending;
+use crate::daemon_state::{DaemonIo, DaemonState};
+use regrow_protocol::lane::Clearance;
+use regrow_protocol::machine::{self, Machine, OutletState};
+use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_shm::lane::{
+    Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role, Stream,
+};
+use regrow_transport::{Channel, Connection, Credentials};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A stream is busy once this much has been appended to it without a lane, within a [`PERIOD`] or two.
+const BUSY: u32 = 16;
+const PERIOD: Duration = Duration::from_secs(2);
+/// A lane that has carried nothing for this long makes room for others.
+const IDLE: Duration = Duration::from_secs(20);
+/// How long a rank waits between attempts at a lane to one machine. This doubles while they come to nothing.
+const RETRY: std::ops::Range<Duration> = Duration::from_millis(25)..Duration::from_secs(2);
+const HANDSHAKE: Duration = Duration::from_secs(5);
+const MOST_HANDSHAKES: usize = 32;
+/// A read that has been under way for this many ticks is that of a frozen rank.
+const STUCK: u32 = 3;
+
+/// The sender, and the receivers that it asks for. The answer is the list of those that have the lane.
+type Request = (IncarnationId, Vec<IncarnationId>);
+
+/// One stream of a lane.
+pub struct End(Arc<LaneMemory>, usize);
+
+/// A rank's part in the lanes.
+#[derive(Default)]
+pub struct Ends {
+    pub outlets: BTreeMap<Rank, End>,
+    inlets: BTreeMap<Rank, End>,
+    /// The appends to each receiver that has no outlet. They are halved in each period.
+    appends: BTreeMap<Rank, u32>,
+    busy: Vec<Rank>,
+}
+
+struct Lane {
+    from: IncarnationId,
+    to: Vec<IncarnationId>,
+    /// The machine of the receivers.
+    machine: MachineId,
+    memory: Arc<LaneMemory>,
+    socket: Option<Connection>,
+    /// How many bytes the sender has shipped on it, and when that last changed.
+    used: (u64, Time),
+    /// The read that was under way at the last tick, and for how many it has been.
+    reading: (Option<u64>, u32),
+}
+
+struct Attempt {
+    not_before: Time,
+    pause: Duration,
+    dialling: Option<Pending<(Connection, Request)>>,
+}
+
+pub struct Lanes {
+    credentials: Credentials,
+    open: Vec<Lane>,
+    attempts: BTreeMap<(IncarnationId, MachineId), Attempt>,
+    /// Calls from other machines, until their requests have been read.
+    calls: Vec<Pending<(Connection, Request)>>,
+    period_began: Time,
+}
+
+impl End {
+    fn stream(&self) -> &Stream {
+        self.0.stream(self.1)
+    }
+
+    pub fn note_shipped_by_daemon(&self, end: u64) {
+        self.stream().outlet.note_shipped_by_daemon(end);
+    }
+}
+
+impl Ends {
+    pub fn note_append(&mut self, to: Rank) {
+        let count = self.appends.entry(to).or_default();
+        *count += 1;
+        if *count == BUSY {
+            self.busy.push(to);
+        }
+    }
+}
+
+impl Drop for Ends {
+    fn drop(&mut self) {
+        self.outlets.values().chain(self.inlets.values()).for_each(|end| end.0.note_broken());
+    }
+}
+
+impl Lanes {
+    pub fn new(credentials: Credentials) -> Lanes {
+        Lanes {
+            credentials,
+            open: Vec::new(),
+            attempts: BTreeMap::new(),
+            calls: Vec::new(),
+            period_began: Time::ZERO,
+        }
+    }
+
+    pub fn adopt(&mut self, mut connection: Connection, state: &DaemonState) {
+        self.calls.push(state.workers.run("lane", move |_| {
+            let request = decode(connection.recv_timeout(HANDSHAKE))?;
+            Ok((connection, request))
+        }));
+    }
+
+    /// Call in each round.
+    pub fn advance(&mut self, machine: &mut Machine, now: Time, io: &mut DaemonIo) {
+        if std::mem::take(&mut io.state.has_closed_lane) {
+            self.retire(|lane| lane.memory.is_broken(), machine, now, io);
+        }
+        let mut heard = Vec::new();
+        self.calls.retain(|call| call.poll().map(|outcome| heard.extend(outcome)).is_none());
+        for (connection, (from, to)) in heard {
+            self.connect(from, &to, io.state.me, Some(connection), machine, now, io);
+        }
+        let mut answered = Vec::new();
+        for (&(_, there), attempt) in &mut self.attempts {
+            if let Some(outcome) = attempt.dialling.as_ref().and_then(Pending::poll) {
+                attempt.dialling = None;
+                answered.extend(outcome.map(|answer| (there, answer)));
+            }
+        }
+        for (there, (connection, (from, to))) in answered {
+            self.connect(from, &to, there, Some(connection), machine, now, io);
+        }
+    }
+
+    pub fn tick(&mut self, machine: &mut Machine, now: Time, io: &mut DaemonIo) {
+        self.look_over(now, io);
+        self.retire(|lane| lane.memory.is_broken(), machine, now, io);
+        let is_new_period = now >= self.period_began + PERIOD;
+        let mut wanted = BTreeMap::<_, Vec<Rank>>::new();
+        for process in io.state.rank_processes.values_mut() {
+            let Ends { outlets, appends, busy, .. } = &mut process.lanes;
+            if is_new_period {
+                appends.retain(|to, count| {
+                    *count = if outlets.contains_key(to) { 0 } else { BUSY.min(*count) / 2 };
+                    *count > 0
+                });
+                busy.clear();
+            }
+            busy.extract_if(.., |to| outlets.contains_key(to)).for_each(|to| _ = appends.remove(&to));
+            for &to in busy.iter().take(MOST_STREAMS * MOST_SOCKETS_OUT) {
+                let Some(placement) = io.state.roster.placement(to) else { continue };
+                wanted.entry((process.incarnation_id, placement.machine)).or_default().push(to);
+            }
+        }
+        if is_new_period {
+            self.period_began = now;
+            self.attempts.retain(|_, it| it.dialling.is_some() || now < it.not_before + 2 * RETRY.end);
+        }
+        for ((from, there), to) in wanted {
+            self.attempt(from, to, there, machine, now, io);
+        }
+    }
+
+    /// Marks the lanes that are idle, stuck, or have been closed at the other end.
+    fn look_over(&mut self, now: Time, io: &mut DaemonIo) {
+        let with_sockets = || self.open.iter().filter_map(|lane| Some((lane, lane.socket.as_ref()?)));
+        let mut polled =
+            Vec::from_iter(with_sockets().map(|(_, socket)| PollFd::new(socket, PollFlags::RDHUP)));
+        if !polled.is_empty() && rustix::event::poll(&mut polled, Some(&Timespec::default())) != Ok(0) {
+            let ended = with_sockets().zip(&polled).filter(|(_, polled)| !polled.revents().is_empty());
+            ended.for_each(|((lane, _), _)| lane.memory.note_broken());
+        }
+        for lane in &mut self.open {
+            let read = lane.memory.current_read();
+            lane.reading =
+                (read, if read.is_some() && read == lane.reading.0 { lane.reading.1 + 1 } else { 0 });
+            let is_sender_here = lane.socket.is_none() || lane.machine != io.state.me;
+            if is_sender_here {
+                lane.note_use(now, io);
+            }
+            if lane.reading.1 >= STUCK || is_sender_here && now >= lane.used.1 + IDLE {
+                lane.memory.note_broken();
+            }
+        }
+    }
+
+    /// Tries to give `from` a lane to these receivers, and to those that its present lane to that machine has.
+    fn attempt(
+        &mut self,
+        from: IncarnationId,
+        new: Vec<Rank>,
+        there: MachineId,
+        machine: &mut Machine,
+        now: Time,
+        io: &mut DaemonIo,
+    ) {
+        let (roster, is_here) = (&io.state.roster, there == io.state.me);
+        let present = self.open.iter().find(|lane| (lane.from, lane.machine) == (from, there));
+        let mut to = Vec::from_iter(present.iter().flat_map(|lane| &lane.to).map(|to| to.rank));
+        let is_remote =
+            |&(sender, machine): &(IncarnationId, MachineId)| sender == from && machine != io.state.me;
+        let dialling = self.attempts.iter().filter(|(_, it)| it.dialling.is_some()).map(|(&key, _)| key);
+        let sockets =
+            self.open.iter().map(|lane| (lane.from, lane.machine)).chain(dialling.clone()).filter(is_remote);
+        // A rank could not encrypt without the session's keys, which stay in the daemon.
+        let can_dial = !self.credentials.encrypt
+            && dialling.count() < MOST_HANDSHAKES
+            && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT);
+        if to.len() >= MOST_STREAMS || !is_here && !can_dial {
+            return;
+        }
+        let fresh = Attempt { not_before: now, pause: RETRY.start, dialling: None };
+        let attempt = self.attempts.entry((from, there)).or_insert(fresh);
+        if attempt.dialling.is_some() || now < attempt.not_before {
+            return;
+        }
+        (attempt.not_before, attempt.pause) = (now + attempt.pause, RETRY.end.min(2 * attempt.pause));
+        to.extend(new);
+        let with_incarnation =
+            |&rank: &Rank| Some(IncarnationId { rank, incarnation: roster.placement(rank)?.incarnation });
+        let mut to = Vec::from_iter(to.iter().take(MOST_STREAMS).filter_map(with_incarnation));
+        to.sort();
+        to.dedup();
+        if is_here {
+            return self.connect(from, &to, there, None, machine, now, io);
+        }
+        let Some(address) = roster.machines.get(&there).filter(|it| !it.lost).map(|it| it.address) else {
+            return;
+        };
+        let credentials = self.credentials.clone();
+        attempt.dialling = Some(io.state.workers.run("lane", move |_| {
+            let mut connection =
+                regrow_transport::dial(address, &credentials, Channel::Lane, Some(there), HANDSHAKE)
+                    .map_err(io::Error::other)?;
+            connection.set_timeout(Some(HANDSHAKE));
+            connection.send(&encode(&(from, to))).map_err(io::Error::other)?;
+            let answer = decode(connection.recv())?;
+            Ok((connection, answer))
+        }));
+    }
+
+    /// Sets up this machine's part of a lane, in place of any earlier one from that rank to that machine.
+    #[expect(clippy::too_many_arguments, reason = "the last three are the event loop's")]
+    fn connect(
+        &mut self,
+        from: IncarnationId,
+        to: &[IncarnationId],
+        there: MachineId,
+        socket: Option<Connection>,
+        machine: &mut Machine,
+        now: Time,
+        io: &mut DaemonIo,
+    ) {
+        self.retire(|lane| (lane.from.rank, lane.machine) == (from.rank, there), machine, now, io);
+        let Ok((memory, file)) = LaneMemory::create() else { return };
+        let (has_receivers, has_sender) = (there == io.state.me, socket.is_none() || there != io.state.me);
+        let to = Vec::from_iter(to.iter().copied().take(MOST_STREAMS));
+        let mut lane = Lane {
+            from,
+            to,
+            machine: there,
+            memory: Arc::new(memory),
+            socket,
+            used: (0, now),
+            reading: (None, 0),
+        };
+        let mut granted = Ok(());
+        if has_receivers {
+            let sockets_of = |to: &IncarnationId| {
+                self.open
+                    .iter()
+                    .filter(|it| it.socket.is_some() && it.machine == there && it.to.contains(to))
+                    .count()
+            };
+            lane.to.retain(|to| has_sender || sockets_of(to) < MOST_SOCKETS_IN);
+            granted = lane.open_inlets(&file, machine, now, io);
+        }
+        if has_sender {
+            granted = granted.and_then(|()| lane.open_outlets(&file, machine, now, io));
+        }
+        match granted {
+            Ok(()) => {
+                tracing::debug!("opens a lane from {from:?} to {:?}", lane.to);
+                self.open.push(lane);
+            }
+            Err(_) => lane.retire(machine, now, io),
+        }
+    }
+
+    fn retire(
+        &mut self,
+        is_meant: impl Fn(&Lane) -> bool,
+        machine: &mut Machine,
+        now: Time,
+        io: &mut DaemonIo,
+    ) {
+        for lane in self.open.extract_if(.., |lane| is_meant(lane)) {
+            tracing::debug!("retires the lane from {:?} to {:?}", lane.from, lane.to);
+            lane.retire(machine, now, io);
+        }
+    }
+}
+
+impl Lane {
+    /// Leaves in `to` the receivers that have it. The sender hears of those before any of them can write credit.
+    fn open_inlets(
+        &mut self,
+        file: &OwnedFd,
+        machine: &mut Machine,
+        now: Time,
+        io: &mut DaemonIo,
+    ) -> io::Result<()> {
+        let (from, mut doorbells) = (self.from, Vec::new());
+        self.to.retain(|&to| {
+            let has_room =
+                io.state.rank_processes.get(&to.rank).is_some_and(|it| it.lanes.inlets.len() < MOST_INLETS);
+            let is_open = has_room && machine.open_inlet(from, to, now, io);
+            if let Some(process) = io.rank_process(to.rank).filter(|_| is_open) {
+                process.lanes.inlets.insert(from.rank, End(self.memory.clone(), doorbells.len()));
+                doorbells.push(process.link.address().clone());
+            }
+            is_open
+        });
+        if self.to.is_empty() {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        if let Some(socket) = &mut self.socket {
+            socket.queue(|frame| frame.extend(encode(&(from, self.to.clone()))));
+            socket.flush().ok().filter(|&is_all| is_all).ok_or(io::ErrorKind::WriteZero)?;
+        }
+        self.to.iter().enumerate().try_for_each(|(stream, to)| {
+            self.grant(
+                to.rank,
+                Grant { role: Role::Receiver { source: from.rank, stream }, doorbells: doorbells.clone() },
+                file,
+                io,
+            )
+        })
+    }
+
+    fn open_outlets(
+        &mut self,
+        file: &OwnedFd,
+        machine: &mut Machine,
+        now: Time,
+        io: &mut DaemonIo,
+    ) -> io::Result<()> {
+        let open = |(index, &to): (usize, &IncarnationId)| {
+            let sent = machine.open_outlet(self.from, to, now, io)?;
+            let process = io.rank_process(self.from.rank).expect("a hosted rank has a process");
+            self.memory.stream(index).outlet.open(sent);
+            process.lanes.outlets.insert(to.rank, End(self.memory.clone(), index));
+            Some((to.rank, process.log.origin(to.rank)))
+        };
+        let streams = Vec::from_iter(self.to.iter().enumerate().map(open));
+        if streams.iter().all(Option::is_none) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let address =
+            |to: &IncarnationId| Some(io.state.rank_processes.get(&to.rank)?.link.address().clone());
+        let doorbells = self.to.iter().filter(|_| self.socket.is_none()).filter_map(address).collect();
+        self.grant(self.from.rank, Grant { role: Role::Sender(streams), doorbells }, file, io)
+    }
+
+    fn grant(&self, rank: Rank, grant: Grant, file: &OwnedFd, io: &mut DaemonIo) -> io::Result<()> {
+        let files = Vec::from_iter([file.as_fd()].into_iter().chain(self.socket.as_ref().map(AsFd::as_fd)));
+        io.rank_process(rank).ok_or(io::ErrorKind::NotFound)?.link.grant(&grant, &files)
+    }
+
+    fn note_use(&mut self, now: Time, io: &mut DaemonIo) {
+        let sum = (0..self.to.len())
+            .map(|index| self.memory.stream(index).outlet.bytes_shipped())
+            .fold(0, u64::wrapping_add);
+        if sum != self.used.0 {
+            let gained = sum.saturating_sub(std::mem::replace(&mut self.used, (sum, now)).0);
+            io.state.sent.payloads =
+                io.state.sent.payloads.saturating_add(if self.socket.is_some() { gained } else { 0 });
+        }
+    }
+
+    fn retire(mut self, machine: &mut Machine, now: Time, io: &mut DaemonIo) {
+        self.memory.retire();
+        let is_ours = |end: Option<&End>| end.is_some_and(|end| Arc::ptr_eq(&end.0, &self.memory));
+        for &to in &self.to {
+            if io.rank_process(to.rank).is_some_and(|it| is_ours(it.lanes.inlets.get(&self.from.rank))) {
+                machine.close_inlet(self.from.rank, to, now, io);
+            }
+            if io.rank_process(self.from.rank).is_some_and(|it| is_ours(it.lanes.outlets.get(&to.rank))) {
+                machine.close_outlet(self.from, to.rank, now, io);
+            }
+        }
+        self.note_use(now, io);
+        for id in self.to.iter().chain([&self.from]) {
+            io.rank_process(id.rank).into_iter().for_each(|process| process.link.announce_lanes());
+        }
+        // The ranks may keep their descriptors for as long as they compute.
+        self.socket.iter().for_each(|socket| _ = rustix::net::shutdown(socket, rustix::net::Shutdown::Both));
+    }
+}
+
+impl DaemonIo<'_> {
+    fn ends(&mut self, rank: Rank) -> &mut Ends {
+        &mut self.rank_process(rank).expect("a rank that has lanes has a process").lanes
+    }
+
+    fn close(&mut self, end: impl FnOnce(&mut Self) -> Option<End>) -> End {
+        let end = end(self).expect("only an open end is closed");
+        end.0.note_broken();
+        self.state.has_closed_lane = true;
+        end
+    }
+}
+
+impl machine::Lanes for DaemonIo<'_> {
+    fn clear(&mut self, rank: Rank, cleared: Clearance) {
+        self.rank_process(rank).into_iter().for_each(|process| process.link.clear(cleared));
+    }
+
+    fn outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        let process = self.rank_process(rank).expect("a rank that has lanes has a process");
+        let is_away = process.link.is_away();
+        let state = process.lanes.outlets[&to].stream().outlet.state();
+        OutletState { kept_from: if is_away { u64::MAX } else { state.kept_from }, ..state }
+    }
+
+    fn close_outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        self.close(|io| io.ends(rank).outlets.remove(&to)).stream().outlet.close()
+    }
+
+    fn inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
+        let end = &self.ends(rank).inlets[&from];
+        end.stream().inlet.taken().unwrap_or_else(|| {
+            end.0.note_broken();
+            end.stream().inlet.close()
+        })
+    }
+
+    fn close_inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
+        self.close(|io| io.ends(rank).inlets.remove(&from)).stream().inlet.close()
+    }
+}
+
+fn encode(request: &Request) -> Vec<u8> {
+    postcard::to_stdvec(request).expect("a Vec accepts every write")
+}
+
+fn decode(frame: Result<&[u8], regrow_transport::Error>) -> io::Result<Request> {
+    postcard::from_bytes(frame.map_err(io::Error::other)?).map_err(io::Error::other)
+}

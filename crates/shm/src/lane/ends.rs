@@ -1,0 +1,113 @@
+//! The two ends of one stream in a lane. The rank moves each on by a compare-and-swap, which fails once the daemon has
+//! closed it. Neither ever waits for the other.
+
+use crate::sync::{AtomicU64, fence};
+use regrow_protocol::Mark;
+use regrow_protocol::machine::OutletState;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+
+const CLOSED: u64 = 1 << 63;
+
+#[derive(Default)]
+#[repr(C, align(128))]
+pub struct Outlet {
+    claimed: AtomicU64,
+    shipped: AtomicU64,
+    kept_from: AtomicU64,
+    /// How far the daemon has shipped the stream on its own path.
+    by_daemon: AtomicU64,
+    /// For the job's figures.
+    bytes: AtomicU64,
+}
+
+impl Outlet {
+    /// Before the rank knows of it.
+    pub fn open(&self, sent: u64) {
+        [&self.claimed, &self.shipped, &self.by_daemon]
+            .into_iter()
+            .for_each(|word| word.store(sent, Relaxed));
+        self.kept_from.store(u64::MAX, Release);
+    }
+
+    pub fn state(&self) -> OutletState {
+        let shipped = self.shipped.load(Acquire);
+        let claimed = self.claimed.load(Acquire) & !CLOSED;
+        OutletState { claimed, shipped: shipped.min(claimed), kept_from: self.kept_from.load(Relaxed) }
+    }
+
+    pub fn close(&self) -> OutletState {
+        self.claimed.fetch_or(CLOSED, AcqRel);
+        self.state()
+    }
+
+    pub fn note_shipped_by_daemon(&self, end: u64) {
+        self.by_daemon.store(end.max(self.by_daemon.load(Relaxed)), Relaxed);
+    }
+
+    pub fn bytes_shipped(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Where the rank should go on. `None` once it is closed.
+    #[inline]
+    pub(super) fn next(&self) -> Option<u64> {
+        let claimed = self.claimed.load(Relaxed);
+        (claimed & CLOSED == 0).then(|| claimed.max(self.by_daemon.load(Relaxed)))
+    }
+
+    #[inline]
+    pub(crate) fn claim(&self, at: u64, len: u64) -> bool {
+        self.bytes.store(self.bytes.load(Relaxed).wrapping_add(len), Relaxed);
+        self.claimed.compare_exchange(self.claimed.load(Relaxed) & !CLOSED, at + len, AcqRel, Relaxed).is_ok()
+    }
+
+    /// All that was claimed has left.
+    #[inline]
+    pub(super) fn note_shipped(&self) {
+        self.shipped.store(self.claimed.load(Relaxed) & !CLOSED, Release);
+    }
+
+    pub(super) fn keep_from(&self, position: u64) {
+        self.kept_from.store(position, Relaxed);
+    }
+}
+
+/// A mark is two words. So the rank writes it beside the last one, and commits it by counting.
+#[derive(Default)]
+#[repr(C, align(128))]
+pub struct Inlet {
+    commits: AtomicU64,
+    marks: [[AtomicU64; 2]; 2],
+}
+
+impl Inlet {
+    #[inline]
+    pub(crate) fn commit(&self, mark: Mark) -> bool {
+        let commits = self.commits.load(Relaxed) & !CLOSED;
+        let [position, digest] = &self.marks[(commits as usize + 1) % 2];
+        // A daemon that sees these stores must see the last commit too, and so know that it has read the wrong mark.
+        fence(Release);
+        position.store(mark.position, Relaxed);
+        digest.store(mark.digest.into(), Relaxed);
+        self.commits.compare_exchange(commits, commits + 1, AcqRel, Relaxed).is_ok()
+    }
+
+    /// The latest mark that was committed. The outer `None` is for a rank that moves too fast for that to be read.
+    pub fn taken(&self) -> Option<Option<Mark>> {
+        const TRIES: usize = if cfg!(loom) { 1 } else { 1000 };
+        (0..TRIES).find_map(|_| self.try_read())
+    }
+
+    pub fn close(&self) -> Option<Mark> {
+        self.commits.fetch_or(CLOSED, AcqRel);
+        self.try_read().flatten()
+    }
+
+    fn try_read(&self) -> Option<Option<Mark>> {
+        let commits = self.commits.load(Acquire) & !CLOSED;
+        let [position, digest] = self.marks[commits as usize % 2].each_ref().map(|word| word.load(Relaxed));
+        fence(Acquire);
+        let mark = (commits > 0).then_some(Mark { position: position & !CLOSED, digest: digest as u32 });
+        (self.commits.load(Relaxed) & !CLOSED == commits).then_some(mark)
+    }
+}

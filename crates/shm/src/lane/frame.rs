@@ -1,0 +1,68 @@
+//! What goes through a lane's socket.
+//!
+//! ```text
+//! 0          8        11       12                 16
+//! | position | length | stream | CRC-32 of the rest | bytes ...
+//! ```
+//!
+//! Credit goes the other way, as a frame with no bytes and the stream's new credit in place of a position.
+
+use crate::Corrupt;
+
+pub const HEADER: usize = 16;
+pub const LONGEST_PIECE: usize = 32 << 10;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Frame<'a> {
+    pub stream: usize,
+    pub position: u64,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub fn header(&self) -> [u8; HEADER] {
+        let shape = self.bytes.len() as u32 | (self.stream as u32) << 24;
+        // Starting from the other fields is as good as a pass over them, and quicker.
+        let mut checksum = crc32fast::Hasher::new_with_initial(fold(self.position, shape));
+        checksum.update(self.bytes);
+        (u128::from(self.position) | u128::from(shape) << 64 | u128::from(checksum.finalize()) << 96)
+            .to_le_bytes()
+    }
+
+    /// Takes the first frame off `bytes`, if all of it is there.
+    pub fn split_off(bytes: &mut &'a [u8], streams: usize) -> Result<Option<Frame<'a>>, Corrupt> {
+        let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
+        let fields = u128::from_le_bytes(*header);
+        let (len, stream) = ((fields >> 64) as usize & 0xff_ffff, usize::from((fields >> 88) as u8));
+        if len > LONGEST_PIECE || stream >= streams {
+            return Err(Corrupt);
+        }
+        let Some((body, rest)) = rest.split_at_checked(len) else { return Ok(None) };
+        let frame = Frame { stream, position: fields as u64, bytes: body };
+        *bytes = rest;
+        if frame.header() == *header { Ok(Some(frame)) } else { Err(Corrupt) }
+    }
+}
+
+fn fold(position: u64, shape: u32) -> u32 {
+    let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mix(mix(mix(position)) ^ u64::from(shape)) >> 32) as u32
+}
+
+#[cfg(all(test, not(loom)))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_comes_back_only_when_it_is_whole_and_unchanged() {
+        let frame = Frame { stream: 3, position: 5 << 32, bytes: &[7; 300] };
+        let sent = [&frame.header()[..], frame.bytes].concat();
+        assert!((0..sent.len()).all(|len| Frame::split_off(&mut &sent[..len], 4) == Ok(None)));
+        for bit in 0..8 * sent.len() {
+            let mut damaged = sent.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(Frame::split_off(&mut &damaged[..], 4), Ok(Some(_))), "bit {bit}");
+        }
+        assert_eq!(Frame::split_off(&mut &sent[..], 4), Ok(Some(frame)));
+    }
+}

@@ -1,0 +1,100 @@
+//! How a daemon hands a lane to a rank: one packet on [`fd::GRANTS`], with the lane's memory and its socket, if it has one.
+
+use crate::doorbell::Address;
+use crate::fd;
+use regrow_protocol::Rank;
+use rustix::io::DupFlags;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags,
+};
+use serde::{Deserialize, Serialize};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub role: Role,
+    /// For each stream, how to wake its receiver. Empty for a sender to another machine.
+    pub doorbells: Vec<Address>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Role {
+    /// For each stream, its receiver, and its position when this incarnation began. `None` if its outlet is not open.
+    Sender(Vec<Option<(Rank, u64)>>),
+    Receiver {
+        source: Rank,
+        stream: usize,
+    },
+}
+
+/// A lane's socket in a rank. It has one of the numbers in [`fd::LANES`], which are never free for the program to get.
+pub struct Socket(RawFd);
+
+impl Socket {
+    pub fn install(socket: OwnedFd, taken: impl Iterator<Item = RawFd> + Clone) -> Option<Socket> {
+        let number = fd::LANES.into_iter().find(|&number| taken.clone().all(|taken| taken != number))?;
+        replace(number, socket.as_fd()).then(|| Socket(number))
+    }
+
+    pub fn number(&self) -> RawFd {
+        self.0
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        fd::inherited(self.0)
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        replace(self.0, fd::inherited(fd::DOORBELL));
+    }
+}
+
+fn replace(number: RawFd, with: BorrowedFd) -> bool {
+    // SAFETY: the number was inherited open, is Regrow's, and is not closed here.
+    let mut number = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number) });
+    rustix::io::dup3(with, &mut number, DupFlags::CLOEXEC).is_ok()
+}
+
+/// Never waits. A rank that has left many grants unread gets no more.
+pub fn send(to: BorrowedFd, grant: &Grant, files: &[BorrowedFd]) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(grant).map_err(io::Error::other)?;
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    rights.push(SendAncillaryMessage::ScmRights(files));
+    rustix::net::sendmsg(
+        to,
+        &[IoSlice::new(&bytes)],
+        &mut rights,
+        SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
+    )?;
+    Ok(())
+}
+
+/// The next grant, with its memory and its socket. One that comes without them, for want of descriptors, is passed over:
+/// a stream gets no credit until its receiver has the lane, and its daemon ships it until its sender has.
+pub fn receive() -> Option<(Grant, OwnedFd, Option<OwnedFd>)> {
+    let mut bytes = [0; 2048];
+    loop {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut rights = RecvAncillaryBuffer::new(&mut space);
+        let (from, flags) = (fd::inherited(fd::GRANTS), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
+        let packet =
+            rustix::net::recvmsg(from, &mut [IoSliceMut::new(&mut bytes)], &mut rights, flags).ok()?;
+        if packet.bytes == 0 {
+            return None;
+        }
+        if let Some(RecvAncillaryMessage::ScmRights(mut files)) = rights.drain().next()
+            && !packet.flags.contains(ReturnFlags::CTRUNC)
+            && let (Ok(grant), Some(memory)) = (postcard::from_bytes(&bytes), files.next())
+        {
+            return Some((grant, memory, files.next()));
+        }
+    }
+}

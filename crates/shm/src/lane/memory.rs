@@ -1,0 +1,172 @@
+//! The memfd of one lane on one machine. Pages that are never touched cost nothing, as a sender's are if it has a socket.
+//!
+//! ```text
+//! | header, with the ends of each stream | an unfinished frame | ring of stream 0 | ring of stream 1 | ...
+//! ```
+//!
+//! A record in a ring is a position in the stream, followed by the bytes from there.
+
+use super::ends::{Inlet, Outlet};
+use super::frame::{HEADER, LONGEST_PIECE};
+use crate::doorbell::Doorbell;
+use crate::ring::{Positions, Ring, footprint};
+use crate::sync::{AtomicU32, AtomicU64};
+use rustix::fs::{MemfdFlags, Mode, SealFlags};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+pub const MOST_STREAMS: usize = 32;
+pub(super) const RING: usize = 256 << 10;
+
+const UNFINISHED_AT: usize = size_of::<Header>().next_multiple_of(4096);
+const LONGEST_FRAME: usize = HEADER + LONGEST_PIECE;
+const RINGS_AT: usize = (UNFINISHED_AT + LONGEST_FRAME).next_multiple_of(4096);
+const SIZE: usize = RINGS_AT + MOST_STREAMS * RING;
+
+/// Where a rank maps its lanes, away from the program's own mappings and from its link.
+const ASIDE: usize = 0x2300 << 32;
+
+const BROKEN: u32 = 1;
+const RETIRED: u32 = 2;
+
+/// What a piece costs of its stream's credit.
+pub(super) const fn cost(len: usize) -> u64 {
+    footprint(size_of::<u64>() + len) as u64
+}
+
+/// The credit with which a stream starts. A ring wastes less than one record where it wraps.
+pub(super) const FIRST_CREDIT: u64 = RING as u64 - cost(LONGEST_PIECE);
+
+#[repr(C, align(128))]
+struct Line<T>(T);
+
+#[repr(C)]
+pub struct Stream {
+    pub outlet: Outlet,
+    pub inlet: Inlet,
+    pub(super) receiver: Doorbell,
+    /// Within a machine: what all its pieces may cost together. Zero until the receiver has the lane.
+    credit: Line<AtomicU64>,
+    ring: Positions,
+}
+
+#[repr(C)]
+struct Header {
+    state: Line<AtomicU32>,
+    /// The lock on the socket, which counts and is odd while held, and the length of the unfinished frame.
+    reading: Line<[AtomicU64; 2]>,
+    streams: [Stream; MOST_STREAMS],
+}
+
+pub struct LaneMemory(*mut u8);
+
+// SAFETY: the mapping is plain memory, and what is shared in it is reached through atomics or under its lock.
+unsafe impl Send for LaneMemory {}
+// SAFETY: as above.
+unsafe impl Sync for LaneMemory {}
+
+impl Stream {
+    pub(super) fn credit(&self) -> &AtomicU64 {
+        &self.credit.0
+    }
+}
+
+impl LaneMemory {
+    /// Also returns the file, for the [`Grant`](super::Grant)s.
+    pub fn create() -> io::Result<(LaneMemory, OwnedFd)> {
+        let file = rustix::fs::memfd_create("regrow-lane", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+        rustix::fs::ftruncate(&file, SIZE as u64)?;
+        // A rank that shrank the file would make the daemon fault.
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        Ok((LaneMemory::map(file.as_fd(), 0)?, file))
+    }
+
+    /// In a rank, whose own mappings must land in the same places whichever lanes it has. `others` are its other lanes.
+    pub(crate) fn open<'a>(
+        file: BorrowedFd,
+        others: impl Iterator<Item = &'a LaneMemory> + Clone,
+    ) -> io::Result<LaneMemory> {
+        let is_free = |&address: &usize| others.clone().all(|other| other.0.addr() != address);
+        LaneMemory::map(file, (ASIDE..).step_by(SIZE).find(is_free).expect("there are few lanes"))
+    }
+
+    fn map(file: BorrowedFd, address: usize) -> io::Result<LaneMemory> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
+        Ok(LaneMemory(unsafe { mmap(address as *mut _, SIZE, access, MapFlags::SHARED, file, 0) }?.cast()))
+    }
+
+    #[inline]
+    fn header(&self) -> &Header {
+        // SAFETY: the mapping starts with a header, for which any bytes are valid.
+        unsafe { &*self.0.cast() }
+    }
+
+    #[inline]
+    pub fn stream(&self, index: usize) -> &Stream {
+        &self.header().streams[index]
+    }
+
+    /// Asks the daemon to retire the lane.
+    pub fn note_broken(&self) {
+        self.header().state.0.fetch_or(BROKEN, Release);
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.header().state.0.load(Acquire) != 0
+    }
+
+    /// Tells the ranks to let go of it.
+    pub fn retire(&self) {
+        self.header().state.0.fetch_or(RETIRED, Release);
+    }
+
+    pub(super) fn is_retired(&self) -> bool {
+        self.header().state.0.load(Acquire) & RETIRED != 0
+    }
+
+    /// Identifies the read of the socket that is under way, if any is.
+    pub fn current_read(&self) -> Option<u64> {
+        Some(self.header().reading.0[0].load(Relaxed)).filter(|count| count % 2 == 1)
+    }
+
+    /// Unless another rank is reading the socket, lets `read` do so. It gets `buffer` and the length of the unfinished
+    /// frame at its start, and returns what is unfinished afterwards.
+    pub(super) fn try_reading(
+        &self,
+        buffer: &mut [u8],
+        read: impl FnOnce(&mut [u8], usize) -> std::ops::Range<usize>,
+    ) {
+        let [lock, unfinished] = &self.header().reading.0;
+        let count = lock.load(Relaxed);
+        if count % 2 == 1 || lock.compare_exchange(count, count + 1, Acquire, Relaxed).is_err() {
+            return;
+        }
+        // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
+        let kept = unsafe { std::slice::from_raw_parts_mut(self.0.add(UNFINISHED_AT), LONGEST_FRAME) };
+        let len = LONGEST_FRAME.min(unfinished.load(Relaxed) as usize);
+        buffer[..len].copy_from_slice(&kept[..len]);
+        let rest = read(buffer, len);
+        kept[..rest.len()].copy_from_slice(&buffer[rest.clone()]);
+        unfinished.store(rest.len() as u64, Relaxed);
+        lock.store(count + 2, Release);
+    }
+
+    /// # Safety
+    /// It must not outlive the mapping. Only the stream's receiver may read it. Only its sender may write it, or else
+    /// a rank within [`try_reading`](Self::try_reading).
+    pub(super) unsafe fn ring(&self, index: usize) -> Ring {
+        // SAFETY: `stream` checks the index, and the caller promises the rest.
+        unsafe { Ring::new(&self.stream(index).ring, self.0.add(RINGS_AT + index * RING), RING) }
+    }
+}
+
+impl Drop for LaneMemory {
+    fn drop(&mut self) {
+        // SAFETY: whatever points into the mapping is owned together with it.
+        let _ = unsafe { munmap(self.0.cast(), SIZE) };
+    }
+}

@@ -1,0 +1,35 @@
+//! The real [lanes](regrow_protocol::lane). One lane carries a rank's streams to its busy receivers on one machine.
+//!
+//! ```text
+//!  within a machine    sender's log --copy--> ring --> receiver
+//!
+//!  between machines    sender's log --one write for all--> socket --any receiver that waits--> rings --> receivers
+//!                                   <-------------------- credit --------------------------------------'
+//! ```
+//!
+//! The daemons make a lane, authenticate its socket, and hand it to the ranks in a [`Grant`]. A lane never changes.
+//! When anything about it is wrong, or another receiver is wanted, they retire it and make another with new memory.
+//! So no lock is ever taken from a process that holds it, and one that wakes up late can damage only a dead lane.
+
+mod batching;
+mod ends;
+mod frame;
+mod grant;
+mod memory;
+mod receiving;
+mod sending;
+
+pub use grant::{Grant, Role};
+pub(crate) use grant::{Socket, receive as receive_grant, send as send_grant};
+pub use memory::{LaneMemory, MOST_STREAMS, Stream};
+pub(crate) use receiving::Receiving;
+pub(crate) use sending::Sending;
+
+/// The most streams that reach one rank by lanes, which bounds its rings.
+pub const MOST_INLETS: usize = 32;
+/// The most lanes from and to other machines that one rank has. Each takes one of [`fd::LANES`](crate::fd::LANES).
+pub const MOST_SOCKETS_IN: usize = 26;
+pub const MOST_SOCKETS_OUT: usize = 12;
+
+const _: () =
+    assert!(MOST_SOCKETS_IN + MOST_SOCKETS_OUT == (crate::fd::LANES.end - crate::fd::LANES.start) as usize);

@@ -1,0 +1,264 @@
+//! The lanes that bring streams to a rank. While it waits, it reads their sockets for their other receivers too.
+
+use super::frame::Frame;
+use super::grant::Socket;
+use super::memory::{FIRST_CREDIT, LaneMemory, RING, cost};
+use crate::doorbell::Address;
+use crate::ring::{Corrupt, Reader, Writer};
+use crate::{fd, sync};
+use regrow_protocol::lane::{Fit, Merger};
+use regrow_protocol::rank::Report;
+use regrow_protocol::{Mark, Rank};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags};
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Release;
+
+/// Credit is given back in steps of this size.
+const CREDIT_STEP: u64 = RING as u64 / 4;
+const LONGEST_READ: usize = 128 << 10;
+
+struct Lane {
+    source: Rank,
+    index: usize,
+    ring: Reader,
+    /// Whether the oldest piece in the ring cannot be taken yet.
+    is_blocked: bool,
+    /// The credit that the sender could have, and that it has been given.
+    credit: u64,
+    credit_given: u64,
+    connection: Option<Connection>,
+    memory: LaneMemory,
+}
+
+struct Connection {
+    socket: Socket,
+    has_ended: bool,
+    rings: Vec<(Writer, Address)>,
+}
+
+pub struct Receiving {
+    lanes: Vec<Lane>,
+    /// The lane that is looked at first, so that none is starved.
+    turn: usize,
+    pub merger: Merger,
+    buffer: Vec<u8>,
+    /// The sockets that are still open, and the lane of each.
+    polled: Vec<PollFd<'static>>,
+    polled_lanes: Vec<usize>,
+}
+
+impl Receiving {
+    pub fn new(ranks: u32) -> Receiving {
+        Receiving {
+            lanes: Vec::new(),
+            turn: 0,
+            merger: Merger::new(ranks),
+            buffer: Vec::new(),
+            polled: Vec::new(),
+            polled_lanes: Vec::new(),
+        }
+    }
+
+    pub fn memories(&self) -> impl Iterator<Item = &LaneMemory> + Clone {
+        self.lanes.iter().map(|lane| &lane.memory)
+    }
+
+    pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
+        self.lanes.iter().filter_map(|lane| Some(&lane.connection.as_ref()?.socket))
+    }
+
+    pub fn has_lane_from(&self, source: Rank) -> bool {
+        self.lanes.iter().any(|lane| lane.source == source)
+    }
+
+    pub fn add(
+        &mut self,
+        memory: LaneMemory,
+        source: Rank,
+        index: usize,
+        socket: Option<Socket>,
+        doorbells: Vec<Address>,
+    ) {
+        // SAFETY: the memory is kept beside the rings. This rank reads its own, and writes only in `try_reading`.
+        let ring = |index| unsafe { memory.ring(index) };
+        let rings = (0..).zip(doorbells).map(|(index, doorbell)| (ring(index).writer(), doorbell));
+        let connection = socket.map(|socket| Connection { socket, has_ended: false, rings: rings.collect() });
+        if connection.is_some() {
+            self.buffer.resize(LONGEST_READ, 0);
+        }
+        let (ring, credit) = (ring(index).reader(), FIRST_CREDIT);
+        let mut lane =
+            Lane { source, index, ring, is_blocked: false, credit, credit_given: 0, connection, memory };
+        lane.give_credit();
+        self.lanes.push(lane);
+        self.list_sockets();
+    }
+
+    /// Their mappings and sockets did not come back.
+    pub fn discard_after_restore(self) {
+        self.lanes
+            .into_iter()
+            .for_each(|lane| std::mem::forget((lane.connection.map(|it| it.socket), lane.memory)));
+    }
+
+    pub fn drop_retired(&mut self) {
+        self.lanes.retain(|lane| !lane.memory.is_retired());
+        self.list_sockets();
+    }
+
+    fn list_sockets(&mut self) {
+        let open = self.lanes.iter().enumerate().filter_map(|(index, lane)| {
+            let socket = lane.connection.as_ref().filter(|connection| !connection.has_ended)?.socket.number();
+            Some((PollFd::from_borrowed_fd(fd::inherited(socket), PollFlags::IN), index))
+        });
+        (self.polled, self.polled_lanes) = open.unzip();
+    }
+
+    #[inline]
+    pub fn note_report(&mut self, report: &Report) {
+        if self.merger.note_report(report) {
+            self.lanes.iter_mut().for_each(|lane| lane.is_blocked = false);
+        }
+    }
+
+    /// Passes the next piece of some stream to `consume`, or gives that back.
+    #[inline]
+    pub fn take<T, F: FnOnce(Rank, &[u8], Mark) -> T>(&mut self, consume: F) -> Option<T> {
+        for _ in 0..self.lanes.len() {
+            self.turn = if self.turn + 1 < self.lanes.len() { self.turn + 1 } else { 0 };
+            let lane = &mut self.lanes[self.turn];
+            lane.is_blocked = false;
+            while let Some((record, next)) =
+                lane.ring.peek().inspect_err(|_| lane.memory.note_broken()).unwrap_or_else(|_| {
+                    lane.is_blocked = true;
+                    None
+                })
+            {
+                let (at, bytes) = record.split_first_chunk().unwrap_or((&[0xff; 8], &[]));
+                let len = bytes.len();
+                match self.merger.fit(lane.source, u64::from_le_bytes(*at), bytes) {
+                    Fit::Stale => lane.pass(next, len),
+                    Fit::Next(fresh, end) if lane.memory.stream(lane.index).inlet.commit(end) => {
+                        self.merger.advance(lane.source, end);
+                        let consumed = consume(lane.source, fresh, end);
+                        lane.pass(next, len);
+                        return Some(consumed);
+                    }
+                    Fit::Early | Fit::Next(..) => {
+                        lane.is_blocked = true;
+                        break;
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether a ring has something that was not there at the last [`take`](Self::take).
+    #[inline]
+    pub fn has_mail(&mut self) -> bool {
+        self.lanes.iter_mut().any(|lane| !lane.is_blocked && lane.ring.refresh())
+    }
+
+    /// Moves what the sockets have into the rings.
+    #[inline]
+    pub fn read_sockets(&mut self) {
+        // Unlike a read, a poll does not take the socket's lock, which an arriving packet needs.
+        if self.polled.is_empty()
+            || rustix::event::poll(&mut self.polled, Some(&Timespec::default())) == Ok(0)
+        {
+            return;
+        }
+        let mut has_ended = false;
+        for (_, &index) in
+            self.polled.iter().zip(&self.polled_lanes).filter(|(it, _)| !it.revents().is_empty())
+        {
+            let Lane { connection: Some(connection), memory, index: own, .. } = &mut self.lanes[index] else {
+                continue;
+            };
+            memory.try_reading(&mut self.buffer, |buffer, unfinished| {
+                connection.read(memory, *own, buffer, unfinished).unwrap_or_else(|Corrupt| {
+                    // Whatever follows a bad frame fails its check, or is a piece with a true position.
+                    memory.note_broken();
+                    (connection.has_ended, has_ended) = (true, true);
+                    0..0
+                })
+            });
+        }
+        if has_ended {
+            self.list_sockets();
+        }
+    }
+
+    /// Asks to be woken by whoever writes to a ring. Look once more after this.
+    pub fn doze(&self) {
+        self.lanes.iter().for_each(|lane| lane.memory.stream(lane.index).receiver.doze());
+    }
+
+    pub fn rise(&self) {
+        self.lanes.iter().for_each(|lane| lane.memory.stream(lane.index).receiver.rise());
+    }
+
+    pub fn polled(&self) -> &[PollFd<'static>] {
+        &self.polled
+    }
+}
+
+impl Lane {
+    #[inline]
+    fn pass(&mut self, next: u64, len: usize) {
+        self.ring.advance(next);
+        self.credit += cost(len);
+        if self.credit >= self.credit_given + CREDIT_STEP {
+            self.give_credit();
+        }
+    }
+
+    fn give_credit(&mut self) {
+        self.credit_given = self.credit;
+        let Some(connection) = &self.connection else {
+            return self.memory.stream(self.index).credit().store(self.credit, Release);
+        };
+        let frame = Frame { stream: self.index, position: self.credit, bytes: &[] }.header();
+        if rustix::net::send(&connection.socket, &frame, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+            != Ok(frame.len())
+        {
+            self.memory.note_broken();
+        }
+    }
+}
+
+impl Connection {
+    /// Returns the part of `buffer` that is not a whole frame yet.
+    fn read(
+        &mut self,
+        memory: &LaneMemory,
+        own: usize,
+        buffer: &mut [u8],
+        unfinished: usize,
+    ) -> Result<std::ops::Range<usize>, Corrupt> {
+        let end = match rustix::net::recv(self.socket.as_fd(), &mut buffer[unfinished..], RecvFlags::DONTWAIT)
+        {
+            Ok((len @ 1.., _)) => unfinished + len,
+            Err(Errno::AGAIN | Errno::INTR) => unfinished,
+            Ok(_) | Err(_) => return Err(Corrupt),
+        };
+        let (mut rest, mut stirred) = (&buffer[..end], 0u64);
+        while let Some(frame) = Frame::split_off(&mut rest, self.rings.len())? {
+            let (ring, _) = &mut self.rings[frame.stream];
+            ring.resume();
+            if !ring.push([&frame.position.to_le_bytes(), frame.bytes]) {
+                return Err(Corrupt);
+            }
+            stirred |= 1 << frame.stream;
+        }
+        for (index, (_, doorbell)) in self.rings.iter().enumerate() {
+            if stirred >> index & 1 == 1 && index != own && memory.stream(index).receiver.ring() {
+                sync::wake_rank(doorbell, fd::inherited(fd::WAKE));
+            }
+        }
+        Ok(end - rest.len()..end)
+    }
+}

@@ -1,0 +1,376 @@
+//! The lanes on which a rank ships, straight from the pages of its sender log.
+
+use super::batching::Batching;
+use super::frame::{Frame, HEADER, LONGEST_PIECE};
+use super::grant::Socket;
+use super::memory::{FIRST_CREDIT, LaneMemory, cost};
+use crate::doorbell::Address;
+use crate::layout::Mapping;
+use crate::ring::Writer;
+use regrow_protocol::Rank;
+use regrow_protocol::lane::{Backlog, Clearance, Piece};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags};
+use std::io::IoSlice;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Acquire;
+
+/// A batch of this many bytes gains nothing by growing, and its receiver can start on it.
+const FULL_BATCH: usize = 48 << 10;
+/// A stream that is further behind than this is left to the daemon.
+const MOST_PIECES: usize = 4096;
+const MOST_FRAMES_IN_A_WRITE: usize = 64;
+
+/// A place is an offset in the sender log.
+struct Stream {
+    index: usize,
+    /// The position of this incarnation's first byte.
+    origin: u64,
+    backlog: Backlog<usize>,
+    credit: u64,
+    spent: u64,
+}
+
+enum Way {
+    Rings(Vec<(Writer, Address)>),
+    Socket(Box<Connection>),
+}
+
+struct Connection {
+    socket: Socket,
+    batching: Batching,
+    /// The bytes that have been appended since the last write.
+    batched: usize,
+    /// The frames of the write that is being put together, with their bytes' places in the log.
+    frames: Vec<([u8; HEADER], Range<usize>)>,
+    /// What the socket did not take of the last write.
+    unwritten: Vec<u8>,
+    unread_credit: Vec<u8>,
+}
+
+struct Lane {
+    streams: Vec<Stream>,
+    way: Way,
+    /// Whether anything has yet to leave.
+    is_busy: bool,
+    memory: LaneMemory,
+}
+
+pub struct Sending {
+    lanes: Vec<Lane>,
+    /// For each receiver, its lane and its place among that lane's streams.
+    routes: Vec<Option<(u8, u8)>>,
+    /// What this incarnation has appended for each receiver.
+    appended: Vec<u64>,
+    page_size: usize,
+    /// Whether any lane may be busy, or have a batch to end.
+    is_stirred: bool,
+}
+
+impl Sending {
+    pub fn new(ranks: u32, page_size: u32) -> Sending {
+        let ranks = ranks as usize;
+        Sending {
+            lanes: Vec::new(),
+            routes: vec![None; ranks],
+            appended: vec![0; ranks],
+            page_size: page_size as usize,
+            is_stirred: false,
+        }
+    }
+
+    pub fn memories(&self) -> impl Iterator<Item = &LaneMemory> + Clone {
+        self.lanes.iter().map(|lane| &lane.memory)
+    }
+
+    pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
+        self.lanes
+            .iter()
+            .filter_map(|lane| if let Way::Socket(it) = &lane.way { Some(&it.socket) } else { None })
+    }
+
+    pub fn add(
+        &mut self,
+        memory: LaneMemory,
+        to: &[Option<(Rank, u64)>],
+        socket: Option<Socket>,
+        doorbells: Vec<Address>,
+    ) {
+        let mut streams = Vec::new();
+        for (index, (rank, origin)) in to.iter().enumerate().filter_map(|(index, to)| Some((index, (*to)?))) {
+            self.routes[rank as usize] = Some((self.lanes.len() as u8, streams.len() as u8));
+            memory.stream(index).outlet.keep_from(origin + self.appended[rank as usize]);
+            streams.push(Stream { index, origin, backlog: Backlog::default(), credit: 0, spent: 0 });
+        }
+        let way = match socket {
+            Some(socket) => Way::Socket(Box::new(Connection {
+                socket,
+                batching: Batching::new(),
+                batched: 0,
+                frames: Vec::new(),
+                unwritten: Vec::new(),
+                unread_credit: Vec::new(),
+            })),
+            // SAFETY: the memory is kept beside the rings, and this rank is their sender.
+            None => Way::Rings(
+                (0..).zip(doorbells).map(|(at, it)| (unsafe { memory.ring(at) }.writer(), it)).collect(),
+            ),
+        };
+        self.lanes.push(Lane { streams, way, is_busy: false, memory });
+    }
+
+    /// Their mappings and sockets did not come back.
+    pub fn discard_after_restore(self) {
+        for lane in self.lanes {
+            if let Way::Socket(connection) = lane.way {
+                std::mem::forget(connection.socket);
+            }
+            std::mem::forget(lane.memory);
+        }
+    }
+
+    pub fn drop_retired(&mut self) {
+        while let Some(retired) = self.lanes.iter().position(|lane| lane.memory.is_retired()) {
+            self.lanes.remove(retired);
+            for route in &mut self.routes {
+                route.take_if(|(lane, _)| usize::from(*lane) == retired);
+                route.iter_mut().for_each(|(lane, _)| *lane -= u8::from(usize::from(*lane) > retired));
+            }
+        }
+    }
+
+    /// The rank is about to write over this part of its log. It was spilled, if any of it has yet to leave.
+    pub fn forget(&mut self, log: Range<usize>) {
+        for lane in self.lanes.iter_mut().filter(|lane| lane.is_busy) {
+            for stream in &mut lane.streams {
+                let stale = stream.backlog.pieces.iter().rposition(|piece| log.contains(&piece.place));
+                stale.into_iter().for_each(|last| stream.leave_to_daemon(last + 1, &lane.memory));
+            }
+        }
+    }
+
+    /// Takes note of bytes that are now in the log, and says whether they have a lane.
+    #[inline]
+    pub fn append(&mut self, to: Rank, log: Range<usize>, needs: Clearance) -> bool {
+        let (offset, len) = (self.appended[to as usize], log.len() as u64);
+        self.appended[to as usize] += len;
+        let Some((lane, stream)) = self.routes[to as usize] else { return false };
+        let lane = &mut self.lanes[usize::from(lane)];
+        let stream = &mut lane.streams[usize::from(stream)];
+        match stream.backlog.pieces.back_mut() {
+            // A piece never crosses the end of a page, which is what `forget` goes by.
+            Some(last)
+                if last.needs == needs
+                    && last.place + last.len as usize == log.start
+                    && !log.start.is_multiple_of(self.page_size) =>
+            {
+                last.len += len;
+            }
+            _ => stream.backlog.pieces.push_back(Piece {
+                at: stream.origin + offset,
+                len,
+                needs,
+                place: log.start,
+            }),
+        }
+        if stream.backlog.pieces.len() > MOST_PIECES {
+            stream.leave_to_daemon(1, &lane.memory);
+        }
+        if let Way::Socket(connection) = &mut lane.way {
+            connection.batched += log.len();
+        }
+        (lane.is_busy, self.is_stirred) = (true, true);
+        true
+    }
+
+    /// Ships what has just been appended for `to`, unless it should wait for more. `is_whole` ends a message.
+    #[inline]
+    pub fn ship_latest(&mut self, to: Rank, is_whole: bool, log: &Mapping, cleared: Clearance) {
+        let Some((lane, _)) = self.routes[to as usize] else { return };
+        let lane = &mut self.lanes[usize::from(lane)];
+        if let Way::Socket(it) = &mut lane.way {
+            let may_wait = !is_whole || it.batching.should_wait(to, crate::clock());
+            if may_wait && it.batched < FULL_BATCH {
+                return;
+            }
+        }
+        lane.ship(log, cleared);
+        if let Way::Socket(connection) = &mut lane.way {
+            connection.batching.note_written(crate::clock());
+        }
+    }
+
+    /// Ships all that may leave. The rank is about to wait or poll, or is doing so.
+    #[inline]
+    pub fn ship_all(&mut self, log: &Mapping, cleared: Clearance) {
+        if !std::mem::take(&mut self.is_stirred) {
+            return;
+        }
+        for lane in &mut self.lanes {
+            if let Way::Socket(connection) = &mut lane.way {
+                connection.batching.end(crate::clock);
+            }
+            if lane.is_busy {
+                lane.ship(log, cleared);
+                self.is_stirred |= lane.is_busy;
+            }
+        }
+    }
+
+    /// Whether something could not be shipped when that was tried.
+    #[inline]
+    pub fn is_stuck(&self) -> bool {
+        let is_batching = |lane: &Lane| matches!(&lane.way, Way::Socket(it) if it.batching.is_waiting());
+        self.is_stirred && self.lanes.iter().any(|lane| lane.is_busy && !is_batching(lane))
+    }
+}
+
+impl Stream {
+    fn leave_to_daemon(&mut self, pieces: usize, memory: &LaneMemory) {
+        if let Some(last) = self.backlog.pieces.drain(..pieces).next_back() {
+            memory.stream(self.index).outlet.keep_from(last.at + last.len);
+        }
+    }
+
+    /// Claims the next bytes that may leave, and gives their position and their place in the log.
+    #[inline]
+    fn claim(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Range<usize>)> {
+        let outlet = &memory.stream(self.index).outlet;
+        let Some(at) = outlet.next() else {
+            self.backlog.pieces.clear();
+            return None;
+        };
+        let piece = self.backlog.next(at, cleared)?;
+        let len = LONGEST_PIECE.min((piece.at + piece.len - at) as usize);
+        let start = piece.place + (at - piece.at) as usize;
+        if self.spent + cost(len) > self.credit || !outlet.claim(at, len as u64) {
+            return None;
+        }
+        self.spent += cost(len);
+        Some((at, start..start + len))
+    }
+
+    fn is_short_of_credit(&self) -> bool {
+        self.credit < self.spent + FIRST_CREDIT / 2
+    }
+}
+
+impl Lane {
+    fn ship(&mut self, log: &Mapping, cleared: Clearance) {
+        let Lane { streams, way, memory, .. } = self;
+        let is_stuck = match way {
+            Way::Rings(rings) => {
+                for stream in streams.iter_mut().filter(|stream| !stream.backlog.pieces.is_empty()) {
+                    let (ring, receiver) = &mut rings[stream.index];
+                    copy_to_ring(stream, ring, receiver, memory, log, cleared);
+                }
+                false
+            }
+            Way::Socket(connection) => {
+                if connection.ship(streams, memory, log, cleared).is_err() {
+                    memory.note_broken();
+                    streams.iter().for_each(|stream| _ = memory.stream(stream.index).outlet.close());
+                }
+                !connection.unwritten.is_empty()
+            }
+        };
+        self.is_busy = is_stuck || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());
+    }
+}
+
+#[inline]
+fn copy_to_ring(
+    stream: &mut Stream,
+    ring: &mut Writer,
+    receiver: &Address,
+    memory: &LaneMemory,
+    log: &Mapping,
+    cleared: Clearance,
+) {
+    let shared = memory.stream(stream.index);
+    if stream.is_short_of_credit() {
+        stream.credit = shared.credit().load(Acquire);
+    }
+    while let Some((at, place)) = stream.claim(memory, cleared) {
+        if !ring.push([&at.to_le_bytes(), log.written(place)]) {
+            shared.outlet.close();
+            return memory.note_broken();
+        }
+        shared.outlet.note_shipped();
+        if shared.receiver.ring() {
+            crate::sync::wake_rank(receiver, crate::fd::inherited(crate::fd::WAKE));
+        }
+    }
+}
+
+impl Connection {
+    fn ship(
+        &mut self,
+        streams: &mut [Stream],
+        memory: &LaneMemory,
+        log: &Mapping,
+        cleared: Clearance,
+    ) -> Result<(), Errno> {
+        self.batched = 0;
+        if streams.iter().any(|stream| stream.is_short_of_credit() && !stream.backlog.pieces.is_empty()) {
+            self.read_credit(streams)?;
+        }
+        if !self.unwritten.is_empty() {
+            let written = write(&self.socket, &[IoSlice::new(&self.unwritten)])?;
+            self.unwritten.drain(..written);
+        }
+        while self.unwritten.is_empty() {
+            streams.iter().for_each(|stream| memory.stream(stream.index).outlet.note_shipped());
+            self.frames.clear();
+            for stream in streams.iter_mut() {
+                while self.frames.len() < MOST_FRAMES_IN_A_WRITE
+                    && let Some((position, place)) = stream.claim(memory, cleared)
+                {
+                    let frame = Frame { stream: stream.index, position, bytes: log.written(place.clone()) };
+                    self.frames.push((frame.header(), place));
+                }
+            }
+            if self.frames.is_empty() {
+                break;
+            }
+            let mut slices = [IoSlice::new(&[]); 2 * MOST_FRAMES_IN_A_WRITE];
+            let mut slices = &mut slices[..2 * self.frames.len()];
+            for (pair, (header, place)) in slices.as_chunks_mut().0.iter_mut().zip(&self.frames) {
+                *pair = [header, log.written(place.clone())].map(IoSlice::new);
+            }
+            let written = write(&self.socket, slices)?;
+            IoSlice::advance_slices(&mut slices, written);
+            slices.iter().for_each(|slice| self.unwritten.extend_from_slice(slice));
+        }
+        Ok(())
+    }
+
+    fn read_credit(&mut self, streams: &mut [Stream]) -> Result<(), Errno> {
+        let mut bytes = [0; 64 * HEADER];
+        match rustix::net::recv(&self.socket, &mut bytes, RecvFlags::DONTWAIT) {
+            Ok((0, _)) => return Err(Errno::PIPE),
+            Ok((len, _)) => self.unread_credit.extend_from_slice(&bytes[..len]),
+            Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
+            Err(errno) => return Err(errno),
+        }
+        let mut rest = &self.unread_credit[..];
+        while let Some(frame) = Frame::split_off(&mut rest, super::MOST_STREAMS).map_err(|_| Errno::BADMSG)? {
+            let stream = streams.iter_mut().find(|stream| stream.index == frame.stream);
+            stream.into_iter().for_each(|stream| stream.credit = frame.position);
+        }
+        self.unread_credit.drain(..self.unread_credit.len() - rest.len());
+        Ok(())
+    }
+}
+
+fn write(socket: &Socket, slices: &[IoSlice]) -> Result<usize, Errno> {
+    match rustix::net::sendmsg(
+        socket,
+        slices,
+        &mut Default::default(),
+        SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
+    ) {
+        Err(Errno::AGAIN | Errno::INTR) => Ok(0),
+        result => result,
+    }
+}
