@@ -3,6 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 /// Pids are reused, so the start time is part of a process's identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +40,12 @@ impl Process {
 
     pub fn parent(self) -> Option<u32> {
         stat(self.pid)?[PARENT].parse().ok()
+    }
+
+    /// The time for which it has had a core.
+    pub fn cpu_time(self) -> Duration {
+        let ticks = |stat: Vec<String>| stat[TIMES].iter().map(|ticks| ticks.parse::<u64>().unwrap()).sum();
+        Duration::from_millis(10 * stat(self.pid).map_or(0, ticks))
     }
 
     /// One of its files under `/proc`, or nothing once it has gone.
@@ -90,6 +97,7 @@ impl Process {
 
 const STATE: usize = 0;
 const PARENT: usize = 1;
+const TIMES: std::ops::Range<usize> = 11..13;
 const STARTED: usize = 19;
 
 /// The fields of `/proc/PID/stat` that follow the name.

@@ -5,14 +5,15 @@ use crate::{decode_all, encode};
 use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::{
-    ArchiveStore, Config, Consensus, Exit, Limits, Machine, Manifest, Network, Peer, RankEvent,
-    RankProcesses, SenderLogs, Task, VaultEvent, Vaults,
+    ArchiveStore, Config, Consensus, Exit, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer,
+    RankEvent, RankProcesses, SenderLogs, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{self, Circumstance, Proposal};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_shm::lane::FURTHEST;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -25,16 +26,36 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 enum Step {
     Report(Report),
-    Captured { capture: Capture, image_len: u16 },
-    Appended { to_itself: bool, len: u8 },
+    Captured {
+        capture: Capture,
+        image_len: u16,
+    },
+    Appended {
+        to_itself: bool,
+        len: u8,
+    },
     Effect,
     Exit,
     Crash,
     NeighbourSends(u8),
     NeighbourIsFull,
     CheckpointFallsDue,
-    Asked { first: Wait, last: Wait, hops: u32 },
+    Asked {
+        first: Wait,
+        last: Wait,
+        hops: u32,
+    },
     Verdict(Wait),
+    /// Between the two ranks, both ways.
+    OpenLanes,
+    CloseLanes,
+    /// What every outlet and every inlet shows from now on.
+    Outlet {
+        claimed: u64,
+        shipped: u64,
+        kept_from: u64,
+    },
+    Inlet(Mark),
 }
 
 enum Answer {
@@ -49,6 +70,8 @@ struct Alone {
     answers: VecDeque<Answer>,
     vault: BTreeMap<CheckpointId, Manifest>,
     fetched: BTreeMap<Rank, Manifest>,
+    outlet: OutletState,
+    inlet: Option<Mark>,
 }
 
 pub fn feed(bytes: &[u8]) {
@@ -82,6 +105,24 @@ pub fn feed(bytes: &[u8]) {
                 world.send(Peer::Machine(ME), &Message::Awaited { first, last, of: 0, hops }, &[]);
             }
             Step::Verdict(wait) => world.send(Peer::Machine(ME), &Message::InVain(wait), &[]),
+            Step::OpenLanes | Step::CloseLanes => {
+                let ranks = &world.ledger.roster().ranks;
+                let [a, b] =
+                    [0, 1].map(|rank| IncarnationId { rank, incarnation: ranks[rank as usize].incarnation });
+                for (from, to) in [(a, b), (b, a)] {
+                    machine.close_inlet(from.rank, to, now, &mut world);
+                    machine.close_outlet(from, to.rank, now, &mut world);
+                    if matches!(step, Step::OpenLanes) {
+                        machine.open_inlet(from, to, now, &mut world);
+                        machine.open_outlet(from, to, now, &mut world);
+                    }
+                }
+            }
+            Step::Outlet { claimed, shipped, kept_from } => {
+                let claimed = claimed.min(FURTHEST);
+                world.outlet = OutletState { claimed, shipped: shipped.min(claimed), kept_from };
+            }
+            Step::Inlet(mark) => world.inlet = Some(Mark { position: mark.position.min(FURTHEST), ..mark }),
             Step::CheckpointFallsDue => now += CHECKPOINT_EVERY,
         }
     }
@@ -113,7 +154,30 @@ pub fn samples() -> Vec<Vec<u8>> {
             Step::Report(Report::NewGround),
         ])
     };
+    let lanes = |shipped, position| {
+        let taken = vec![(1, Mark { position, digest: 0 })];
+        encode(&[
+            Step::NeighbourSends(9),
+            Step::Appended { to_itself: false, len: 5 },
+            Step::OpenLanes,
+            Step::Outlet { claimed: shipped, shipped, kept_from: ORIGIN },
+            Step::Inlet(taken[0].1),
+            Step::NeighbourSends(9),
+            Step::Appended { to_itself: false, len: 5 },
+            Step::CheckpointFallsDue,
+            Step::Captured { capture: Capture { taken, unreplayed: 0, deliveries: 0 }, image_len: 1 },
+            Step::NeighbourIsFull,
+            Step::CloseLanes,
+            Step::Crash,
+            Step::NeighbourSends(9),
+            Step::CheckpointFallsDue,
+            Step::Exit,
+        ])
+    };
     vec![
+        lanes(ORIGIN + 10, ORIGIN + 12),
+        lanes(u64::MAX, ORIGIN + 9),
+        lanes(0, FURTHEST),
         forecasts(1),
         forecasts(u64::MAX),
         encode(&[
@@ -152,7 +216,14 @@ fn start() -> (Machine, Alone) {
     };
     (
         Machine::new(config),
-        Alone { ledger, answers: VecDeque::new(), vault: BTreeMap::new(), fetched: BTreeMap::new() },
+        Alone {
+            ledger,
+            answers: VecDeque::new(),
+            vault: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+            outlet: OutletState { claimed: 0, shipped: 0, kept_from: 0 },
+            inlet: None,
+        },
     )
 }
 
@@ -177,7 +248,23 @@ impl Alone {
     }
 }
 
-impl regrow_protocol::machine::Lanes for Alone {}
+impl Lanes for Alone {
+    fn outlet(&mut self, _: Rank, _: Rank) -> OutletState {
+        self.outlet
+    }
+
+    fn close_outlet(&mut self, _: Rank, _: Rank) -> OutletState {
+        self.outlet
+    }
+
+    fn inlet(&mut self, _: Rank, _: Rank) -> Option<Mark> {
+        self.inlet
+    }
+
+    fn close_inlet(&mut self, _: Rank, _: Rank) -> Option<Mark> {
+        self.inlet
+    }
+}
 
 impl Network for Alone {
     fn send(&mut self, _: Peer, message: &Message, body: &[u8]) {

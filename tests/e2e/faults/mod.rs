@@ -6,6 +6,7 @@ mod copies;
 mod disks;
 mod halting;
 mod hangs;
+mod lanes;
 mod machines;
 mod moments;
 mod network;

@@ -271,7 +271,9 @@ impl Incoming {
 
     /// The bytes that the rank has been given, and that its senders must keep until its next checkpoint.
     pub fn uncovered(&self) -> u64 {
-        self.streams.values().map(|stream| stream.delivered - stream.covered.position).sum()
+        // A rank that writes over its lanes can make these anything.
+        let each = self.streams.values().map(|stream| stream.delivered - stream.covered.position);
+        each.fold(0, u64::saturating_add)
     }
 
     pub fn is_uncovered(&self, source: Rank, mark: Mark) -> bool {

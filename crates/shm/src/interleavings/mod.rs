@@ -1,6 +1,8 @@
 //! Runs both ends of a link under loom, which tries every schedule and every reordering that the
 //! memory model allows. `scripts/test` runs these with `RUSTFLAGS="--cfg loom"`.
 
+mod lanes;
+
 use crate::layout::Mapping;
 use crate::{DaemonEnd, RankEnd, Record, Setup, sync};
 use regrow_protocol::Mark;
@@ -82,6 +84,63 @@ fn a_sleeping_daemon_hears_of_a_record() {
     );
 }
 
+/// A nap never ends by itself here. It waits for `wanted`, and passes over what comes before.
+fn nap_until(daemon: &mut DaemonEnd, wanted: &Record) {
+    loop {
+        daemon.nap();
+        if !daemon.has_urgent_news() {
+            sync::await_doorbell();
+        }
+        daemon.rise();
+        daemon.note_urgent_news();
+        daemon.look();
+        while let Some(record) = daemon.next_record(&mut Default::default()).unwrap() {
+            if record == *wanted {
+                return;
+            }
+        }
+    }
+}
+
+const UNHURRIED: Report = Report::Foreseen { forecasts: 1, deliveries: 1 };
+
+#[test]
+fn a_sleeping_daemon_hears_even_of_a_record_that_is_not_urgent() {
+    check(
+        None,
+        |daemon| assert_eq!(await_record(daemon), Record::Report(UNHURRIED)),
+        |rank| rank.report(UNHURRIED),
+    );
+}
+
+#[test]
+fn a_napping_daemon_hears_of_each_urgent_record_whatever_came_before_it() {
+    check(
+        Some(3),
+        |daemon| nap_until(daemon, &Record::Finalized),
+        |rank| {
+            rank.report(UNHURRIED);
+            rank.wake_daemon();
+            rank.tell(&Record::Effect);
+            rank.wake_daemon();
+            rank.tell(&Record::Finalized);
+        },
+    );
+}
+
+#[test]
+fn a_daemon_that_goes_from_a_nap_to_sleep_hears_of_what_did_not_end_the_nap() {
+    check(
+        Some(3),
+        |daemon| {
+            daemon.nap();
+            daemon.rise();
+            assert_eq!(await_record(daemon), Record::Report(UNHURRIED));
+        },
+        |rank| rank.report(UNHURRIED),
+    );
+}
+
 #[test]
 fn a_sleeping_daemon_hears_that_a_full_inbox_has_room() {
     // Two of these fill the inbox.
@@ -110,6 +169,7 @@ fn a_rank_that_is_out_of_pages_hears_of_one() {
         Some(3),
         |daemon| {
             assert!(daemon.give_page(1));
+            assert_eq!(await_record(daemon), Record::Report(Report::Hold(1)));
             let Record::Appended { span, .. } = await_record(daemon) else { panic!("it appends") };
             assert_eq!(daemon.pages().bytes(span), b"tide");
         },

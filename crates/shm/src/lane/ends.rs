@@ -7,6 +7,8 @@ use regrow_protocol::machine::OutletState;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 const CLOSED: u64 = 1 << 63;
+/// An end shows no greater position, whatever a program writes over it.
+pub const FURTHEST: u64 = !CLOSED;
 
 #[derive(Default)]
 #[repr(C, align(128))]
@@ -50,7 +52,7 @@ impl Outlet {
 
     /// Where the rank should go on. `None` once it is closed.
     #[inline]
-    pub(super) fn next(&self) -> Option<u64> {
+    pub(crate) fn next(&self) -> Option<u64> {
         let claimed = self.claimed.load(Relaxed);
         (claimed & CLOSED == 0).then(|| claimed.max(self.by_daemon.load(Relaxed)))
     }
@@ -63,7 +65,7 @@ impl Outlet {
 
     /// All that was claimed has left.
     #[inline]
-    pub(super) fn note_shipped(&self) {
+    pub(crate) fn note_shipped(&self) {
         self.shipped.store(self.claimed.load(Relaxed) & !CLOSED, Release);
     }
 

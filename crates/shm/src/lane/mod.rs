@@ -14,11 +14,16 @@
 mod batching;
 mod ends;
 mod frame;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod grant;
 mod memory;
 mod receiving;
 mod sending;
 
+pub use ends::FURTHEST;
+#[cfg(all(test, loom))]
+pub(crate) use ends::{Inlet, Outlet};
 pub use grant::{Grant, Role};
 pub(crate) use grant::{Socket, receive as receive_grant, send as send_grant};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};

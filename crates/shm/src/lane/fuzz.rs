@@ -1,0 +1,38 @@
+//! What reaches a lane's code from its socket, and from a rank with a wild pointer. See `regrow-garbage`.
+
+use super::frame::{Frame, HEADER};
+use super::{FURTHEST, LaneMemory, MOST_STREAMS, Stream};
+use std::os::unix::fs::FileExt;
+
+/// Whatever is taken for a frame must be exactly what a sender would have written.
+pub fn frames(bytes: &[u8]) {
+    let (mut rest, mut at) = (bytes, 0);
+    while let Ok(Some(frame)) = Frame::split_off(&mut rest, 4) {
+        assert!(frame.stream < 4 && bytes[at..].starts_with(&[&frame.header()[..], frame.bytes].concat()));
+        at += HEADER + frame.bytes.len();
+    }
+}
+
+pub fn frame_samples() -> Vec<Vec<u8>> {
+    let encode = |stream, bytes| [&Frame { stream, position: 1 << 32, bytes }.header()[..], bytes].concat();
+    vec![[encode(3, &[7; 20]), encode(0, &[]), encode(1, &[1])].concat()]
+}
+
+/// The bytes are repeated over the whole header. Then the daemon does all that it ever does with a lane's memory.
+pub fn memory(bytes: &[u8]) {
+    let (memory, file) = LaneMemory::create().expect("there is memory");
+    let wild = bytes.repeat(((MOST_STREAMS + 1) * size_of::<Stream>()).div_ceil(bytes.len().max(1)));
+    std::fs::File::from(file).write_all_at(&wild, 0).expect("there is memory");
+
+    let _ = (memory.is_broken(), memory.current_read());
+    for Stream { outlet, inlet, .. } in (0..MOST_STREAMS).map(|index| memory.stream(index)) {
+        outlet.note_shipped_by_daemon(outlet.bytes_shipped());
+        let state = outlet.state();
+        assert!(state.shipped <= state.claimed && outlet.close() == state);
+        let mark = inlet.taken().expect("nothing moves");
+        assert_eq!(inlet.close(), mark);
+        // The target `daemon` takes it from there.
+        assert!(state.claimed <= FURTHEST && mark.is_none_or(|mark| mark.position <= FURTHEST));
+    }
+    memory.retire();
+}

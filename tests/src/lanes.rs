@@ -1,0 +1,84 @@
+//! Lanes as the system shows them, and the faults that are aimed at them. `programs/lane_faults.c` is the other half.
+
+use crate::process::Process;
+use crate::{Job, Program, succeed};
+use rustix::process::Signal;
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
+
+/// Only a lane whose rings have carried messages has this much memory.
+const USED: u64 = 128 << 10;
+
+/// Where in its use of a lane a rank is struck.
+#[derive(Clone, Copy, Debug)]
+pub enum InLane {
+    /// It has taken bytes from a socket, and holds the lock that its neighbours need for that.
+    Read,
+    /// The socket has taken only part of a frame.
+    Write,
+}
+
+impl Process {
+    /// The resident bytes of each lane that it has mapped, by inode.
+    pub fn lanes(self) -> BTreeMap<u64, u64> {
+        let maps = self.read("smaps");
+        let mut lines = maps.lines();
+        let word = |line: &str, index| line.split_whitespace().nth(index)?.parse::<u64>().ok();
+        let next = || {
+            let inode = word(lines.find(|line| line.contains("/memfd:regrow-lane"))?, 4)?;
+            Some((inode, word(lines.find(|line| line.starts_with("Rss:"))?, 1)? << 10))
+        };
+        std::iter::from_fn(next).collect()
+    }
+}
+
+impl Job {
+    pub fn process_of(&mut self, rank: usize) -> Process {
+        self.wait("the rank's process", |job| Process::find(job.look()?.ranks.get(rank)?.pid?))
+    }
+
+    /// Waits until `count` lanes that are not among `old` have brought messages to the rank's machine, or from the rank
+    /// to its neighbours. Gives all the lanes that it has then.
+    pub fn wait_for_lanes(&mut self, rank: usize, count: usize, old: &BTreeSet<u64>) -> BTreeSet<u64> {
+        let process = self.process_of(rank);
+        self.wait(&format!("rank {rank} to use {count} new lanes"), |_| {
+            let lanes = process.lanes();
+            let used = lanes.iter().filter(|&(inode, &bytes)| bytes >= USED && !old.contains(inode));
+            (used.count() >= count).then(|| lanes.into_keys().collect())
+        })
+    }
+
+    pub fn kill_in_lane(&mut self, rank: usize, moment: InLane) -> &mut Job {
+        self.expect_restart_of(&[rank]).signal_in_lane(rank, moment, Signal::KILL)
+    }
+
+    /// Stops it until [`resume_rank`](Self::resume_rank).
+    pub fn pause_in_lane(&mut self, rank: usize, moment: InLane) -> &mut Job {
+        let process = self.signal_in_lane(rank, moment, Signal::STOP).process_of(rank);
+        self.wait("the rank to stop", |_| process.is_stopped().then_some(()));
+        self
+    }
+
+    pub fn reset_lanes(&mut self, rank: usize) -> &mut Job {
+        succeed(self.lane_fault(rank).arg("reset"));
+        self
+    }
+
+    pub fn damage_lanes(&mut self, rank: usize) -> &mut Job {
+        succeed(self.lane_fault(rank).arg("damage"));
+        self
+    }
+
+    fn signal_in_lane(&mut self, rank: usize, moment: InLane, signal: Signal) -> &mut Job {
+        let args = [format!("{moment:?}").to_lowercase(), signal.as_raw().to_string()];
+        let mut tracer = self.lane_fault(rank).args(args).spawn().unwrap();
+        assert!(self.wait("the rank to be caught", |_| tracer.try_wait().unwrap()).success());
+        self
+    }
+
+    fn lane_fault(&mut self, rank: usize) -> Command {
+        let mut command = Command::new(Program::new("lane_faults.c", "").path);
+        command.arg(self.process_of(rank).pid.to_string());
+        command
+    }
+}
