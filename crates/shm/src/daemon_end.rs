@@ -1,6 +1,6 @@
 //! The daemon's end of the link to one rank.
 
-use crate::doorbell::Address;
+use crate::Address;
 use crate::lane::Grant;
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, delivery_in, piece_label};
@@ -10,7 +10,7 @@ use regrow_protocol::lane::Clearance;
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -95,9 +95,7 @@ impl DaemonEnd {
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
         let (grants, ranks_grants) =
             rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let wake =
-            rustix::net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
-        rustix::net::bind(&wake, &SocketAddrUnix::new_unnamed())?;
+        let wake = crate::wake_socket::create()?;
         let end = DaemonEnd {
             urgent: 0,
             grants,

@@ -10,21 +10,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 #[repr(C, align(128))]
 pub struct Doorbell(pub AtomicU32);
 
-/// The name of the socket that wakes a rank. Any process of its machine can send to that, with no descriptor of its own.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Address(pub(crate) Vec<u8>);
-
 pub const ASLEEP: u32 = 1;
 /// Asleep, but about to look anyway.
 const NAPPING: u32 = 2;
 const AWAKE: u32 = 0;
-
-impl Address {
-    pub(crate) fn of(socket: std::os::fd::BorrowedFd) -> std::io::Result<Address> {
-        let address = rustix::net::SocketAddrUnix::try_from(rustix::net::getsockname(socket)?)?;
-        Ok(Address(address.abstract_name().unwrap_or_default().to_vec()))
-    }
-}
 
 impl Doorbell {
     /// Says that we are about to sleep. Look for work once more after this.

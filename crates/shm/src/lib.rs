@@ -26,16 +26,18 @@ mod runs;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 mod sync;
+#[expect(unsafe_code, reason = "sets a socket's filter")]
+mod wake_socket;
 
 pub use board::{Board, CODE_SERVER_AT, Turn};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
-pub use doorbell::Address;
 pub use layout::{HUGE_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
 pub use stopwatch::Awaited;
+pub use wake_socket::Address;
 
 use std::os::fd::RawFd;
 

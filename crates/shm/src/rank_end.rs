@@ -1,6 +1,6 @@
 //! A rank's end of the link to its daemon.
 
-use crate::doorbell::{ASLEEP, Address};
+use crate::doorbell::ASLEEP;
 use crate::fd;
 use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
 use crate::layout::{Header, Mapping, Setup, VERSION};
@@ -30,10 +30,7 @@ const KEEPS_CORE: Duration = Duration::from_micros(2);
 
 /// Ends the sleep of this process's rank, from another of its threads.
 pub fn wake_self() {
-    let socket = fd::inherited(fd::WAKE);
-    if let Ok(address) = Address::of(socket) {
-        sync::wake_rank(&address, socket);
-    }
+    crate::wake_socket::wake_owner(fd::inherited(fd::WAKE));
 }
 
 /// How far a process had got with the rank's receipts, when it made way for another.

@@ -1,10 +1,10 @@
 //! All that the two ends synchronize with. Under `--cfg loom`, `interleavings/sync.rs` takes its place.
 
-use crate::doorbell::Address;
+use crate::Address;
 use crate::fd;
 use crate::lane::MOST_SOCKETS_IN;
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::net::{RecvFlags, SendFlags, SocketAddrUnix};
+use rustix::net::RecvFlags;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
@@ -24,11 +24,8 @@ pub fn sleep_while(_word: &AtomicU32, _value: u32, most: Duration, sockets: &[Po
     }
 }
 
-/// `through` is any socket for datagrams. A full queue wakes its rank as well as another datagram would.
 pub fn wake_rank(rank: &Address, through: BorrowedFd) {
-    if let Ok(address) = SocketAddrUnix::new_abstract_name(&rank.0) {
-        let _ = rustix::net::sendto(through, &[0], SendFlags::DONTWAIT, &address);
-    }
+    rank.wake(through);
 }
 
 pub fn wake_daemon() {

@@ -69,7 +69,7 @@ pub fn sleep_while(word: &AtomicU32, value: u32, _most: Duration, _: &[rustix::e
     }
 }
 
-pub fn wake_rank(_: &crate::doorbell::Address, _: std::os::fd::BorrowedFd) {
+pub fn wake_rank(_: &crate::Address, _: std::os::fd::BorrowedFd) {
     let _queue = KERNEL.futex.0.lock().unwrap();
     KERNEL.futex.1.notify_one();
 }

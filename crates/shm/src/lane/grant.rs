@@ -1,6 +1,6 @@
 //! How a daemon hands a lane to a rank: one packet on [`fd::GRANTS`], with the lane's memory and its socket, if it has one.
 
-use crate::doorbell::Address;
+use crate::Address;
 use crate::fd;
 use regrow_protocol::Rank;
 use rustix::io::DupFlags;

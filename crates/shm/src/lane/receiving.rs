@@ -3,7 +3,7 @@
 use super::frame::Frame;
 use super::grant::Socket;
 use super::memory::{FIRST_CREDIT, LaneMemory, RING, cost};
-use crate::doorbell::Address;
+use crate::Address;
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::{fd, sync};
 use regrow_protocol::lane::{Fit, Merger};

@@ -4,7 +4,7 @@ use super::batching::Batching;
 use super::frame::{Frame, HEADER, LONGEST_PIECE};
 use super::grant::Socket;
 use super::memory::{FIRST_CREDIT, LaneMemory, cost};
-use crate::doorbell::Address;
+use crate::Address;
 use crate::layout::Mapping;
 use crate::ring::Writer;
 use regrow_protocol::Rank;
