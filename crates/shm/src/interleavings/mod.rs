@@ -84,10 +84,10 @@ fn a_sleeping_daemon_hears_of_a_record() {
     );
 }
 
-/// A nap never ends by itself here. It waits for `wanted`, and passes over what comes before.
-fn nap_until(daemon: &mut DaemonEnd, wanted: &Record) {
+/// Looks at the outbox only when there is urgent news, until `wanted` has come.
+fn await_urgent(daemon: &mut DaemonEnd, wanted: &Record) {
     loop {
-        daemon.nap();
+        daemon.doze();
         if !daemon.has_urgent_news() {
             sync::await_doorbell();
         }
@@ -102,42 +102,18 @@ fn nap_until(daemon: &mut DaemonEnd, wanted: &Record) {
     }
 }
 
-const UNHURRIED: Report = Report::Foreseen { forecasts: 1, deliveries: 1 };
-
 #[test]
-fn a_sleeping_daemon_hears_even_of_a_record_that_is_not_urgent() {
-    check(
-        None,
-        |daemon| assert_eq!(await_record(daemon), Record::Report(UNHURRIED)),
-        |rank| rank.report(UNHURRIED),
-    );
-}
-
-#[test]
-fn a_napping_daemon_hears_of_each_urgent_record_whatever_came_before_it() {
+fn a_sleeping_daemon_hears_of_each_urgent_record_whatever_came_before_it() {
     check(
         Some(3),
-        |daemon| nap_until(daemon, &Record::Finalized),
+        |daemon| await_urgent(daemon, &Record::Finalized),
         |rank| {
-            rank.report(UNHURRIED);
+            rank.report(Report::Foreseen { forecasts: 1, deliveries: 1 });
             rank.wake_daemon();
             rank.tell(&Record::Effect);
             rank.wake_daemon();
             rank.tell(&Record::Finalized);
         },
-    );
-}
-
-#[test]
-fn a_daemon_that_goes_from_a_nap_to_sleep_hears_of_what_did_not_end_the_nap() {
-    check(
-        Some(3),
-        |daemon| {
-            daemon.nap();
-            daemon.rise();
-            assert_eq!(await_record(daemon), Record::Report(UNHURRIED));
-        },
-        |rank| rank.report(UNHURRIED),
     );
 }
 

@@ -87,7 +87,9 @@ mod tests {
         let (mut batching, mut now) = (Batching::new(), Duration::ZERO);
         assert_eq!(step(&mut batching, &mut now, &[1, 1, 500, 1, 1]), [false; 5]);
         (0..10).for_each(|_| drop(step(&mut batching, &mut now, &[1, 1, 500, 1, 1])));
-        assert_eq!(step(&mut batching, &mut now, &[5000, 1, 500, 1, 1]), [true, true, false, true, false]);
+        assert_eq!(step(&mut batching, &mut now, &[1, 1, 500, 1, 1]), [true, true, false, true, false]);
+        // The second send finds that its batch has waited long enough.
+        assert_eq!(step(&mut batching, &mut now, &[5000, 1, 500, 1, 1]), [true, false, false, true, false]);
         assert!((0..50).all(|_| !step(&mut batching, &mut now, &[1, 1, 500, 1, 1])[0]));
     }
 }
