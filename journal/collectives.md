@@ -8,7 +8,8 @@ changes their price. Every byte that a rank forwards is logged again, and every 
 ## They are ordinary messages
 
 Each collective is built from logged sends and from receives that name their source. So recovery knows nothing of
-collectives, and no match depends on timing. Nothing uses the placement, which changes when a machine is lost.
+collectives, and no match depends on timing. A replay must make the same sends wherever it runs, so they use only the
+job's *first* placement. That is in the job's description, and a resume keeps it. After ranks have moved it may cost time, but never a result.
 
 ## One body for the blocking, nonblocking and persistent forms
 
@@ -27,10 +28,10 @@ For P ranks and n bytes. The rounds and bytes are calculated.
 
 | Collective | Short | Long | Changes at |
 |---|---|---|---|
-| Barrier | dissemination to 7 at a time, log8 P rounds | | |
-| Bcast | binomial tree; the root logs n log P | scatter, then allgather; nobody logs more than 2n | 64 KiB |
-| Allreduce, Reduce, Reduce_scatter | whole operands; n log P | halving, then doubling; 2n | 16 KiB |
-| Allreduce | swapped among 8 subtrees at a time, log8 P rounds | as above | 1 KiB |
+| Barrier | [by levels](#the-shape-of-the-machines), 8 groups at a time | | |
+| Bcast | by levels; one copy to every 8 ranks of a machine | scatter, then allgather; nobody logs more than 2n | 64 KiB |
+| Reduce | by levels, towards the root | shares, level by level; 2n | 16 KiB |
+| Allreduce, Reduce_scatter | by levels, with whole operands | likewise | 1 KiB |
 | Scan, Exscan | doubling; n log P | the same | |
 | Allgather(v) | Bruck's, in place; log P rounds, n bytes | the same | |
 | Gather(v), Scatter(v) | bundles along a binomial tree | directly; a gather's root hears from 16 at a time | 1 KiB a block |
@@ -38,7 +39,7 @@ For P ranks and n bytes. The rounds and bytes are calculated.
 | Alltoallv, Alltoallw | [likewise](many-peers.md), among more than 64 ranks | pairwise, skipping empty blocks | likewise, block by block |
 
 **Only the thresholds of the allreduce and the all-to-all are measured; the others are guesses.** Moving one never changes a result. These are
-microseconds for one allreduce, with protection off: two runs on five real machines of 8 ranks, and the median of three in the
+microseconds for one allreduce before it followed the machines, with protection off: two runs on five real machines of 8 ranks, and the median of three in the
 desk shape.
 
 | | 8 B, real | 1 KiB, real | 8 KiB, real | 64 KiB, real | 8 B, desk | 1 KiB, desk | 64 KiB, desk |
@@ -54,17 +55,35 @@ same tree, so the bits are the same. The barrier was widened by analogy, and not
 
 **One order of reduction.** The usual long allreduce halves with the farthest partner first, and the usual reduce rotates
 its tree to the root. Then the bits depend on the count and the root, and operations that do not commute need other
-algorithms. Halving with the *nearest* partner first gives the very tree that whole operands take: `((0 1) (2 3)) (4 5)`
-for six ranks. The price is that shares end up in bit-reversed order, so `Reduce_scatter` needs one more hop.
+algorithms. Here every algorithm computes one tree: `((0 1) (2 3)) (4 5)` for six ranks.
+The price is that shares end up out of rank order, so `Reduce_scatter` needs one more hop.
 `tests/programs/mpi/reductions.c` checks the order with an operation that does not commute, and compares the bits.
 
 **Gatherv in a tree.** Only the root knows the lengths, which is why MPICH's is linear: 4,095 partners for one rank, and here
 a connection from every machine. A bundle that describes itself needs no lengths, and its size is bounded because long
 blocks only leave a marker in it.
 
+## The shape of the machines
+
+A write to another machine costs about 5 us of a core, however many messages it carries, and a message within a machine far less.
+So `collective/hierarchy.rs` groups consecutive members, 8 at a time: first within a machine, and then whole machines. A machine
+of 6 is no subtree of the order of reduction. It therefore passes on one value for each of the largest subtrees within it, and the bits are as before.
+
+These are calculated, for an allreduce on 5 machines of 4.
+
+| Option | Rounds on the network | Writes by the busiest rank |
+|---|--:|--:|
+| Short: subtrees of 8 seats, whatever the machines (before) | 2 | 3 or 4 |
+| Short: a leader for each machine | 1 | 4 |
+| **Short: each rank writes to one other machine, for all ranks there** | 1 | 1 |
+| Long: halving and doubling (before); the busiest rank sends 3n | 6 | 6 |
+| **Long: a share for each rank of a machine, cut again among the machines; each sends 1.9n** | 2 | 8 |
+| **Up to about 64 KiB: the same, but every machine works out the whole result** | 1 | 4 |
+
 ## Known weaknesses
 
+- Only members that are consecutive in a communicator count as sharing a machine. One that interleaves machines gains nothing.
+- A long `Bcast`, `Scan`, `Allgather` and the others do not follow the machines.
 - Between the groups of an intercommunicator, gather, scatter and allgather are linear.
 - `Comm_split` gathers 8 bytes from every rank on every rank: 32 KiB at 4,096.
-- The trees of `Bcast`, `Reduce` and `Scan` are binary. Wider ones are untried.
 - The tests run at up to 67 ranks. `bench/programs/patterns.c` has checked the commonest collectives at 4,096.

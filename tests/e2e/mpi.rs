@@ -45,7 +45,17 @@ fn a_call_that_is_not_supported_is_named_in_a_warning() {
     job.finish().assert_passed();
 }
 
-/// With 19, a short allreduce takes two rounds, between groups of 11 and 8.
+/// Machines of 12 and 11 have two levels within them, and 11 machines have two between them.
+#[test]
+fn collectives_are_right_with_several_levels_within_and_between_machines() {
+    for options in ["-n 23 --machines 2", "-n 13 --machines 11"] {
+        for source in ["mpi/reductions.c", "mpi/collectives.c"] {
+            Job::run(options, &Program::new(source, "")).finish().assert_passed();
+        }
+    }
+}
+
+/// Machines of 4 and 3 ranks, which cut across the subtrees of the order of reduction.
 #[test]
 fn reductions_keep_their_order_between_groups_of_different_sizes() {
     Job::run("-n 19 --machines 5", &Program::new("mpi/reductions.c", "")).finish().assert_passed();

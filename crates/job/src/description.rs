@@ -2,8 +2,8 @@
 
 use crate::Resumed;
 use regrow_control::{Config, Founder};
-use regrow_protocol::MachineId;
 use regrow_protocol::roster::Machine;
+use regrow_protocol::{FirstPlacement, MachineId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -32,6 +32,9 @@ pub struct Description {
     pub environment: BTreeMap<String, String>,
 
     pub ranks: u32,
+    /// How the first leg dealt the ranks. Later legs keep it, whatever their machines.
+    #[serde(default)]
+    pub first_placement: FirstPlacement,
     pub k: u32,
     /// The machines that found the job, in the order in which they are dealt ranks.
     pub hosts: Vec<Founder>,

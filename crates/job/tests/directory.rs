@@ -22,6 +22,7 @@ fn description() -> Description {
         cwd: "/".into(),
         environment: [("A".into(), "b".into())].into(),
         ranks: 2,
+        first_placement: Default::default(),
         k: 1,
         hosts: vec![Founder { name: "m0".into(), address, rack: "r0".into(), slots: None, spare: false }],
         store: "/var/tmp/store".into(),

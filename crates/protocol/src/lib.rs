@@ -5,6 +5,7 @@
 //! checkpoints and recovers ranks. The library, the daemon and the simulator drive the same code.
 #![forbid(unsafe_code)]
 
+mod first_placement;
 pub mod forecast;
 mod ids;
 pub mod lane;
@@ -14,4 +15,5 @@ pub mod rank;
 pub mod receipt;
 pub mod roster;
 
+pub use first_placement::FirstPlacement;
 pub use ids::*;

@@ -20,6 +20,7 @@ pub use regrow_outside::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
 
+use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::Record;
@@ -36,6 +37,11 @@ pub fn init() -> (u32, u32, bool) {
     regrow_outside::take_over_from_tee();
     with(Runtime::outlive_script);
     (rank, size, may_have_scripts)
+}
+
+/// Which ranks shared a machine when the job began. It is the same for every rank and incarnation.
+pub fn first_placement() -> FirstPlacement {
+    with(Runtime::first_placement)
 }
 
 /// Notes that the program called `MPI_Finalize`. Waits for nobody: the daemon has all that was sent.

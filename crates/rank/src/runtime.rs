@@ -185,6 +185,10 @@ impl Runtime {
         }
     }
 
+    pub fn first_placement(&mut self) -> regrow_protocol::FirstPlacement {
+        self.link.daemon().map(|daemon| daemon.setup().first_placement.clone()).unwrap_or_default()
+    }
+
     /// Tells the daemon that this process is the rank for good.
     fn join(&mut self) {
         self.has_joined = true;

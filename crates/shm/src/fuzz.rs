@@ -12,6 +12,7 @@ pub fn setup() -> Setup {
         rank: 0,
         incarnation: 0,
         ranks: 4,
+        first_placement: Default::default(),
         protected: true,
         daemon: 0,
         machine: String::new(),

@@ -42,6 +42,7 @@ pub struct Setup {
     pub rank: Rank,
     pub incarnation: Incarnation,
     pub ranks: u32,
+    pub first_placement: regrow_protocol::FirstPlacement,
     pub protected: bool,
     pub machine: String,
     /// When the job was created, since 1970.

@@ -61,10 +61,12 @@ static void in_rank_order(int each) {
     free(own), free(result), free(counts);
 }
 
+static double term(int r, int i) { return (double)(int)mix(r, i) / (1 + mix(i, r) % 100000); }
+
 static void the_bits_depend_on_neither_count_nor_root(void) {
     enum { COUNT = 5000 };
     static double own[COUNT], all[COUNT], at_root[COUNT];
-    for (int i = 0; i < COUNT; i++) own[i] = (double)(int)mix(rank, i) / (1 + mix(i, rank) % 100000);
+    for (int i = 0; i < COUNT; i++) own[i] = term(rank, i);
     MPI_Allreduce(own, all, COUNT, MPI_DOUBLE, MPI_SUM, WORLD);
     for (int root = 0; root < size; root++) {
         int count = root % 2 ? COUNT : 100;
@@ -73,6 +75,28 @@ static void the_bits_depend_on_neither_count_nor_root(void) {
     }
     MPI_Allreduce(MPI_IN_PLACE, own, 100, MPI_DOUBLE, MPI_SUM, WORLD);
     CHECK(memcmp(all, own, 100 * sizeof *all) == 0);
+}
+
+/* The sum of item `i` over a balanced tree of `seats` seats from `first` on, of which the first `shared` hold two ranks. */
+static double tree(int first, int seats, int shared, int i) {
+    if (seats > 1) return tree(first, seats / 2, shared, i) + tree(first + seats / 2, seats / 2, shared, i);
+    return first < shared ? term(2 * first, i) + term(2 * first + 1, i) : term(first + shared, i);
+}
+
+/* The counts are such that each algorithm is used. */
+static void the_bits_do_not_depend_on_the_placement(int color, int key) {
+    static double own[20000], all[20000];
+    MPI_Comm comm;
+    int member, members, seats = 1;
+    MPI_Comm_split(WORLD, color, key, &comm);
+    MPI_Comm_rank(comm, &member), MPI_Comm_size(comm, &members);
+    while (2 * seats <= members) seats *= 2;
+    for (int count = 2; count <= 20000; count *= 10) {
+        for (int i = 0; i < count; i++) own[i] = term(member, i);
+        MPI_Allreduce(own, all, count, MPI_DOUBLE, MPI_SUM, comm);
+        for (int i = 0; i < count; i++) CHECK(all[i] == tree(0, seats, members - seats, i));
+    }
+    MPI_Comm_free(&comm);
 }
 
 /* Reduces `value`, an expression of the rank `r`, and compares with folding by `fold`, of `a` and `b`. */
@@ -135,7 +159,12 @@ int main(int argc, char **argv) {
     in_rank_order(0);
     in_rank_order(3);
     in_rank_order(701);
-    if (is_regrow()) the_bits_depend_on_neither_count_nor_root();
+    if (is_regrow()) {
+        the_bits_depend_on_neither_count_nor_root();
+        the_bits_do_not_depend_on_the_placement(0, rank);
+        the_bits_do_not_depend_on_the_placement(rank % 3 == 0, -rank);
+        the_bits_do_not_depend_on_the_placement(0, rank % 2);
+    }
     predefined();
     MPI_Op_free(&composing);
     return pass("reductions");

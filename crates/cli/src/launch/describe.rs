@@ -77,6 +77,10 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         regrow_lib: installation.lib,
         environment,
         ranks,
+        first_placement: regrow_control::deal_ranks(ranks, &hosts)
+            .iter()
+            .map(|dealt| dealt.len() as u32)
+            .collect(),
         k,
         hosts,
         store,

@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use regrow_rank::{Address, Pattern};
 
+use super::{Hierarchy, RADIX};
 use crate::comm::Comm;
 use crate::constants::ERR_OTHER;
 use crate::datatype::Data;
@@ -47,7 +48,17 @@ impl Channel {
     }
 }
 
-impl Link<'_> {
+impl<'a> Link<'a> {
+    /// That of this rank's own group, whose members it numbers from rank 0.
+    pub fn hierarchy(self) -> &'a Hierarchy {
+        self.comm.hierarchy.get_or_init(|| {
+            let (group, placement) = (&self.comm.group, regrow_rank::first_placement());
+            Hierarchy::new(self.comm.rank, group.len(), |member| {
+                placement.first_beside(group.world_rank(member))
+            })
+        })
+    }
+
     /// This rank's number in its own group.
     pub fn rank(self) -> usize {
         if self.comm.rank >= self.root {
@@ -90,6 +101,24 @@ impl Link<'_> {
     pub async fn receive(self, from: usize, buffer: &mut [u8]) {
         if self.receive_up_to(from, buffer).await < buffer.len() {
             self.spoil();
+        }
+    }
+
+    /// Fills each buffer exactly, from its member. All are posted first, so that no message has to be kept aside.
+    pub async fn receive_all<'b>(self, buffers: impl IntoIterator<Item = (usize, &'b mut [u8])>) {
+        let mut posted = Vec::with_capacity(RADIX);
+        for (from, buffer) in buffers {
+            // SAFETY: `buffer` is borrowed until the receive completes, and operations are never dropped midway.
+            let request =
+                unsafe { regrow_rank::receive(self.pattern(from), buffer.as_mut_ptr(), buffer.len()) };
+            posted.push((request, buffer.len()));
+        }
+        for (request, capacity) in posted {
+            let len = progress::completion(request).await.len as usize;
+            if len != capacity {
+                self.spoil();
+                self.fit(len, capacity);
+            }
         }
     }
 

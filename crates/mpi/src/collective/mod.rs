@@ -2,11 +2,12 @@
 //!
 //! `calls`, `reductions` and `neighbor` check arguments and return a [`Plan`], which serves the blocking,
 //! nonblocking and persistent forms alike. The other modules are algorithms. Which messages they send
-//! depends on ranks and sizes alone, never on timing or placement, and every receive names its source.
+//! depends on ranks, sizes and the job's first placement, never on timing, and every receive names its source.
 
 mod all_to_all;
 mod blocks;
 pub mod calls;
+mod hierarchy;
 mod link;
 pub mod neighbor;
 mod plan;
@@ -17,6 +18,7 @@ mod rooted;
 mod spread;
 
 pub use all_to_all::exchange_bytes;
+pub use hierarchy::Hierarchy;
 pub use link::{Channel, Link};
 pub use plan::{Plan, run};
 pub use spread::{allgather_bytes, broadcast, highest, swap_between_groups};
@@ -24,8 +26,8 @@ pub use spread::{allgather_bytes, broadcast, highest, swap_between_groups};
 /// How many peers a rank hears from at once, when it must hear from many.
 const WINDOW: usize = 16;
 
-/// How many members pool what they know in one round of a barrier or a short allreduce. A round's messages
-/// to one machine share a write, so a few more of them cost far less than another round. A power of two.
+/// How many groups pool what they know in one round. A round's messages to one machine share a write, so
+/// a few more of them cost far less than another round.
 const RADIX: usize = 8;
 
 /// 1, 2, 4 and so on, below `limit`.

@@ -1,230 +1,277 @@
-//! Reductions, all in one order: a balanced tree over the members in rank order.
+//! Reductions, level by level of the [`Hierarchy`](super::hierarchy), and all in its one order.
 //!
-//! The tree has a power of two of seats. If there are more members, the first ones share seats in pairs.
-//! Six members give `((0 1) (2 3)) (4 5)`. Short operands go through the tree whole. Long ones are halved
-//! at each level, so that a rank moves them twice in all. Either way each item meets the same operands
-//! in the same order. So the bits do not depend on the count or the root, and no operation need commute.
-//! The shortest are swapped among several members at once, each of which then works out that part of the tree.
+//! Short operands go through the levels whole. Long ones are cut into smaller shares at each level, so that a rank
+//! moves them twice in all, and mostly within its machine. Either way each item meets the same operands in the same
+//! order. So the bits depend on neither the count, the root nor the placement, and no operation need commute.
 
 use std::ops::Range;
 
-use super::{Link, RADIX, powers_of_two_below};
+use super::hierarchy::{Level, Owners};
+use super::{Link, powers_of_two_below};
+use crate::datatype::Data;
 use crate::op::Reducer;
 use crate::scratch::Scratch;
 
-/// From here on, halving saves more in bytes than it costs in twice the rounds.
+/// From here on, a reduction to one member is worth cutting into shares.
 const LONG_OPERAND: usize = 16 << 10;
 
-/// Up to here, the rounds of an allreduce cost more than its bytes.
+/// Up to here, the messages of an allreduce cost more than its bytes.
 const TINY_OPERAND: usize = 1 << 10;
 
-/// One member's view of a reduction of `len` bytes.
+/// Up to this many bytes from each member, one round between machines costs less than two with fewer bytes.
+const ONE_ROUND: usize = 96 << 10;
+
+/// One member's view of a reduction.
 #[derive(Clone, Copy)]
-pub struct Tree<'a> {
+pub struct Reduction<'a> {
     link: Link<'a>,
+    levels: &'a [Level],
     reducer: &'a Reducer,
-    len: usize,
-    seats: usize,
-    shared_seats: usize,
+    operand: &'a Data,
 }
 
-impl<'a> Tree<'a> {
-    pub fn new(link: Link<'a>, reducer: &'a Reducer, len: usize) -> Self {
-        let seats = 1 << link.size().ilog2();
-        Self { link, reducer, len, seats, shared_seats: link.size() - seats }
+/// The values of a group, for some run of items. They are in some of the equally long slots of `bytes`.
+struct Values<'a> {
+    bytes: Scratch,
+    slots: &'a [usize],
+    len: usize,
+}
+
+impl Values<'_> {
+    fn get(&self, value: usize) -> &[u8] {
+        &self.bytes[self.slots[value] * self.len..][..self.len]
+    }
+}
+
+impl<'a> Reduction<'a> {
+    pub fn new(link: Link<'a>, reducer: &'a Reducer, operand: &'a Data) -> Self {
+        Self { link, levels: &link.hierarchy().levels, reducer, operand }
     }
 
-    /// Leaves the result in every member's `operand`.
-    pub async fn allreduce(self, operand: &mut [u8]) {
-        if self.len <= TINY_OPERAND {
-            return self.allreduce_widely(operand).await;
-        }
-        let Some(seat) = self.sit_down(operand).await else {
-            self.link.receive(self.link.rank() - 1, operand).await;
-            return;
+    /// Gives every member the result.
+    pub async fn allreduce(self, result: &Data) {
+        let len = self.operand.len();
+        let Some((top, lower)) = self.levels.split_last().filter(|_| len > TINY_OPERAND) else {
+            return result.unpack(self.allreduce_whole().await.get(0));
         };
-        if self.is_long() {
-            self.halve(seat, operand).await;
-            for bit in powers_of_two_below(self.seats).rev() {
-                self.link.send(self.holder(seat ^ bit), &operand[self.share(seat, 2 * bit)]);
-                self.link
-                    .receive(self.holder(seat ^ bit), &mut operand[self.share(seat ^ bit, 2 * bit)])
-                    .await;
-            }
-        } else {
-            for bit in powers_of_two_below(self.seats) {
-                self.link.send(self.holder(seat ^ bit), operand);
-                self.absorb(self.holder(seat ^ bit), operand).await;
-            }
+        // If every part works out the result for itself, none has to be told it. With two, that moves no more bytes.
+        let parts = top.parts.len();
+        let is_repeated =
+            parts == 2 || !top.is_within_machine && len * parts * parts / self.link.size() <= ONE_ROUND;
+        let values = self.reduce_shares(is_repeated).await;
+        let (levels, owners) =
+            if is_repeated { (lower, &top.own().owners) } else { (self.levels, &top.whole) };
+        let mut bytes = result.room();
+        bytes[self.share(owners)].copy_from_slice(values.get(0));
+        for level in levels.iter().rev() {
+            level.parts.iter().for_each(|part| self.hand_down(level, &part.owners, &bytes));
+            self.take_down(level, &mut bytes).await;
         }
-        if seat < self.shared_seats {
-            self.link.send(self.link.rank() + 1, operand);
-        }
+        bytes.store();
     }
 
-    /// Leaves the result in the `operand` of `root`, and rubbish in the others.
-    pub async fn reduce(self, operand: &mut [u8], root: usize) {
-        let target = self.seat_of(root);
-        let Some(seat) = self.sit_down(operand).await else {
-            if self.link.rank() == root {
-                self.link.receive(root - 1, operand).await;
-            }
-            return;
+    /// Returns the result on `root`, and rubbish or nothing on the others.
+    pub async fn reduce(self, root: usize) -> Scratch {
+        let len = self.operand.len();
+        let Some(top) = self.levels.last().filter(|_| len >= LONG_OPERAND && self.link.size() > 2) else {
+            return self.reduce_whole(root).await;
         };
-        if self.is_long() {
-            self.halve(seat, operand).await;
-            for bit in powers_of_two_below(self.seats).rev() {
-                if (seat ^ target) & bit != 0 {
-                    return self.link.send(self.holder(seat ^ bit), &operand[self.share(seat, 2 * bit)]);
-                }
-                self.link
-                    .receive(self.holder(seat ^ bit), &mut operand[self.share(seat ^ bit, 2 * bit)])
-                    .await;
+        let values = self.reduce_shares(false).await;
+        let mut bytes = Scratch::zeroed(len);
+        bytes[self.share(&top.whole)].copy_from_slice(values.get(0));
+        for level in self.levels.iter().rev() {
+            let part = level.parts.iter().find(|part| part.members.contains(&root));
+            self.hand_down(level, &part.expect("this group has the root").owners, &bytes);
+            if !level.own().members.contains(&root) {
+                break;
             }
-        } else {
-            for bit in powers_of_two_below(self.seats) {
-                if (seat ^ target) & bit != 0 {
-                    return self.link.send(self.holder(seat ^ bit), operand);
-                }
-                self.absorb(self.holder(seat ^ bit), operand).await;
-            }
+            self.take_down(level, &mut bytes).await;
         }
-        if self.link.rank() != root {
-            self.link.send(root, operand);
-        }
+        bytes
     }
 
-    /// Leaves in the `operand` of each member `m` the result's bytes from `boundaries[m]` to `boundaries[m + 1]`.
-    pub async fn reduce_scatter(self, operand: &mut [u8], boundaries: &[usize]) {
-        if !self.is_long() {
-            return self.allreduce(operand).await;
-        }
-        let overlap = |seat, member: usize| {
-            let share = self.share(seat, self.seats);
-            Some(share.start.max(boundaries[member])..share.end.min(boundaries[member + 1]))
-                .filter(|run| !run.is_empty())
-        };
+    /// Returns the result's bytes from `boundaries[m]` to `boundaries[m + 1]` on each member `m`.
+    pub async fn reduce_scatter(self, boundaries: &[usize]) -> Scratch {
         let rank = self.link.rank();
-        if let Some(seat) = self.sit_down(operand).await {
-            self.halve(seat, operand).await;
-            for member in (0..self.link.size()).filter(|&member| member != rank) {
-                overlap(seat, member).into_iter().for_each(|run| self.link.send(member, &operand[run]));
+        let block = boundaries[rank]..boundaries[rank + 1];
+        let mut bytes = Scratch::zeroed(block.len());
+        let Some(top) = self.levels.last().filter(|_| self.operand.len() > TINY_OPERAND) else {
+            bytes.copy_from_slice(&self.allreduce_whole().await.get(0)[block]);
+            return bytes;
+        };
+        let (values, share) = (self.reduce_shares(false).await, self.share(&top.whole));
+        for member in 0..self.link.size() {
+            let run = share.start.max(boundaries[member])..share.end.min(boundaries[member + 1]);
+            if member != rank && !run.is_empty() {
+                self.link.send(member, &values.get(0)[from(share.start, run)]);
             }
         }
-        for seat in (0..self.seats).filter(|&seat| self.holder(seat) != rank) {
-            if let Some(run) = overlap(seat, rank) {
-                self.link.receive(self.holder(seat), &mut operand[run]).await;
-            }
-        }
+        let pieces = self.pieces(&top.whole, block, &mut bytes);
+        self.link.receive_all(pieces.filter_map(|piece| self.unless_own(piece, values.get(0), &share))).await;
+        bytes
     }
 
-    /// Each round joins `RADIX` subtrees. Members that share a seat take part like any other.
-    async fn allreduce_widely(self, operand: &mut [u8]) {
-        let seat = self.seat_of(self.link.rank());
-        let around = |width: usize| seat / width * width..(seat / width + 1) * width;
-        let members = |seats: Range<usize>| self.holder(seats.start)..self.holder(seats.end);
-
-        let mut width = self.seats.min(RADIX);
-        let mut values = self.swap(members(around(width)).map(|member| member..member + 1), operand).await;
-        for shared in 0..self.shared_seats.saturating_sub(around(width).start).min(width) {
-            let left = values.remove(shared);
-            self.reducer.combine(&left, &mut values[shared]);
-        }
-        self.join(values, operand);
-        while width < self.seats {
-            let part = width;
-            width = self.seats.min(part * RADIX);
-            let subtrees = around(width).step_by(part).map(|first| members(first..first + part));
-            self.join(self.swap(subtrees, operand).await, operand);
-        }
-    }
-
-    /// The operand of each group, which all of its members have. Where groups differ in size, some send twice.
-    async fn swap(self, groups: impl Iterator<Item = Range<usize>> + Clone, operand: &[u8]) -> Vec<Scratch> {
-        let rank = self.link.rank();
-        let own = groups.clone().find(|group| group.contains(&rank)).expect("a member is in its own subtree");
-        let place = rank - own.start;
-        for group in groups.clone().filter(|group| *group != own) {
-            group.skip(place).step_by(own.len()).for_each(|to| self.link.send(to, operand));
-        }
-        let mut values = Vec::with_capacity(2 * RADIX);
-        for group in groups {
-            let mut value = Scratch::zeroed(self.len);
-            if group == own {
-                value.copy_from_slice(operand);
-            } else {
-                self.link.receive(group.start + place % group.len(), &mut value).await;
-            }
-            values.push(value);
+    /// At each level, every member learns the values of the other parts, and works out those of the whole.
+    async fn allreduce_whole(self) -> Values<'a> {
+        let mut values = self.own_value();
+        for level in self.levels {
+            let mut bytes = place(level, &values);
+            let own = &bytes[level.own().slots.start * values.len..level.own().slots.end * values.len];
+            level.targets.iter().for_each(|&(target, _)| self.link.send(target, own));
+            self.gather(level, &mut bytes, |part| level.parts[part].source).await;
+            values = self.join(level, bytes, values.len);
         }
         values
     }
 
-    /// Combines a power of two of neighbouring subtrees.
-    fn join(self, mut values: Vec<Scratch>, result: &mut [u8]) {
-        for bit in powers_of_two_below(values.len()) {
-            for subtree in values.chunks_mut(2 * bit) {
-                let (left, right) = subtree.split_at_mut(bit);
-                self.reducer.combine(&left[bit - 1], &mut right[bit - 1]);
+    /// At each level, one member of the group learns the values of its parts: the root, or else the first.
+    async fn reduce_whole(self, root: usize) -> Scratch {
+        let leader = |members: &Range<usize>| if members.contains(&root) { root } else { members.start };
+        let mut values = self.own_value();
+        for level in self.levels {
+            let mut bytes = place(level, &values);
+            if leader(&level.members()) != self.link.rank() {
+                let own = &bytes[level.own().slots.start * values.len..level.own().slots.end * values.len];
+                self.link.send(leader(&level.members()), own);
+                return Scratch::default();
+            }
+            self.gather(level, &mut bytes, |part| leader(&level.parts[part].members)).await;
+            values = self.join(level, bytes, values.len);
+        }
+        let mut result = Scratch::zeroed(values.len);
+        result.copy_from_slice(values.get(0));
+        result
+    }
+
+    fn own_value(self) -> Values<'a> {
+        Values { bytes: self.operand.to_scratch(), slots: &[0], len: self.operand.len() }
+    }
+
+    /// Fills the slots of the other parts with whole values.
+    async fn gather(self, level: &Level, mut slots: &mut [u8], source: impl Fn(usize) -> usize) {
+        let rooms = level.parts.iter().map(|part| take(&mut slots, part.slots.len() * self.operand.len()));
+        let others = rooms.enumerate().filter(|&(part, _)| part != level.own);
+        self.link.receive_all(others.map(|(part, room)| (source(part), room))).await;
+    }
+
+    /// Leaves each member with the result for its share. That is its share within its part of the highest level
+    /// if `is_repeated`, and otherwise its share within the communicator.
+    async fn reduce_shares(self, is_repeated: bool) -> Values<'a> {
+        let (operand, mut values) = (self.operand.packed(), None::<Values>);
+        for (height, level) in (1..).zip(self.levels) {
+            let value = |value| values.as_ref().map_or(&*operand, |values| values.get(value));
+            let had = self.share(&level.own().owners);
+            let send_to = |owners: &Owners| {
+                for (member, run) in self.owners(owners, had.clone()).filter(|it| it.0 != self.link.rank()) {
+                    let run = from(had.start, run);
+                    (0..level.own().slots.len())
+                        .for_each(|index| self.link.send(member, &value(index)[run.clone()]));
+                }
+            };
+            let share = if is_repeated && height == self.levels.len() {
+                level.others().for_each(|part| send_to(&part.owners));
+                had.clone()
+            } else {
+                send_to(&level.whole);
+                self.share(&level.whole)
+            };
+            let mut bytes = Scratch::zeroed(level.slots() * share.len());
+            let (mut rest, mut awaited) = (&mut *bytes, Vec::with_capacity(level.slots()));
+            for part in &level.parts {
+                for index in 0..part.slots.len() {
+                    let pieces = self.pieces(&part.owners, share.clone(), take(&mut rest, share.len()));
+                    let own = if part.members == level.own().members { value(index) } else { &[] };
+                    awaited.extend(pieces.filter_map(|piece| self.unless_own(piece, own, &had)));
+                }
+            }
+            self.link.receive_all(awaited).await;
+            values = Some(self.join(level, bytes, share.len()));
+        }
+        values.expect("there is more than one member")
+    }
+
+    /// Sends this member's share of the result, as one of the whole group, to those of `owners` who own it.
+    fn hand_down(self, level: &Level, owners: &Owners, result: &[u8]) {
+        for (member, run) in self.owners(owners, self.share(&level.whole)) {
+            if member != self.link.rank() {
+                self.link.send(member, &result[run]);
             }
         }
-        result.copy_from_slice(values.last().expect("a tree has a seat"));
     }
 
-    fn is_long(self) -> bool {
-        self.len >= LONG_OPERAND && self.seats > 2
+    /// Receives the rest of this member's share of the result, as one of its part.
+    async fn take_down(self, level: &Level, result: &mut [u8]) {
+        let share = self.share(&level.own().owners);
+        let pieces = self.pieces(&level.whole, share.clone(), &mut result[share]);
+        let others = pieces.filter(|(member, ..)| *member != self.link.rank());
+        self.link.receive_all(others.map(|(member, _, room)| (member, room))).await;
     }
 
-    fn seat_of(self, member: usize) -> usize {
-        if member < 2 * self.shared_seats { member / 2 } else { member - self.shared_seats }
-    }
-
-    fn holder(self, seat: usize) -> usize {
-        seat + seat.min(self.shared_seats)
-    }
-
-    /// This member's seat, or `None` if it gave its operand to the member before it.
-    async fn sit_down(self, operand: &mut [u8]) -> Option<usize> {
-        let (rank, seat) = (self.link.rank(), self.seat_of(self.link.rank()));
-        if self.holder(seat) != rank {
-            self.link.send(rank - 1, operand);
-            return None;
+    fn join(self, level: &'a Level, mut bytes: Scratch, len: usize) -> Values<'a> {
+        for &(left, right) in &level.joins {
+            let (before, after) = bytes.split_at_mut(right * len);
+            self.reducer.combine(&before[left * len..][..len], &mut after[..len]);
         }
-        if seat < self.shared_seats {
-            self.absorb(rank + 1, operand).await;
-        }
-        Some(seat)
+        Values { bytes, slots: &level.joined, len }
     }
 
-    /// Combines what `from` sends into `operand`, with the lower rank's on the left.
-    async fn absorb(self, from: usize, operand: &mut [u8]) {
-        let mut theirs = Scratch::zeroed(operand.len());
-        self.link.receive(from, &mut theirs).await;
-        if from < self.link.rank() {
-            self.reducer.combine(&theirs, operand);
-        } else {
-            self.reducer.combine(operand, &mut theirs);
-            operand.copy_from_slice(&theirs);
-        }
+    /// The bytes of the operand that this member owns.
+    fn share(self, owners: &Owners) -> Range<usize> {
+        let (share, item) = (owners.share(self.operand.count()), self.reducer.item_len());
+        share.start * item..share.end * item
     }
 
-    /// Leaves each seat with its share of the result.
-    async fn halve(self, seat: usize, operand: &mut [u8]) {
-        for bit in powers_of_two_below(self.seats) {
-            self.link.send(self.holder(seat ^ bit), &operand[self.share(seat ^ bit, 2 * bit)]);
-            self.absorb(self.holder(seat ^ bit), &mut operand[self.share(seat, 2 * bit)]).await;
-        }
-    }
-
-    /// The bytes that `seat` is responsible for once the operand has been cut into `parts`.
-    fn share(self, seat: usize, parts: usize) -> Range<usize> {
+    /// The owners of a run of the operand's bytes, each with those that it owns.
+    fn owners(self, owners: &Owners, run: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> {
         let item = self.reducer.item_len();
-        let items = powers_of_two_below(parts).fold(0..self.len / item, |items, bit| {
-            let middle = items.start.midpoint(items.end);
-            if seat & bit == 0 { items.start..middle } else { middle..items.end }
-        });
-        items.start * item..items.end * item
+        let runs = owners.of(run.start / item..run.end / item, self.operand.count());
+        runs.map(move |(member, run)| (member, run.start * item..run.end * item))
     }
+
+    /// Cuts up the `room` for a run of bytes by their owners.
+    fn pieces<'b>(
+        self,
+        owners: &Owners,
+        run: Range<usize>,
+        mut room: &'b mut [u8],
+    ) -> impl Iterator<Item = Piece<'b>> {
+        self.owners(owners, run).map(move |(member, run)| (member, run.clone(), take(&mut room, run.len())))
+    }
+
+    /// Fills a piece of this member's from `own`, which is its `share`, and returns any other to be received.
+    fn unless_own<'b>(
+        self,
+        (member, run, room): Piece<'b>,
+        own: &[u8],
+        share: &Range<usize>,
+    ) -> Option<(usize, &'b mut [u8])> {
+        if member != self.link.rank() {
+            return Some((member, room));
+        }
+        room.copy_from_slice(&own[from(share.start, run)]);
+        None
+    }
+}
+
+/// A member, a run of the operand's bytes that it owns, and room for them.
+type Piece<'a> = (usize, Range<usize>, &'a mut [u8]);
+
+/// The slots of a level, with the whole values of this member's part in theirs.
+fn place(level: &Level, values: &Values) -> Scratch {
+    let mut bytes = Scratch::zeroed(level.slots() * values.len);
+    for (value, slot) in level.own().slots.clone().enumerate() {
+        bytes[slot * values.len..][..values.len].copy_from_slice(values.get(value));
+    }
+    bytes
+}
+
+/// `run`, counted from `origin`.
+fn from(origin: usize, run: Range<usize>) -> Range<usize> {
+    run.start - origin..run.end - origin
+}
+
+fn take<'a>(bytes: &mut &'a mut [u8], len: usize) -> &'a mut [u8] {
+    bytes.split_off_mut(..len).expect("there is room for all")
 }
 
 /// Makes `operand` the reduction up to and including this member. If `exclusive`, returns that of the

@@ -2,7 +2,7 @@
 
 use super::calls::{Role, check_in_place};
 use super::plan::{Plan, Steps};
-use super::reduce::{self, Tree};
+use super::reduce::{self, Reduction};
 use super::{Link, spread};
 use crate::abi::{Buffer, Ints};
 use crate::comm::Comm;
@@ -31,10 +31,10 @@ fn operand(from: Buffer, to: Buffer, count: i64, datatype: Type, comm: &Comm) ->
 }
 
 /// The reduction of the other group's operands, which each group gets on an intercommunicator.
-async fn reduce_across(link: Link<'_>, reducer: &Reducer, mut operand: Scratch) -> Scratch {
+async fn reduce_across(link: Link<'_>, reducer: &Reducer, operand: &Data) -> Scratch {
     let mut theirs = Scratch::zeroed(operand.len());
-    Tree::new(link, reducer, operand.len()).reduce(&mut operand, 0).await;
-    spread::swap_between_groups(link, &operand, &mut theirs).await;
+    let ours = Reduction::new(link, reducer, operand).reduce(0).await;
+    spread::swap_between_groups(link, &ours, &mut theirs).await;
     theirs
 }
 
@@ -68,8 +68,7 @@ pub fn reduce(
                 return bytes.store();
             }
         };
-        let mut bytes = own.to_scratch();
-        Tree::new(link, reducer, bytes.len()).reduce(&mut bytes, gatherer).await;
+        let bytes = Reduction::new(link, reducer, own).reduce(gatherer).await;
         match (role, &result) {
             (Role::RemoteMember { root }, _) if link.rank() == 0 => link.across().send(root, &bytes),
             (_, Some(result)) => result.unpack(&bytes),
@@ -91,12 +90,9 @@ pub fn allreduce(
     let reducer = Reducer::new(op, datatype)?;
     Ok(Plan::new(comm, async move |link| {
         if link.is_inter() {
-            result.unpack(&reduce_across(link, &reducer, own.to_scratch()).await);
+            result.unpack(&reduce_across(link, &reducer, &own).await);
         } else if result.len() > 0 {
-            let mut bytes = result.room();
-            own.pack_into(&mut bytes);
-            Tree::new(link, &reducer, bytes.len()).allreduce(&mut bytes).await;
-            bytes.store();
+            Reduction::new(link, &reducer, &own).allreduce(&result).await;
         }
     }))
 }
@@ -120,15 +116,13 @@ fn reduce_and_scatter(
     let result = Data::new(to, count_of(comm.rank)?, datatype)?;
     let first = boundaries[comm.rank] / reducer.item_len().max(1);
     Ok(Plan::new(comm, async move |link| {
-        let mut bytes = own.to_scratch();
-        if link.is_inter() {
-            bytes = reduce_across(link, &reducer, bytes).await;
-        } else {
-            Tree::new(link, &reducer, bytes.len()).reduce_scatter(&mut bytes, &boundaries).await;
-        }
-        let block = &bytes[boundaries[link.rank()]..];
+        let (bytes, start) = match link.is_inter() {
+            true => (reduce_across(link, &reducer, &own).await, boundaries[link.rank()]),
+            false => (Reduction::new(link, &reducer, &own).reduce_scatter(&boundaries).await, 0),
+        };
+        let block = &bytes[start..];
         // MPICH leaves a long result in its place among the operand's blocks too, and programs have come to look there.
-        if from.is_in_place() && bytes.len() >= LONG_IN_MPICH {
+        if from.is_in_place() && own.len() >= LONG_IN_MPICH {
             own.items(first, result.count()).unpack(block);
         }
         result.unpack(block);

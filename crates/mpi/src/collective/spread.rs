@@ -1,13 +1,14 @@
-//! Barrier, broadcast and allgather: in about log2(members) rounds, every member hears of everything.
+//! Barrier, broadcast and allgather: in a few rounds, every member hears of everything.
 
 use std::ops::Range;
 
 use super::blocks::Blocks;
-use super::{Link, RADIX, powers_of_two_below};
+use super::hierarchy::{Hierarchy, Level};
+use super::{Link, powers_of_two_below};
 use crate::datatype::Data;
 use crate::scratch::Scratch;
 
-/// From here on a broadcast is cut into pieces. Whole, the root would send and log it once per round.
+/// From here on a broadcast is cut into pieces. Whole, some members would send and log it many times.
 const LONG_BROADCAST: usize = 64 << 10;
 
 /// The binomial tree rooted at member 0, in which each member's descendants follow it.
@@ -24,14 +25,11 @@ pub fn children(member: usize, size: usize) -> impl DoubleEndedIterator<Item = u
     powers_of_two_below(descendants(member, size).len()).map(move |distance| member + distance)
 }
 
-/// Dissemination.
+/// At each level, every member hears from each of the other parts that all of that have come.
 pub async fn barrier(link: Link<'_>) {
-    for reach in powers_of_two_below(link.size()).step_by(RADIX.ilog2() as usize) {
-        let distances = (reach..link.size().min(reach * RADIX)).step_by(reach);
-        distances.clone().for_each(|distance| link.send(link.rank() + distance, &[]));
-        for distance in distances {
-            link.receive(link.rank() + link.size() - distance, &mut []).await;
-        }
+    for level in &link.hierarchy().levels {
+        level.targets.iter().for_each(|&(target, _)| link.send(target, &[]));
+        link.receive_all(level.others().map(|part| (part.source, Default::default()))).await;
     }
 }
 
@@ -65,7 +63,7 @@ impl Pieces {
     /// What `member` gets from its parent in the tree.
     fn handed_to(self, member: usize) -> Range<usize> {
         let members = descendants(member, self.size);
-        if self.are_used() { self.boundary(members.start)..self.boundary(members.end) } else { 0..self.len }
+        self.boundary(members.start)..self.boundary(members.end)
     }
 
     fn hand_down(self, link: Link<'_>, bytes: &[u8]) {
@@ -79,9 +77,14 @@ impl Pieces {
 pub async fn broadcast(link: Link<'_>, bytes: &mut [u8]) {
     let Some(parent) = parent(link.rank()) else { return broadcast_from_root(link, bytes) };
     let pieces = Pieces { len: bytes.len(), size: link.size() };
+    if !pieces.are_used() {
+        let (root, link) = (link.rank_of(0), link.rooted_at(0));
+        link.receive(source_of_whole(link, root), bytes).await;
+        return pass_on_whole(link, root, bytes);
+    }
     link.receive(parent, &mut bytes[pieces.handed_to(link.rank())]).await;
     pieces.hand_down(link, bytes);
-    for round in rounds(link).filter(|_| pieces.are_used()) {
+    for round in rounds(link) {
         if round.to != 0 {
             round.send(link, bytes, |member| pieces.boundary(member));
         }
@@ -92,9 +95,36 @@ pub async fn broadcast(link: Link<'_>, bytes: &mut [u8]) {
 /// Member 0's part. It hears nothing, since its buffer may be a constant in read-only memory.
 pub fn broadcast_from_root(link: Link<'_>, bytes: &[u8]) {
     let pieces = Pieces { len: bytes.len(), size: link.size() };
+    if !pieces.are_used() {
+        return pass_on_whole(link.rooted_at(0), link.rank_of(0), bytes);
+    }
     pieces.hand_down(link, bytes);
-    for round in rounds(link).filter(|_| pieces.are_used()) {
+    for round in rounds(link) {
         round.send(link, bytes, |member| pieces.boundary(member));
+    }
+}
+
+/// A short broadcast goes from the root to its cell. At each level the root's part then tells the first member
+/// of every other cell, which tells the rest of that.
+fn source_of_whole(link: Link<'_>, root: usize) -> usize {
+    let Hierarchy { levels, cell } = link.hierarchy();
+    if cell.contains(&root) {
+        return root;
+    } else if link.rank() != cell.start {
+        return cell.start;
+    }
+    let part = levels.iter().flat_map(Level::others).find(|part| part.members.contains(&root));
+    part.expect("the root is a member").source
+}
+
+fn pass_on_whole(link: Link<'_>, root: usize, bytes: &[u8]) {
+    let Hierarchy { levels, cell } = link.hierarchy();
+    if link.rank() == if cell.contains(&root) { root } else { cell.start } {
+        cell.clone().filter(|&member| member != link.rank()).for_each(|member| link.send(member, bytes));
+    }
+    for level in levels.iter().filter(|level| level.own().members.contains(&root)) {
+        let firsts = level.targets.iter().filter(|(target, is_first)| *is_first && !cell.contains(target));
+        firsts.for_each(|&(target, _)| link.send(target, bytes));
     }
 }
 

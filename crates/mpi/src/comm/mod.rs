@@ -6,7 +6,7 @@ mod hints;
 pub mod inspect;
 pub mod inter;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 pub use context::Context;
@@ -14,6 +14,7 @@ use hints::Hints;
 
 use crate::abi::Slot;
 use crate::attribute::{Attributes, HasAttributes, Value};
+use crate::collective::Hierarchy;
 use crate::constants::*;
 use crate::environment;
 use crate::error::handler::{Errhandler, HasErrhandler};
@@ -32,6 +33,8 @@ pub struct Comm {
     pub remote: Option<Rc<Group>>,
     pub rank: usize,
     pub topology: Option<Rc<Topology>>,
+    /// Worked out by the first collective that needs it.
+    pub hierarchy: OnceCell<Hierarchy>,
     pub errhandler: RefCell<Rc<Errhandler>>,
     /// Counts the nonblocking and persistent collectives, which all members make in the same order.
     collectives: Cell<i32>,
@@ -65,6 +68,7 @@ impl Comm {
             group,
             remote: None,
             topology: None,
+            hierarchy: OnceCell::new(),
             errhandler: RefCell::new(errhandler),
             collectives: Cell::new(0),
             name: RefCell::default(),

@@ -122,6 +122,7 @@ impl RankProcess {
             rank: incarnation_id.rank,
             incarnation: incarnation_id.incarnation,
             ranks: job.ranks,
+            first_placement: job.first_placement.clone(),
             protected: job.protection,
             machine: spawn_config.machine.to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
