@@ -50,6 +50,7 @@ impl Forecast {
     }
 
     /// The source and sequence number of the message that this receive matches.
+    #[inline]
     pub fn message_for(&self, receive: u64) -> Option<(Rank, u64)> {
         let Outcomes::Deliveries { lead, cycle, .. } = &self.outcomes else { return None };
         let place = self.covers(receive).then(|| receive - self.first + u64::from(*lead))?;

@@ -8,10 +8,12 @@ use super::{NULL, Outcome, Request, SENT, State, generalized, remove, take_state
 use crate::abi::{Handles, Ints, Out, Section, Slot, Statuses};
 use crate::constants::{ERR_COUNT, ERR_IN_STATUS, SUCCESS, UNDEFINED};
 use crate::error::{Result, natural};
+use crate::global::Global;
 use crate::handle::Handle;
 use crate::progress;
 use crate::status::Status;
 
+#[inline(always)]
 fn stage(handle: Handle<Request>) -> Result<Stage> {
     match handle.raw() {
         raw if raw == NULL.raw() => Ok(Stage::Idle),
@@ -69,69 +71,84 @@ struct Survey {
     with_program: usize,
 }
 
+/// The last survey, whose room the next one uses. A callback that makes another meanwhile finds none.
+static SPARE: Global<Option<Box<Survey>>> = Global::new(None);
+
 impl Survey {
-    fn of(count: i32, requests: &Handles<Request>) -> Result<Self> {
-        let count = natural(count, ERR_COUNT, "The count")?;
-        let mut survey =
-            Self { places: Vec::with_capacity(count), pending: Vec::with_capacity(count), ..Self::default() };
-        for index in 0..count {
+    #[inline]
+    fn with<R>(visit: impl FnOnce(&mut Self) -> R) -> R {
+        let mut survey = SPARE.with(Option::take).unwrap_or_default();
+        let result = visit(&mut survey);
+        SPARE.with(|spare| *spare = Some(survey));
+        result
+    }
+
+    /// Says whether any request is active.
+    fn take(&mut self, count: i32, requests: &Handles<Request>) -> Result<bool> {
+        self.complete.clear();
+        self.places.clear();
+        self.pending.clear();
+        (self.in_background, self.with_program) = (0, 0);
+        for index in 0..natural(count, ERR_COUNT, "The count")? {
             match stage(requests.get(index)?)? {
                 Stage::Idle => {}
-                Stage::Complete => survey.complete.push(index),
+                Stage::Complete => self.complete.push(index),
                 Stage::Pending(request) => {
-                    survey.places.push(index);
-                    survey.pending.push(request);
+                    self.places.push(index);
+                    self.pending.push(request);
                 }
-                Stage::InBackground => survey.in_background += 1,
-                Stage::WithProgram => survey.with_program += 1,
+                Stage::InBackground => self.in_background += 1,
+                Stage::WithProgram => self.with_program += 1,
             }
         }
-        Ok(survey)
+        Ok(self.complete.len() + self.pending.len() + self.in_background + self.with_program > 0)
     }
 
-    fn is_empty(&self) -> bool {
-        self.complete.len() + self.pending.len() + self.in_background + self.with_program == 0
-    }
-
-    /// The places of some complete requests. `ask` chooses among the pending ones if none is known.
-    fn choose(self, ask: impl FnOnce(&[regrow_rank::Request]) -> Vec<usize>) -> Vec<usize> {
-        if !self.complete.is_empty() {
-            return self.complete;
+    /// If none is known to be complete, `ask` chooses among the pending ones.
+    fn choose<I: IntoIterator<Item = usize>>(&mut self, ask: impl FnOnce(&[regrow_rank::Request]) -> I) {
+        if self.complete.is_empty() {
+            self.complete.extend(ask(&self.pending).into_iter().map(|chosen| self.places[chosen]));
         }
-        ask(&self.pending).into_iter().map(|chosen| self.places[chosen]).collect()
     }
 
     fn test_all(&self) -> bool {
         self.in_background + self.with_program == 0
             && (self.pending.is_empty() || regrow_rank::test_all(&self.pending))
     }
-}
 
-type Ask = fn(&[regrow_rank::Request]) -> Vec<usize>;
-
-/// The places of one or more complete requests, or `None` if none is active.
-fn wait_for(count: i32, requests: &Handles<Request>, ask: Ask) -> Result<Option<Vec<usize>>> {
-    loop {
-        let survey = Survey::of(count, requests)?;
-        if survey.is_empty() {
-            return Ok(None);
+    /// The places of one or more complete requests, or `None` if none is active.
+    fn wait_for<I: IntoIterator<Item = usize>>(
+        &mut self,
+        count: i32,
+        requests: &Handles<Request>,
+        ask: impl Fn(&[regrow_rank::Request]) -> I,
+    ) -> Result<Option<&[usize]>> {
+        while self.take(count, requests)? {
+            if self.complete.len() + self.pending.len() + self.in_background == 0 {
+                return Err(generalized::never_completes());
+            }
+            self.choose(&ask);
+            if !self.complete.is_empty() {
+                return Ok(Some(&self.complete));
+            }
         }
-        if survey.complete.len() + survey.pending.len() + survey.in_background == 0 {
-            return Err(generalized::never_completes());
-        }
-        let chosen = survey.choose(ask);
-        if !chosen.is_empty() {
-            return Ok(Some(chosen));
-        }
+        Ok(None)
     }
-}
 
-/// The places of any complete requests, or `None` if none is active.
-fn test_for(count: i32, requests: &Handles<Request>, ask: Ask) -> Result<Option<Vec<usize>>> {
-    progress::poll_background();
-    let survey = Survey::of(count, requests)?;
-    Ok((!survey.is_empty())
-        .then(|| survey.choose(|pending| if pending.is_empty() { Vec::new() } else { ask(pending) })))
+    /// The places of any complete requests, or `None` if none is active.
+    fn test_for<I: IntoIterator<Item = usize>>(
+        &mut self,
+        count: i32,
+        requests: &Handles<Request>,
+        ask: impl Fn(&[regrow_rank::Request]) -> I,
+    ) -> Result<Option<&[usize]>> {
+        progress::poll_background();
+        let is_active = self.take(count, requests)?;
+        if !self.pending.is_empty() {
+            self.choose(ask);
+        }
+        Ok(is_active.then_some(&self.complete))
+    }
 }
 
 fn report_one(
@@ -150,7 +167,7 @@ fn report_one(
 
 fn report_some(
     requests: &Handles<Request>,
-    chosen: Option<Vec<usize>>,
+    chosen: Option<&[usize]>,
     count: Out,
     indices: Ints,
     statuses: Statuses,
@@ -158,7 +175,7 @@ fn report_some(
     let Some(chosen) = chosen else { return count.set(UNDEFINED) };
     count.set(chosen.len())?;
     indices.write(chosen.iter().copied())?;
-    finish_many(requests, chosen.into_iter(), statuses)
+    finish_many(requests, chosen.iter().copied(), statuses)
 }
 
 pub fn wait(request: Slot<Request>, status: Statuses) -> Result<()> {
@@ -173,8 +190,10 @@ pub fn waitall(count: i32, requests: Handles<Request>, statuses: Statuses) -> Re
 }
 
 pub fn waitany(count: i32, requests: Handles<Request>, index: Out, status: Statuses) -> Result<()> {
-    let chosen = wait_for(count, &requests, |pending| Vec::from_iter(progress::wait_any(pending)))?;
-    report_one(&requests, chosen.map(|chosen| chosen[0]), index, status)
+    Survey::with(|survey| {
+        let chosen = survey.wait_for(count, &requests, progress::wait_any)?;
+        report_one(&requests, chosen.map(|chosen| chosen[0]), index, status)
+    })
 }
 
 pub fn waitsome(
@@ -184,7 +203,15 @@ pub fn waitsome(
     indices: Ints,
     statuses: Statuses,
 ) -> Result<()> {
-    report_some(&requests, wait_for(count, &requests, progress::wait_some)?, done, indices, statuses)
+    Survey::with(|survey| {
+        report_some(
+            &requests,
+            survey.wait_for(count, &requests, progress::wait_some)?,
+            done,
+            indices,
+            statuses,
+        )
+    })
 }
 
 fn is_complete(handle: Handle<Request>) -> Result<bool> {
@@ -204,7 +231,7 @@ pub fn test(request: Slot<Request>, flag: Out, status: Statuses) -> Result<()> {
 
 pub fn testall(count: i32, requests: Handles<Request>, flag: Out, statuses: Statuses) -> Result<()> {
     progress::poll_background();
-    let complete = Survey::of(count, &requests)?.test_all();
+    let complete = Survey::with(|survey| survey.take(count, &requests).map(|_| survey.test_all()))?;
     flag.set(complete)?;
     if complete { waitall(count, requests, statuses) } else { Ok(()) }
 }
@@ -216,9 +243,11 @@ pub fn testany(
     flag: Out,
     status: Statuses,
 ) -> Result<()> {
-    let chosen = test_for(count, &requests, |pending| Vec::from_iter(regrow_rank::test_any(pending)))?;
-    flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
-    report_one(&requests, chosen.and_then(|chosen| chosen.first().copied()), index, status)
+    Survey::with(|survey| {
+        let chosen = survey.test_for(count, &requests, regrow_rank::test_any)?;
+        flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
+        report_one(&requests, chosen.and_then(|chosen| chosen.first().copied()), index, status)
+    })
 }
 
 pub fn testsome(
@@ -228,7 +257,15 @@ pub fn testsome(
     indices: Ints,
     statuses: Statuses,
 ) -> Result<()> {
-    report_some(&requests, test_for(count, &requests, regrow_rank::test_some)?, done, indices, statuses)
+    Survey::with(|survey| {
+        report_some(
+            &requests,
+            survey.test_for(count, &requests, regrow_rank::test_some)?,
+            done,
+            indices,
+            statuses,
+        )
+    })
 }
 
 pub fn request_get_status(handle: Handle<Request>, flag: Out, status: Statuses) -> Result<()> {

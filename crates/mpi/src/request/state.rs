@@ -55,6 +55,7 @@ impl Outcome {
 impl State {
     pub const DONE: Self = Self::Done(Outcome::of(Status::EMPTY));
 
+    #[inline(always)]
     pub(super) fn stage(&mut self) -> Stage {
         match self {
             Self::Inactive => Stage::Idle,

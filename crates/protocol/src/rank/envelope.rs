@@ -29,6 +29,7 @@ pub enum Header {
 }
 
 impl Header {
+    #[inline]
     pub fn encode(self) -> [u8; SIZE] {
         let (kind, tag, context, len) = match self {
             Header::Message(e) => {
@@ -44,6 +45,7 @@ impl Header {
         bytes
     }
 
+    #[inline]
     pub fn decode(bytes: &[u8; SIZE]) -> Option<Header> {
         let (kind, rest) = bytes.split_first_chunk()?;
         let (tag, rest) = rest.split_first_chunk()?;

@@ -161,11 +161,13 @@ pub trait Port {
 
 impl Pattern {
     /// Whether it accepts such a message, if that is from its source.
+    #[inline]
     fn accepts(self, context: u64, tag: i32) -> bool {
         self.context == context && self.tag.is_none_or(|wanted| wanted == tag)
     }
 
     /// Whether it accepts every message that `narrower` does.
+    #[inline]
     fn includes(self, narrower: Pattern) -> bool {
         self.context == narrower.context
             && (self.source.is_none() || self.source == narrower.source)

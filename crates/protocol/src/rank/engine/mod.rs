@@ -204,9 +204,12 @@ impl<B: Buffer> Engine<B> {
         Ok(missing)
     }
 
+    #[inline]
     fn match_deferred(&mut self, port: &mut impl Port) {
-        self.mailbox.match_deferred();
-        self.report_matches(port);
+        if self.mailbox.has_matches_due() {
+            self.mailbox.match_deferred();
+            self.report_matches(port);
+        }
     }
 
     fn queue_acknowledgements(&mut self) {
@@ -243,12 +246,9 @@ impl<B: Buffer> Engine<B> {
             mailbox.ingest(source, bytes, end).map(|()| (source, bytes.is_empty()))
         };
         let Some(taken) = port.take(ingest) else {
-            let mut throttled = std::mem::take(&mut self.throttled);
-            let has_room = self.mailbox.unexpected_bytes < self.unexpected_limit / 2;
-            for source in throttled.extract_if(.., |&source| has_room || self.awaits(source, probe)) {
-                port.report(Report::Unthrottle(source));
+            if !self.throttled.is_empty() {
+                self.unthrottle(port, probe);
             }
-            self.throttled = throttled;
             return Err(Stall::Pending);
         };
         let (source, is_verdict) = taken?;
@@ -263,6 +263,16 @@ impl<B: Buffer> Engine<B> {
             port.report(Report::Throttle(source));
         }
         Ok(())
+    }
+
+    #[cold]
+    fn unthrottle(&mut self, port: &mut impl Port, probe: Option<Pattern>) {
+        let mut throttled = std::mem::take(&mut self.throttled);
+        let has_room = self.mailbox.unexpected_bytes < self.unexpected_limit / 2;
+        for source in throttled.extract_if(.., |&source| has_room || self.awaits(source, probe)) {
+            port.report(Report::Unthrottle(source));
+        }
+        self.throttled = throttled;
     }
 
     fn awaits(&self, source: Rank, probe: Option<Pattern>) -> bool {

@@ -152,6 +152,7 @@ impl<B: Buffer> Engine<B> {
     }
 }
 
+#[inline]
 fn expected(serial: Serial, forecast: &Forecast, receive: u64) -> Option<Expected> {
     let (source, sequence) = forecast.message_for(receive)?;
     Some(Expected { source, sequence, serial, is_guess: false })

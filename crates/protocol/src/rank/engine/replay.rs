@@ -124,7 +124,13 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// Replays receipts until one needs something that is missing, or is for the caller to answer.
+    #[inline]
     pub(super) fn replay_receipts(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
+        if self.replay.is_none() { Ok(None) } else { self.catch_up(port) }
+    }
+
+    #[cold]
+    fn catch_up(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
         while self.replay.as_ref().is_some_and(|replay| !replay.has_caught_up) {
             match self.replay_log.head() {
                 Some(Receipt::Delivery { receive, .. }) if receive >= self.mailbox.next_receive => {

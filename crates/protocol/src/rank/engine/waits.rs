@@ -23,7 +23,8 @@ impl<B: Buffer> Engine<B> {
                 self.break_new_ground(port);
                 continue;
             }
-            let bound = match self.replay_log.next_bound(self.call) {
+            let next = self.is_replaying_receipts().then(|| self.replay_log.next_bound(self.call));
+            let bound = match next.flatten() {
                 Some(Receipt::Decided { call, .. }) if call <= self.call => return Err(OTHER_CALLS),
                 Some(Receipt::Acknowledged { call }) => call <= self.call,
                 // Its receipt is still to be made, which only a live rank can do.

@@ -7,6 +7,9 @@ use crate::rank::{Buffer, Request, Stall, Status};
 use crate::{Mark, Rank};
 use std::collections::VecDeque;
 
+/// An unexpected payload gets room for up to this much at once, rather than being copied whenever it outgrows it.
+const MOST_RESERVED: u64 = 256 << 10;
+
 /// Where in a stream the next byte belongs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Cursor {
@@ -33,6 +36,10 @@ impl<B: Buffer> Mailbox<B> {
         while !bytes.is_empty() {
             let peer = peer(&mut self.peers, source);
             match &mut peer.cursor {
+                Cursor::Header { filled: 0, .. } if let Some((header, rest)) = bytes.split_first_chunk() => {
+                    bytes = rest;
+                    self.arrive(source, Header::decode(header))?;
+                }
                 Cursor::Header { bytes: header, filled } => {
                     let part = split_off(&mut bytes, (envelope::SIZE - *filled) as u64);
                     header[*filled..][..part.len()].copy_from_slice(part);
@@ -93,7 +100,7 @@ impl<B: Buffer> Mailbox<B> {
                 sequence,
                 arrival: self.arrivals,
                 envelope,
-                payload: Vec::new(),
+                payload: Vec::with_capacity(envelope.len.min(MOST_RESERVED) as usize),
             });
             self.unexpected_bytes += OVERHEAD;
             self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));

@@ -134,10 +134,16 @@ impl<B: Buffer> Mailbox<B> {
         let request = self.requests.insert(State::Posted { number, pattern, expected, buffer });
         self.next_receive += 1;
         self.queue(pattern).push_back(request);
-        if self.live && self.find(pattern).is_some() {
+        if self.live && !self.by_arrival.is_empty() && self.find(pattern).is_some() {
             self.deferred.push_back(request);
         }
         request
+    }
+
+    /// Whether any match has been put off, or has yet to be recorded.
+    #[inline]
+    pub fn has_matches_due(&self) -> bool {
+        !self.deferred.is_empty() || !self.matches.is_empty() || self.drawn_from.is_some()
     }
 
     /// Makes the matches that were put off. Must come before anything is taken in, or looked at.
@@ -284,26 +290,34 @@ impl<B: Buffer> Mailbox<B> {
 
     fn unqueue(&mut self, request: Request, pattern: Pattern) {
         let queue = self.queue(pattern);
-        let index = queue.iter().position(|&queued| queued == request).expect("a posted receive is queued");
-        queue.remove(index);
+        if queue.pop_front_if(|first| *first == request).is_none() {
+            let index =
+                queue.iter().position(|&queued| queued == request).expect("a posted receive is queued");
+            queue.remove(index);
+        }
     }
 }
 
+#[inline]
 fn peer(peers: &mut [Option<Box<Peer>>], rank: Rank) -> &mut Peer {
-    peers[rank as usize].get_or_insert_with(|| {
-        Box::new(Peer {
-            taken: Mark::START,
-            cursor: AT_HEADER,
-            next_arriving: ORIGIN,
-            next_leaving: ORIGIN,
-            posted: VecDeque::new(),
-            unexpected: VecDeque::new(),
-            unacknowledged: VecDeque::new(),
-            early: BTreeSet::new(),
-        })
+    peers[rank as usize].get_or_insert_with(new_peer)
+}
+
+#[cold]
+fn new_peer() -> Box<Peer> {
+    Box::new(Peer {
+        taken: Mark::START,
+        cursor: AT_HEADER,
+        next_arriving: ORIGIN,
+        next_leaving: ORIGIN,
+        posted: VecDeque::new(),
+        unexpected: VecDeque::new(),
+        unacknowledged: VecDeque::new(),
+        early: BTreeSet::new(),
     })
 }
 
+#[inline]
 fn accepts(pattern: Pattern, envelope: Envelope) -> bool {
     pattern.accepts(envelope.context, envelope.tag)
 }

@@ -28,6 +28,7 @@ impl Choices {
         Choices { plan: Plan::default(), next: ORIGIN, streak: 0, left: 0, is_holding_out: false }
     }
 
+    #[inline]
     pub fn forecast(&mut self) -> Option<Serial> {
         self.plan.at(self.next).map(|(serial, _)| serial)
     }
@@ -38,11 +39,13 @@ impl Choices {
     }
 
     /// Counts a choice among this many requests.
+    #[inline]
     pub fn made(&mut self, requests: usize) {
         (self.next, self.streak) = (self.next + 1, self.streak.saturating_add(1));
         (self.left, self.is_holding_out) = (requests, false);
     }
 
+    #[inline]
     pub fn propose(&self, evidence: u32) -> Option<Forecast> {
         let first = self.plan.end().max(self.next);
         (self.streak >= evidence && first < self.next + u64::from(HORIZON / 2))
@@ -53,6 +56,7 @@ impl Choices {
         self.left = self.left.saturating_sub(1);
     }
 
+    #[inline]
     pub fn note_send(&mut self) {
         if std::mem::take(&mut self.left) > 0 {
             self.streak = 0;

@@ -40,8 +40,8 @@ pub struct Cycles {
     /// The source, sequence number and context of receives from the frontier on, once matched.
     recent: VecDeque<Option<(Rank, u64, u64)>>,
     history: Vec<Symbol>,
-    /// The sequence number of each source's latest symbol.
-    latest: BTreeMap<Rank, u64>,
+    /// The sequence number of each source's latest symbol, at its [`place_of`].
+    latest: Vec<Option<u64>>,
     /// The length of the cycle, or zero, and for how many symbols it has held.
     period: usize,
     run: usize,
@@ -63,7 +63,7 @@ impl Cycles {
             frontier: ORIGIN,
             recent: VecDeque::new(),
             history: Vec::new(),
-            latest: BTreeMap::new(),
+            latest: Vec::new(),
             period: 0,
             run: 0,
             confirmed: 0,
@@ -75,23 +75,33 @@ impl Cycles {
         }
     }
 
+    #[inline]
     pub fn note_delivery(&mut self, receive: u64, source: Rank, sequence: u64, context: u64) {
         let Some(place) = receive.checked_sub(self.frontier).map(|place| place as usize) else { return };
-        if self.recent.len() <= place {
-            self.recent.resize(place + 1, None);
+        if place == 0 {
+            self.recent.pop_front();
+            let symbol = self.symbol((source, sequence, context));
+            self.extend(symbol);
+        } else {
+            if self.recent.len() <= place {
+                self.recent.resize(place + 1, None);
+            }
+            self.recent[place] = Some((source, sequence, context));
         }
-        self.recent[place] = Some((source, sequence, context));
         while self.recent.front().is_some_and(Option::is_some) || self.recent.len() > OVERDUE {
-            let symbol = match self.recent.pop_front().flatten() {
-                Some((source, sequence, context)) => {
-                    let previous = self.latest.insert(source, sequence).unwrap_or(sequence.wrapping_sub(1));
-                    let context = (context.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16;
-                    Symbol { source, step: sequence.wrapping_sub(previous) as i16, context }
-                }
-                None => GAP,
-            };
+            let symbol = self.recent.pop_front().flatten().map_or(GAP, |delivery| self.symbol(delivery));
             self.extend(symbol);
         }
+    }
+
+    #[inline]
+    fn symbol(&mut self, (source, sequence, context): (Rank, u64, u64)) -> Symbol {
+        if self.latest.len() <= place_of(source) {
+            self.latest.resize(place_of(source) + 1, None);
+        }
+        let previous = self.latest[place_of(source)].replace(sequence).unwrap_or(sequence.wrapping_sub(1));
+        let context = (context.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16;
+        Symbol { source, step: sequence.wrapping_sub(previous) as i16, context }
     }
 
     pub fn note_cancelled(&mut self, receive: u64) {
@@ -109,12 +119,18 @@ impl Cycles {
     }
 
     /// A forecast to write before this receive is posted, if the plan is wrong or running out.
+    #[inline]
     pub fn propose(&mut self, receive: u64, evidence: u32) -> Option<Forecast> {
         let count = self.run.min(HORIZON) as u64;
         let first = if self.is_planned { self.plan.end().max(receive) } else { receive };
         if !self.is_trusted(evidence) || first > receive + count / 2 {
             return None;
         }
+        self.forecast(first, count)
+    }
+
+    #[cold]
+    fn forecast(&mut self, first: u64, count: u64) -> Option<Forecast> {
         self.is_planned = true;
         let lead = first - self.frontier;
         let lap = &self.history[self.history.len() - self.period..];
@@ -122,7 +138,8 @@ impl Cycles {
         let turn = |symbol: &Symbol| {
             let gained = gained.entry(symbol.source).or_default();
             *gained += i64::from(symbol.step);
-            let sequence = self.latest.get(&symbol.source).map_or(0, |at| at.wrapping_add_signed(*gained));
+            let latest = self.latest.get(place_of(symbol.source)).copied().flatten();
+            let sequence = latest.map_or(0, |at| at.wrapping_add_signed(*gained));
             Turn { source: symbol.source, sequence, stride: 0 }
         };
         let mut cycle: Vec<Turn> = lap.iter().take((lead + count) as usize).map(turn).collect();
@@ -140,6 +157,7 @@ impl Cycles {
         self.credit = (self.credit + if has_fitted { 1 } else { -1 }).clamp(-4, MOST_CREDIT);
     }
 
+    #[inline]
     fn extend(&mut self, symbol: Symbol) {
         if self.history.len() == 2 * HORIZON {
             self.history.drain(..HORIZON - 1);
@@ -163,10 +181,16 @@ impl Cycles {
     }
 }
 
+/// `NOBODY` comes first, and then the ranks.
+fn place_of(source: Rank) -> usize {
+    source.wrapping_add(1) as usize
+}
+
 /// How far back the end of `history` has its longest match, and the length of that.
 ///
 /// A match that overlaps itself is a loop that is going on, and counts for all of that loop. Otherwise the
 /// end of the same loop's previous run would match better, and forecast that this one ends too.
+#[inline(never)]
 fn longest_match(history: &[Symbol]) -> (usize, usize) {
     let last = history.len() - 1;
     let (mut best, mut to_beat) = ((0, 0), 0);

@@ -36,6 +36,7 @@ impl Plan {
     }
 
     /// The forecast that covers `index`. No smaller index may be asked for afterwards.
+    #[inline]
     pub fn at(&mut self, index: u64) -> Option<(Serial, &Forecast)> {
         while self.0.get(1).is_some_and(|(_, next)| next.first <= index) {
             self.0.pop_front();
@@ -43,6 +44,7 @@ impl Plan {
         self.0.front().filter(|(_, forecast)| forecast.covers(index)).map(|(serial, it)| (*serial, it))
     }
 
+    #[inline]
     pub fn end(&self) -> u64 {
         self.0.back().map_or(0, |(_, forecast)| forecast.end())
     }
