@@ -38,7 +38,7 @@ For P ranks and n bytes. The rounds and bytes are calculated.
 | Alltoall | Bruck's, 8 ways; log8 P rounds | pairwise, 16 receives at a time | P bytes a block, from 256 to 1,024 |
 | Alltoallv, Alltoallw | [likewise](many-peers.md), among more than 64 ranks | pairwise, skipping empty blocks | likewise, block by block |
 
-**Only the thresholds of the allreduce and the all-to-all are measured; the others are guesses.** Moving one never changes a result. These are
+**Only the threshold of the all-to-all is measured; the others are guesses.** Moving one never changes a result. These are
 microseconds for one allreduce before it followed the machines, with protection off: two runs on five real machines of 8 ranks, and the median of three in the
 desk shape.
 
@@ -65,7 +65,7 @@ blocks only leave a marker in it.
 
 ## The shape of the machines
 
-A write to another machine costs about 5 us of a core, however many messages it carries, and a message within a machine far less.
+A write to another machine costs some microseconds of a core, however many messages it carries, and a message within a machine far less.
 So `collective/hierarchy.rs` groups consecutive members, 8 at a time: first within a machine, and then whole machines. A machine
 of 6 is no subtree of the order of reduction. It therefore passes on one value for each of the largest subtrees within it, and the bits are as before.
 

@@ -48,7 +48,7 @@ fn a_call_that_is_not_supported_is_named_in_a_warning() {
 /// Machines of 12 and 11 have two levels within them, and 11 machines have two between them.
 #[test]
 fn collectives_are_right_with_several_levels_within_and_between_machines() {
-    for options in ["-n 23 --machines 2", "-n 13 --machines 11"] {
+    for options in ["-n 23 --machines 2 -k 1", "-n 13 --machines 11"] {
         for source in ["mpi/reductions.c", "mpi/collectives.c"] {
             Job::run(options, &Program::new(source, "")).finish().assert_passed();
         }
@@ -59,6 +59,18 @@ fn collectives_are_right_with_several_levels_within_and_between_machines() {
 #[test]
 fn reductions_keep_their_order_between_groups_of_different_sizes() {
     Job::run("-n 19 --machines 5", &Program::new("mpi/reductions.c", "")).finish().assert_passed();
+}
+
+#[test]
+fn collectives_keep_their_bits_when_ranks_move_in_a_recovery_and_a_resume() {
+    let mut job = Job::run("-n 14 --machines 6 --checkpoint-every 1s", &Program::new("sums.c", "50+"));
+    job.wait_for_checkpoints(1).kill_machines(&["m1"]).wait_for_recovery();
+    job.stop_with_archive();
+    job.resume("--machines 5 --spares 1").wait_for_checkpoints(1);
+    job.kill_machines(&["m3"]).wait_for_recovery();
+    let outcome = job.stop().with_whole_output();
+    let undisturbed = Program::new("sums.c", &outcome.held_for().to_string());
+    outcome.assert_same_as(&Job::run("-n 14 --protection off", &undisturbed).finish().stdout);
 }
 
 #[test]
