@@ -14,6 +14,7 @@ use regrow_shm::lane::{
 };
 use regrow_transport::{Channel, Connection, Credentials};
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::process::Resource;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -23,16 +24,17 @@ use std::time::Duration;
 /// A stream is busy once this much has been appended to it without a lane, within a [`PERIOD`] or two.
 const BUSY: u32 = 16;
 const PERIOD: Duration = Duration::from_secs(2);
-/// A lane that has carried nothing for this long makes room for others.
+/// A lane that has carried nothing for this long makes room for others. So one that found no room waits as long.
 const IDLE: Duration = Duration::from_secs(20);
 /// How long a rank waits between attempts at a lane to one machine. This doubles while they come to nothing.
 const RETRY: std::ops::Range<Duration> = Duration::from_millis(25)..Duration::from_secs(2);
 const HANDSHAKE: Duration = Duration::from_secs(5);
+/// In each direction.
 const MOST_HANDSHAKES: usize = 32;
 /// A read that has been under way for this many ticks is that of a frozen rank.
 const STUCK: u32 = 3;
 
-/// The sender, and the receivers that it asks for. The answer is the list of those that have the lane.
+/// The sender, and the receivers that it asks for. The answer lists those that have the lane, or none if there is no room.
 type Request = (IncarnationId, Vec<IncarnationId>);
 
 /// One stream of a lane.
@@ -46,6 +48,8 @@ pub struct Ends {
     /// The appends to each receiver that has no outlet. They are halved in each period.
     appends: BTreeMap<Rank, u32>,
     busy: Vec<Rank>,
+    /// For how many more periods it gets no lane.
+    unfit_for: u64,
 }
 
 struct Lane {
@@ -74,6 +78,8 @@ pub struct Lanes {
     /// Calls from other machines, until their requests have been read.
     calls: Vec<Pending<(Connection, Request)>>,
     period_began: Time,
+    /// How many lanes may have sockets.
+    most_sockets: usize,
 }
 
 impl End {
@@ -94,11 +100,21 @@ impl Ends {
             self.busy.push(to);
         }
     }
+
+    /// The rank could not take a lane. Left open, that would delay each message until its daemon gave up on the sender.
+    pub fn note_refusal(&mut self) {
+        self.unfit_for = IDLE.as_secs() / PERIOD.as_secs();
+        self.give_up();
+    }
+
+    fn give_up(&self) {
+        self.outlets.values().chain(self.inlets.values()).for_each(|end| end.0.note_broken());
+    }
 }
 
 impl Drop for Ends {
     fn drop(&mut self) {
-        self.outlets.values().chain(self.inlets.values()).for_each(|end| end.0.note_broken());
+        self.give_up();
     }
 }
 
@@ -110,14 +126,17 @@ impl Lanes {
             attempts: BTreeMap::new(),
             calls: Vec::new(),
             period_began: Time::ZERO,
+            most_sockets: 0,
         }
     }
 
     pub fn adopt(&mut self, mut connection: Connection, state: &DaemonState) {
-        self.calls.push(state.workers.run("lane", move |_| {
-            let request = decode(connection.recv_timeout(HANDSHAKE))?;
-            Ok((connection, request))
-        }));
+        if self.calls.len() < MOST_HANDSHAKES {
+            self.calls.push(state.workers.run("lane", move |_| {
+                let request = decode(connection.recv_timeout(HANDSHAKE))?;
+                Ok((connection, request))
+            }));
+        }
     }
 
     /// Call in each round.
@@ -127,14 +146,21 @@ impl Lanes {
         }
         let mut heard = Vec::new();
         self.calls.retain(|call| call.poll().map(|outcome| heard.extend(outcome)).is_none());
-        for (connection, (from, to)) in heard {
-            self.connect(from, &to, io.state.me, Some(connection), machine, now, io);
+        for (mut connection, (from, to)) in heard {
+            if self.is_full(from, &to, true, io) {
+                let _ = answer(&mut connection, from, &[]);
+            } else {
+                self.connect(from, &to, io.state.me, Some(connection), machine, now, io);
+            }
         }
         let mut answered = Vec::new();
         for (&(_, there), attempt) in &mut self.attempts {
             if let Some(outcome) = attempt.dialling.as_ref().and_then(Pending::poll) {
                 attempt.dialling = None;
-                answered.extend(outcome.map(|answer| (there, answer)));
+                match outcome {
+                    Ok((_, (_, to))) if to.is_empty() => attempt.not_before = now + IDLE,
+                    outcome => answered.extend(outcome.map(|answer| (there, answer))),
+                }
             }
         }
         for (there, (connection, (from, to))) in answered {
@@ -143,13 +169,15 @@ impl Lanes {
     }
 
     pub fn tick(&mut self, machine: &mut Machine, now: Time, io: &mut DaemonIo) {
+        self.most_sockets = spare_descriptors(io.state).saturating_sub(2 * MOST_HANDSHAKES);
         self.look_over(now, io);
         self.retire(|lane| lane.memory.is_broken(), machine, now, io);
         let is_new_period = now >= self.period_began + PERIOD;
         let mut wanted = BTreeMap::<_, Vec<Rank>>::new();
         for process in io.state.rank_processes.values_mut() {
-            let Ends { outlets, appends, busy, .. } = &mut process.lanes;
+            let Ends { outlets, appends, busy, unfit_for, .. } = &mut process.lanes;
             if is_new_period {
+                *unfit_for = unfit_for.saturating_sub(1);
                 appends.retain(|to, count| {
                     *count = if outlets.contains_key(to) { 0 } else { BUSY.min(*count) / 2 };
                     *count > 0
@@ -157,7 +185,7 @@ impl Lanes {
                 busy.clear();
             }
             busy.extract_if(.., |to| outlets.contains_key(to)).for_each(|to| _ = appends.remove(&to));
-            for &to in busy.iter().take(MOST_STREAMS * MOST_SOCKETS_OUT) {
+            for &to in busy.iter().take(if *unfit_for == 0 { MOST_STREAMS * MOST_SOCKETS_OUT } else { 0 }) {
                 let Some(placement) = io.state.roster.placement(to) else { continue };
                 wanted.entry((process.incarnation_id, placement.machine)).or_default().push(to);
             }
@@ -171,9 +199,30 @@ impl Lanes {
         }
     }
 
-    /// Marks the lanes that are idle, stuck, or have been closed at the other end.
+    fn has_spare_socket(&self) -> bool {
+        self.open.iter().filter(|lane| lane.socket.is_some()).count() < self.most_sockets
+    }
+
+    /// Whether this rank, which is here, has no room for one more lane.
+    fn lacks_room(&self, to: IncarnationId, with_socket: bool, io: &DaemonIo) -> bool {
+        let sockets = self.open.iter().filter(|it| it.socket.is_some() && it.to.contains(&to));
+        let ends = io.state.rank_processes.get(&to.rank).map(|process| &process.lanes);
+        ends.is_some_and(|ends| ends.unfit_for > 0 || ends.inlets.len() >= MOST_INLETS)
+            || with_socket && sockets.count() >= MOST_SOCKETS_IN
+    }
+
+    /// Whether a new lane to these ranks here could reach none that the present one does not. That one then stays.
+    fn is_full(&self, from: IncarnationId, to: &[IncarnationId], with_socket: bool, io: &DaemonIo) -> bool {
+        let present = self.open.iter().find(|lane| (lane.from, lane.machine) == (from, io.state.me));
+        let mut new = to.iter().filter(|to| present.is_none_or(|lane| !lane.to.contains(to))).peekable();
+        with_socket && present.is_none() && !self.has_spare_socket()
+            || new.peek().is_some() && new.all(|&to| self.lacks_room(to, with_socket, io))
+    }
+
+    /// Marks the lanes that are idle, stuck, too many, or have been closed at the other end.
     fn look_over(&mut self, now: Time, io: &mut DaemonIo) {
         let with_sockets = || self.open.iter().filter_map(|lane| Some((lane, lane.socket.as_ref()?)));
+        with_sockets().skip(self.most_sockets).for_each(|(lane, _)| lane.memory.note_broken());
         let mut polled =
             Vec::from_iter(with_sockets().map(|(_, socket)| PollFd::new(socket, PollFlags::RDHUP)));
         if !polled.is_empty() && rustix::event::poll(&mut polled, Some(&Timespec::default())) != Ok(0) {
@@ -215,7 +264,7 @@ impl Lanes {
         // A rank could not encrypt without the session's keys, which stay in the daemon.
         let can_dial = !self.credentials.encrypt
             && dialling.count() < MOST_HANDSHAKES
-            && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT);
+            && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT && self.has_spare_socket());
         if to.len() >= MOST_STREAMS || !is_here && !can_dial {
             return;
         }
@@ -232,7 +281,10 @@ impl Lanes {
         to.sort();
         to.dedup();
         if is_here {
-            return self.connect(from, &to, there, None, machine, now, io);
+            if !self.is_full(from, &to, false, io) {
+                self.connect(from, &to, there, None, machine, now, io);
+            }
+            return;
         }
         let Some(address) = roster.machines.get(&there).filter(|it| !it.lost).map(|it| it.address) else {
             return;
@@ -276,13 +328,7 @@ impl Lanes {
         };
         let mut granted = Ok(());
         if has_receivers {
-            let sockets_of = |to: &IncarnationId| {
-                self.open
-                    .iter()
-                    .filter(|it| it.socket.is_some() && it.machine == there && it.to.contains(to))
-                    .count()
-            };
-            lane.to.retain(|to| has_sender || sockets_of(to) < MOST_SOCKETS_IN);
+            lane.to.retain(|&to| !self.lacks_room(to, !has_sender, io));
             granted = lane.open_inlets(&file, machine, now, io);
         }
         if has_sender {
@@ -322,9 +368,7 @@ impl Lane {
     ) -> io::Result<()> {
         let (from, mut doorbells) = (self.from, Vec::new());
         self.to.retain(|&to| {
-            let has_room =
-                io.state.rank_processes.get(&to.rank).is_some_and(|it| it.lanes.inlets.len() < MOST_INLETS);
-            let is_open = has_room && machine.open_inlet(from, to, now, io);
+            let is_open = io.rank_process(to.rank).is_some() && machine.open_inlet(from, to, now, io);
             if let Some(process) = io.rank_process(to.rank).filter(|_| is_open) {
                 process.lanes.inlets.insert(from.rank, End(self.memory.clone(), doorbells.len()));
                 doorbells.push(process.link.address().clone());
@@ -335,8 +379,7 @@ impl Lane {
             return Err(io::ErrorKind::NotFound.into());
         }
         if let Some(socket) = &mut self.socket {
-            socket.queue(|frame| frame.extend(encode(&(from, self.to.clone()))));
-            socket.flush().ok().filter(|&is_all| is_all).ok_or(io::ErrorKind::WriteZero)?;
+            answer(socket, from, &self.to)?;
         }
         self.to.iter().enumerate().try_for_each(|(stream, to)| {
             self.grant(
@@ -448,6 +491,17 @@ impl machine::Lanes for DaemonIo<'_> {
     fn close_inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
         self.close(|io| io.ends(rank).inlets.remove(&from)).stream().inlet.close()
     }
+}
+
+/// What the daemon is sure not to need for anything else. `regrow doctor` allows for the same needs.
+fn spare_descriptors(state: &DaemonState) -> usize {
+    let limit = rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+    limit.saturating_sub(state.roster.machines.len() + 12 * state.rank_processes.len() + 200)
+}
+
+fn answer(socket: &mut Connection, from: IncarnationId, to: &[IncarnationId]) -> io::Result<()> {
+    socket.queue(|frame| frame.extend(encode(&(from, to.to_vec()))));
+    socket.flush().is_ok_and(|is_all| is_all).then_some(()).ok_or(io::ErrorKind::WriteZero.into())
 }
 
 fn encode(request: &Request) -> Vec<u8> {

@@ -239,18 +239,25 @@ impl RankEnd {
             let granted = lane::receive_grant();
             self.sending.drop_retired();
             self.receiving.drop_retired();
-            let Some((Grant { role, doorbells }, memory, socket)) = granted else { return };
-            let others = self.sending.memories().chain(self.receiving.memories());
-            let Ok(memory) = LaneMemory::open(memory.as_fd(), others) else { continue };
-            let taken = self.sending.sockets().chain(self.receiving.sockets()).map(Socket::number);
-            match (role, socket.map(|socket| Socket::install(socket, taken))) {
-                (_, Some(None)) => {}
-                (Role::Sender(to), socket) => self.sending.add(memory, &to, socket.flatten(), doorbells),
-                (Role::Receiver { source, stream }, socket) => {
-                    self.receiving.add(memory, source, stream, socket.flatten(), doorbells);
-                }
+            let Some(granted) = granted else { return };
+            if granted.and_then(|granted| self.add_lane(granted)).is_none() {
+                self.tell(&Record::RefusedLane);
             }
         }
+    }
+
+    fn add_lane(&mut self, (Grant { role, doorbells }, memory, socket): lane::Granted) -> Option<()> {
+        let others = self.sending.memories().chain(self.receiving.memories());
+        let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
+        let taken = self.sending.sockets().chain(self.receiving.sockets()).map(Socket::number);
+        let socket = socket.map(|socket| Socket::install(socket, taken).ok_or(())).transpose().ok()?;
+        match role {
+            Role::Sender(to) => self.sending.add(memory, &to, socket, doorbells),
+            Role::Receiver { source, stream } => {
+                self.receiving.add(memory, source, stream, socket, doorbells)
+            }
+        }
+        Some(())
     }
 
     /// Does what the lanes need of a rank that waits, and says whether anything has arrived.

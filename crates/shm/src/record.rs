@@ -31,6 +31,8 @@ pub enum Record {
     /// The rank waits for its receipts to be saved, and for a lease.
     Effect,
     Abort(i32),
+    /// The rank has had to pass over a lane, for want of descriptors or of address space.
+    RefusedLane,
     /// Something that the user should know.
     Warn(String),
     /// The rank cannot be restored on this machine.

@@ -260,3 +260,27 @@ fn a_program_may_close_all_its_descriptors_and_fork_while_it_has_lanes() {
     cluster.reset_lanes(2).wait_for_lanes(2, 6, &lanes);
     cluster.stop().assert_passed();
 }
+
+#[test]
+fn a_rank_that_has_no_descriptor_for_a_lane_is_left_out_of_it() {
+    let (mut cluster, _) = hub("--checkpoint-every 1h", 2000);
+    let (poor, lanes) = (cluster.process_of(4), cluster.process_of(3).lanes().into_keys().collect());
+    cluster.shell(&format!("prlimit --pid {} --nofile=256:", poor.pid));
+    cluster.reset_lanes(3);
+    cluster.wait_for_log("m1", "rank 4 has no room for a lane", 1).wait_for_lanes(3, 1, &lanes);
+    wait_for_deliveries(&mut cluster, &[3, 4, 5]);
+    cluster.stop().assert_passed();
+}
+
+#[test]
+fn lanes_leave_a_daemon_the_descriptors_that_it_may_need() {
+    let mut cluster = start(&format!("{PAIRS} --checkpoint-every 1s"), "mesh 1000");
+    cluster.wait_for_lanes(2, 8, NONE);
+    let daemon = cluster.daemon("m1").unwrap();
+    cluster.shell(&format!("prlimit --pid {} --nofile=229:", daemon.pid));
+    cluster.wait("only the lanes within m1 to be left", |_| (daemon.lanes().len() == 2).then_some(()));
+    wait_for_deliveries(&mut cluster, &[2, 3]);
+    cluster.shell(&format!("prlimit --pid {} --nofile=1024:", daemon.pid));
+    cluster.wait_for_lanes(2, 8, NONE);
+    cluster.stop().assert_passed();
+}

@@ -214,6 +214,10 @@ impl RankProcess {
             }
             Record::Finalized => self.enter(Phase::Finalized),
             Record::Abort(code) => self.enter(Phase::Aborted(code)),
+            Record::RefusedLane => {
+                tracing::info!("rank {} has no room for a lane, and does without", incarnation_id.rank);
+                self.lanes.note_refusal();
+            }
             Record::Exiting => self.is_exiting = true,
             Record::Warn(text) => news.proposals.push(Proposal::Warn { incarnation_id, text }),
             Record::Halt(reason) => news.events.push(RankEvent::Halt(reason)),

@@ -77,24 +77,20 @@ pub fn send(to: BorrowedFd, grant: &Grant, files: &[BorrowedFd]) -> io::Result<(
     Ok(())
 }
 
-/// The next grant, with its memory and its socket. One that comes without them, for want of descriptors, is passed over:
-/// a stream gets no credit until its receiver has the lane, and its daemon ships it until its sender has.
-pub fn receive() -> Option<(Grant, OwnedFd, Option<OwnedFd>)> {
+/// A grant, with its lane's memory and socket.
+pub type Granted = (Grant, OwnedFd, Option<OwnedFd>);
+
+/// The next grant. The inner `None` is for one that came without its files, for want of descriptors.
+pub fn receive() -> Option<Option<Granted>> {
     let mut bytes = [0; 2048];
-    loop {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
-        let mut rights = RecvAncillaryBuffer::new(&mut space);
-        let (from, flags) = (fd::inherited(fd::GRANTS), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
-        let packet =
-            rustix::net::recvmsg(from, &mut [IoSliceMut::new(&mut bytes)], &mut rights, flags).ok()?;
-        if packet.bytes == 0 {
-            return None;
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut rights = RecvAncillaryBuffer::new(&mut space);
+    let (from, flags) = (fd::inherited(fd::GRANTS), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
+    let packet = rustix::net::recvmsg(from, &mut [IoSliceMut::new(&mut bytes)], &mut rights, flags).ok()?;
+    (packet.bytes > 0).then(|| match rights.drain().next()? {
+        RecvAncillaryMessage::ScmRights(mut files) if !packet.flags.contains(ReturnFlags::CTRUNC) => {
+            Some((postcard::from_bytes(&bytes).ok()?, files.next()?, files.next()))
         }
-        if let Some(RecvAncillaryMessage::ScmRights(mut files)) = rights.drain().next()
-            && !packet.flags.contains(ReturnFlags::CTRUNC)
-            && let (Ok(grant), Some(memory)) = (postcard::from_bytes(&bytes), files.next())
-        {
-            return Some((grant, memory, files.next()));
-        }
-    }
+        _ => None,
+    })
 }

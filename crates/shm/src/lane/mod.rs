@@ -25,7 +25,7 @@ pub use ends::FURTHEST;
 #[cfg(all(test, loom))]
 pub(crate) use ends::{Inlet, Outlet};
 pub use grant::{Grant, Role};
-pub(crate) use grant::{Socket, receive as receive_grant, send as send_grant};
+pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
 pub(crate) use receiving::Receiving;
 pub(crate) use sending::Sending;

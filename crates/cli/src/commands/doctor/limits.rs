@@ -18,7 +18,7 @@ const RAISE: &str = "Raise it in the shell that starts the job, in limits.conf, 
 
 pub fn check(job: &Description, me: usize, findings: &mut Findings) {
     let ranks = ranks_to_host(job)[me];
-    let descriptors = FEWEST_DESCRIPTORS.max(job.hosts.len() as u64 + 10 * ranks + 200);
+    let descriptors = FEWEST_DESCRIPTORS.max(job.hosts.len() as u64 + 12 * ranks + 200);
     if let Some(most) = getrlimit(Resource::Nofile).maximum.filter(|&most| most < descriptors) {
         let text =
             format!("`ulimit -Hn` is {most}, and the daemon may need {descriptors} open files. {RAISE}");
