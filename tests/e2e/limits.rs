@@ -61,6 +61,17 @@ fn an_open_file_that_another_process_renamed_is_found() {
 }
 
 #[test]
+fn an_open_file_is_found_though_a_link_has_taken_the_name_of_a_directory_above_it() {
+    let mut job = doing("nest");
+    fs::rename(job.path("a"), job.path("moved")).unwrap();
+    fs::create_dir_all(job.path("other/b")).unwrap();
+    std::os::unix::fs::symlink("other", job.path("a")).unwrap();
+    job.kill_machines(&["m1"]).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!(fs::read(outcome.file("moved/b/held")).unwrap(), vec![b'm'; outcome.rounds()]);
+}
+
+#[test]
 fn a_shared_mapping_is_reported_at_once_and_halts_a_replay() {
     let mut job = doing("map");
     job.wait_for_warning("/held through a shared mapping").kill_rank(1);

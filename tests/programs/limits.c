@@ -33,7 +33,9 @@ static void begin(const char *what) {
         REQUIRE(chdir("..") == 0 && rmdir("inside") == 0, "the directory cannot be removed");
     }
     if (!strcmp(what, "leave")) return (void)fclose(fopen("left", "w"));
-    held = open("held", O_CREAT | O_RDWR, 0666);
+    int nests = !strcmp(what, "nest");
+    if (nests) REQUIRE(mkdir("a", 0777) == 0 && mkdir("a/b", 0777) == 0, "the directories cannot be made");
+    held = open(nests ? "a/b/held" : "held", O_CREAT | O_RDWR, 0666);
     if (!strcmp(what, "map")) {
         REQUIRE(ftruncate(held, 4096) == 0, "the file cannot be extended");
         *(char *)mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, held, 0) = 1;
@@ -47,7 +49,7 @@ static void begin(const char *what) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "hold|thread|lose|visit|leave|read|map|lock|guard|socket");
+    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|read|map|lock|guard|socket");
     if (rank == 1) begin(argv[1]);
     if (rank == 1 && !strcmp(argv[1], "lose")) {
         /* It tells nobody of this write, so nothing has made it last. */

@@ -14,8 +14,8 @@ pub struct Entry {
 
 /// The entries of one directory after another, nearest to `starts` first, on the file systems of those alone.
 ///
-/// All paths are absolute, and without symbolic links. For a start that has gone, the nearest directory above it is
-/// taken. What is `left_out` is not entered.
+/// All paths are absolute. A start says only where a directory once was: any part of it may have gone since, or have
+/// become a file or a symbolic link. What is `left_out` is not entered.
 pub fn outwards(
     starts: impl IntoIterator<Item = PathBuf>,
     left_out: impl IntoIterator<Item = PathBuf>,
@@ -24,15 +24,25 @@ pub fn outwards(
         let status = fs::lstat(path).ok()?;
         FileType::from_raw_mode(status.st_mode).is_dir().then_some(status.st_dev)
     };
-    let nearest = |start: PathBuf| start.ancestors().map(PathBuf::from).find(|it| device_of(it).is_some());
-    let mut queue = VecDeque::from_iter(starts.into_iter().filter_map(nearest));
+    // A link in the path may lead to another file system, so the search also begins just above the first link.
+    let nearest = |start: PathBuf| {
+        let above = Vec::from_iter(start.ancestors().map(PathBuf::from));
+        let through_links = above.iter().find(|it| device_of(it).is_some());
+        let before_links = above.iter().rev().take_while(|it| device_of(it).is_some()).last();
+        [through_links.cloned(), before_links.cloned()]
+    };
+    let mut queue = VecDeque::from_iter(starts.into_iter().flat_map(nearest).flatten());
     let (devices, mut visited) =
         (BTreeSet::from_iter(queue.iter().filter_map(device_of)), BTreeSet::from_iter(left_out));
     std::iter::from_fn(move || {
         let (directory, mut entries) = (queue.pop_front()?, Vec::new());
-        if !visited.insert(directory.clone())
-            || !device_of(&directory).is_some_and(|it| devices.contains(&it))
-        {
+        if !visited.insert(directory.clone()) {
+            return Some(entries);
+        }
+        let device = device_of(&directory);
+        if !device.is_some_and(|it| devices.contains(&it)) {
+            // Only the edge of the file system ends the way up. A directory that has just been moved does not.
+            queue.extend(directory.parent().filter(|_| device.is_none()).map(Into::into));
             return Some(entries);
         }
         // These may be anybody's directories, so their times of access are left alone.
@@ -49,4 +59,40 @@ pub fn outwards(
         queue.extend(directory.parent().map(Into::into));
         Some(entries)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    fn finds(search: impl Iterator<Item = Vec<Entry>>, path: PathBuf) -> bool {
+        search.take(30).flatten().any(|entry| entry.path == path)
+    }
+
+    #[test]
+    fn a_link_that_has_taken_the_name_of_a_directory_does_not_lead_the_search_astray() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |path: &str| home.path().canonicalize().unwrap().join(path);
+        fs::create_dir_all(at("moved/self")).unwrap();
+        fs::create_dir_all(at("other/self")).unwrap();
+        fs::write(at("moved/self/file"), "").unwrap();
+        std::os::unix::fs::symlink("other", at("near")).unwrap();
+        std::os::unix::fs::symlink("/proc/sys", at("far")).unwrap();
+
+        assert!(finds(outwards([at("near/self")], []), at("moved/self/file")));
+        assert!(finds(outwards([at("far/vm")], []), at("moved/self/file")));
+    }
+
+    #[test]
+    fn the_search_goes_on_above_a_directory_that_is_moved_meanwhile() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |path: &str| home.path().canonicalize().unwrap().join(path);
+        fs::create_dir_all(at("a/b")).unwrap();
+        fs::write(at("a/b/file"), "").unwrap();
+
+        let search = outwards([at("a/b")], []);
+        fs::rename(at("a"), at("c")).unwrap();
+        assert!(finds(search, at("c/b/file")));
+    }
 }
