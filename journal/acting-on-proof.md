@@ -102,6 +102,10 @@ a scratch file made again on another file system.
 the random programs lack: children, mappings of files that change, resuming, and two ranks in doubt at once. [Those that remain](../docs/limits.md#known-defects) are listed.
 The pattern is that claims are made by path, in children, and so every write that does not pass a path is a hole. [Children now claim more](#childrens-claims).
 
+Another 100,000 at e69fedb, on an overloaded computer, gave no wrong answer, but three ordered jobs failed. Seeds 1720 and 1998 halted, and did so every time.
+In both, a directory above an open file had been moved, and a symbolic link had taken its name. The search began beyond that link and went up by the path's
+text, so it stopped at the link. It now also begins above the first link. Seed 1258 [was slow](random-file-programs.md#a-job-that-seemed-to-hang).
+
 Wrong guesses:
 
 - That placeholders could be `/dev/null`. A `chmod` that reached one, in a test run as root, changed the machine's own. They are now files in memory.

@@ -34,6 +34,12 @@ a change in one directory.
 3 that differed. All were one race that the model had allowed: `linkat` through `/proc/self/fd` while another rank removes the file's only name.
 With that barred, 26,419 programs and 4.6 million calls agreed (`tests/random-files --batches 300 --unprotected`).
 
+## A job that seemed to hang
+
+Seed 1258 did not end within 120 s of its last kill, once in a long run and then in 12 of 12 runs on a computer with a load of 45 to 155. It had not stopped.
+Its 45,562 lines run on disk with an archive every second, so most changes first sync a record of how to undo them, and its last kill comes at line 4,188.
+In one sample a sync took 10 to 190 ms. The six jobs that were examined had all changed a file within seconds of being given up.
+
 ## What it does not do
 
 - A killed machine shares the page cache of the survivors, so no write is lost with it. `tests/e2e/faults` has tests of that.

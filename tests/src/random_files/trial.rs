@@ -4,14 +4,16 @@ use super::batch::{Batch, Line};
 use super::faults::{Blow, Striker};
 use super::model::Expected;
 use super::{Class, Tally};
+use crate::process::Process;
 use crate::workspace::Workspace;
-use crate::{Program, staged_build};
-use std::collections::BTreeMap;
+use crate::{Program, Status, staged_build};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 /// The interpreter marks a call that was refused, and that it made in another way.
@@ -22,6 +24,9 @@ const LATEST_STAMP: i64 = 1_000_000;
 /// The two trees lie deep, so that one path that has gone astray does not lead out of the workspace.
 const OURS: &str = "_/_/_/_/_/_/_/_/out";
 const REFERENCE: &str = "_/_/_/_/_/_/_/_/ref";
+
+/// The file that says what a job which did not end was doing.
+const HANG: &str = "hang.txt";
 
 /// What each line returned.
 pub type Results = BTreeMap<usize, String>;
@@ -66,7 +71,9 @@ pub fn run(batch: &Batch, keeps_evidence: bool, tally: &mut Tally) -> Verdict {
     let mut verdict = trial.judge(tally);
     if let (Verdict::Failed(failure), true) = (&mut verdict, keeps_evidence) {
         let kept = tempfile::Builder::new().prefix("regrow-files-").tempdir_in(parent).unwrap().keep();
-        for name in ["script", REFERENCE, OURS, "reference.out", "console.out", "console.err", "job/logs"] {
+        for name in
+            ["script", REFERENCE, OURS, "reference.out", "console.out", "console.err", "job/logs", HANG]
+        {
             let _ = fs::rename(
                 trial.workspace.directory.join(name),
                 kept.join(Path::new(name).file_name().unwrap()),
@@ -196,8 +203,7 @@ impl Trial<'_> {
     }
 
     fn prepare(&self) {
-        let (mut text, mut directories) =
-            (String::new(), std::collections::BTreeSet::from(["order".to_owned()]));
+        let (mut text, mut directories) = (String::new(), BTreeSet::from(["order".to_owned()]));
         for (line, expected) in &self.script {
             let must_succeed = u8::from(*expected == Expected::Success);
             let program = line.program().map_or(-1, |program| program as i64);
@@ -233,6 +239,7 @@ impl Trial<'_> {
                 latest = Instant::now();
             } else if latest.elapsed() > crate::job::patience() {
                 let status = self.workspace.regrow("status job").output().unwrap().stdout;
+                self.record_hang();
                 console.kill().and_then(|()| console.wait()).unwrap();
                 break Err(format!("the job did not end\n{}", String::from_utf8_lossy(&status)));
             } else {
@@ -243,6 +250,33 @@ impl Trial<'_> {
         striker.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         self.blows = striker.blows;
         if end == Ok(0) && !has_finished { Err("the job ended before its last fault".into()) } else { end }
+    }
+
+    /// The status is taken twice, which tells a job that is slow from one that stands still.
+    fn record_hang(&self) {
+        let mut text = String::new();
+        let mut add = |command: &mut Command| {
+            let printed = command.output().map(|output| [output.stdout, output.stderr].concat());
+            let printed = printed.unwrap_or_else(|error| error.to_string().into());
+            writeln!(text, "$ {command:?}\n{}", String::from_utf8_lossy(&printed)).unwrap();
+        };
+        let status = self.workspace.regrow("status job --json").output().unwrap().stdout;
+        let ranks = serde_json::from_slice(&status).map_or(Vec::new(), |status: Status| status.ranks);
+        // A restored rank may have lost the mark by which the workspace knows its processes.
+        let mut processes = BTreeSet::from_iter(self.workspace.processes());
+        processes.extend(ranks.iter().filter_map(|rank| Process::find(rank.pid?)));
+        add(&mut self.workspace.regrow("status job --json"));
+        add(&mut self.workspace.regrow("events job"));
+        add(self.workspace.command("ls").args(["-lR", "gates"]));
+        for Process { pid, .. } in processes {
+            add(Command::new("sh").arg("-c").arg(format!(
+                "cd /proc/{pid} && tr '\\0' ' ' <cmdline && grep -a '' task/*/stat task/*/wchan task/*/syscall; \
+                 timeout 60 gdb -batch -p {pid} -ex 'thread apply all backtrace'"
+            )));
+        }
+        add(&mut self.workspace.regrow("status job --json"));
+        add(Command::new("cat").args(["/proc/loadavg", "/proc/locks"]));
+        fs::write(self.workspace.directory.join(HANG), text).unwrap();
     }
 }
 
