@@ -98,6 +98,16 @@ fn a_pipe_that_is_opened_by_name_is_replayed() {
 }
 
 #[test]
+fn so_is_one_whose_name_begins_with_two_slashes() {
+    assert_replayed("slashes");
+}
+
+#[test]
+fn so_is_one_that_is_opened_relative_to_the_directory_of_descriptors() {
+    assert_replayed("relative");
+}
+
+#[test]
 fn a_terminal_halts_a_replay() {
     let mut job = killed("terminal");
     job.tell("stop");

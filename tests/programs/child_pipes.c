@@ -142,9 +142,10 @@ static void select_a_high_descriptor(void) {
 
 static void read_by_another_name(void) {
     FILE *child = popen("echo 42", "r");
-    sprintf(text[0], "/dev/fd/%d", fileno(child));
+    sprintf(text[0], is("slashes") ? "//dev/fd/%d" : is("relative") ? "%d" : "/dev/fd/%d", fileno(child));
+    int directory = is("relative") ? open("/dev/fd", O_RDONLY) : AT_FDCWD;
     if (is("stdin")) dup2(fileno(child), 0);
-    int again = open(is("stdin") ? "/dev/stdin" : text[0], O_RDONLY);
+    int again = openat(directory, is("stdin") ? "/dev/stdin" : text[0], O_RDONLY);
     is_right = read(again, text[1], 64) == 3 && !strcmp(text[1], "42\n");
     close(again), pclose(child);
 }
@@ -175,7 +176,7 @@ int main(int argc, char **argv) {
     else if (is("turns")) take_turns_at_a_file_of_the_system();
     else if (is("fcntl")) ask_about_a_pipe();
     else if (is("high")) select_a_high_descriptor();
-    else if (is("reopened") || is("stdin")) read_by_another_name();
+    else if (is("reopened") || is("stdin") || is("slashes") || is("relative")) read_by_another_name();
     else if (is("terminal")) read_a_terminal();
     else if (is("duplicate") || is("saved")) print_to_a_duplicate();
     else read_a_part();

@@ -185,14 +185,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         && threads::is_rank()
         && !threads::is_inside()
     {
-        // Opens in these two are seldom recorded, and can lead to a channel that a child has.
-        let path = call.path(place.argument);
-        if result.is_none() && (path.starts_with(b"/dev/") || path.starts_with(b"/proc/")) {
-            result = Some(call.execute());
-        }
-        if let Some(fd @ 0..) = result.map(|fd| fd as i32)
-            && files::is_unrecorded(fd)
-        {
+        // Any path, recorded or not, can lead to a channel that a child has.
+        let fd = *result.get_or_insert_with(|| call.execute()) as i32;
+        if fd >= 0 && files::is_unrecorded(fd) {
             pipes::note_opened(fd);
         }
     }
