@@ -20,3 +20,18 @@ script deletes before its first change, and a successor goes on only if it finds
 
 **Offsets.** Seeking each output to its end was a guess too, and wrong for `<>`, `w+` and input. The restored processes now get one
 description for each that they shared, at the rank's last offset.
+
+**What has no name.** Each image held its own copy of a deleted file or a pipe, so after `exec 3<>tmp; rm tmp; (./model; echo c >&3)` the outer
+shell found the file empty, and the job exited with 0. Only the option that was chosen was built.
+
+| Option | Verdict |
+|---|---|
+| Restore one copy, and give it to all | the right one may be the rank's, which the program may have closed since |
+| Halt whenever such a rank fails | would halt `timeout 1h ./model <<EOF`, where `timeout` has the pipe and never reads it |
+| **Give the script a stand-in, and halt if it uses that** | chosen. It is the rule that a rank follows for its own files. The halt comes only after the program has ended |
+
+The first version crashed restored shells. It allocated memory to examine each `close`, and a capture closes files between copying the heap and
+copying the allocator's state.
+
+**A command that cannot be watched.** A static command is refused, but a static interpreter after `#!` was not. Nothing saw its `exec`, so the rank had no
+script as far as anybody knew, and a restart ran it again. Such a command now counts as a script from the start.

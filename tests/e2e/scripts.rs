@@ -1,6 +1,8 @@
 //! What a script around the program does to files is done once, or the job halts.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Job, Program, repository, succeed};
+use std::path::Path;
+use std::process::Command;
 
 const FROM_THE_START: &str = "-n 1 --checkpoint-every 1h";
 
@@ -174,6 +176,71 @@ fn a_script_finds_shared_files_where_the_program_left_them() {
         let outcome = job.stop();
         assert_eq!([outcome.read("overwritten"), outcome.read("rest")], ["b\nc\nd\n4\n", "2\n3\n4\n"]);
     }
+}
+
+/// The rank is restored from a checkpoint that it took after it had made `joined`.
+fn restored_within(how: &str) -> Job {
+    let mut job =
+        Job::run("-n 1 --checkpoint-every 500ms", &Program::new("early.c", how).through("around.sh"));
+    let count = job.tell("go").wait_for_file("joined").status().ranks[0].checkpoints;
+    job.wait_for_checkpoints(count + 2).kill_rank(0).wait_for_recovery();
+    job
+}
+
+fn assert_halts_for_what_has_no_name(how: &str) {
+    let mut job = restored_within(how);
+    job.tell("stop");
+    job.assert_halts(&["a deleted file or a pipe that several processes had open"]);
+}
+
+#[test]
+fn a_deleted_file_that_two_shells_share_does_not_come_back_as_two() {
+    assert_halts_for_what_has_no_name("deleted");
+}
+
+#[test]
+fn nor_does_one_that_a_shell_shares_with_the_program() {
+    assert_halts_for_what_has_no_name("lent");
+}
+
+#[test]
+fn nor_does_a_pipe_that_two_shells_read() {
+    assert_halts_for_what_has_no_name("piped");
+}
+
+#[test]
+fn what_has_no_name_is_no_obstacle_if_one_process_has_it_or_the_script_leaves_it_alone() {
+    for how in ["private", "unused"] {
+        assert_eq!(restored_within(how).stop().read("final"), "c\n");
+    }
+}
+
+/// The job's command is a file whose interpreter is static. That appends to `launches`, and becomes the program.
+fn launched_unwatched(directory: &Path) -> Job {
+    let (launcher, path) = (directory.join("launcher"), directory.join("script"));
+    let source = repository().join("tests/programs/counting_launcher.c");
+    succeed(Command::new("gcc").args(["-static", "-o"]).args([&launcher, &source]));
+    succeed(
+        Command::new("sh").args(["-c", r##"echo "#!$0" >"$1"; chmod +x "$1""##]).args([&launcher, &path]),
+    );
+    let args = format!("{} plain", Program::new("early.c", "").path.display());
+    Job::run(FROM_THE_START, &Program { path, args })
+}
+
+#[test]
+fn a_static_launcher_does_not_run_again_after_mpi_init() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut job = launched_unwatched(directory.path());
+    job.tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("launches"), "launched\n");
+}
+
+#[test]
+fn a_static_launcher_is_stopped_before_it_runs_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut job = launched_unwatched(directory.path());
+    job.wait_for_line("under way").kill_rank(0).tell("go").tell("stop");
+    assert_eq!(job.assert_halts(&["effects on files cannot be seen"]).read("launches"), "launched\n");
 }
 
 #[test]

@@ -7,6 +7,11 @@ shared)
     echo d >&3
     cat >rest
     ;;
+deleted) exec 3<>scratch; rm scratch; ("$@" 3>&-; echo c >&3); cat /dev/fd/3 >final ;;
+lent) exec 3<>scratch; rm scratch; "$@"; stat -Lc %s /dev/fd/3 >final ;;
+piped) { ("$@" </dev/null; read -r); cat >final; } <<<$'1\n2' ;;
+private) exec 3<>scratch; rm scratch; echo c >&3; "$@" 3>&-; cat /dev/fd/3 >final ;;
+unused) timeout 1h "$@" <<<1; echo c >final ;;
 detached) (setsid sh -c 'until [ -e stop ] || [ ! -e "$PWD" ]; do sleep 0.1; done' &); "$@"; echo end ;;
 locked) "$@"; if mkdir lock; then until [ -e more ]; do sleep 0.1; done; echo done >final; fi ;;
 esac

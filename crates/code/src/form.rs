@@ -78,6 +78,11 @@ pub(crate) fn headers(bytes: &mut [u8]) -> Option<(&mut FileHeader64<LE>, &mut [
     Some((header, segments))
 }
 
+/// Go makes its system calls without the C library. Its linker leaves a note in the first page of a program.
+pub fn is_go(head: &[u8]) -> bool {
+    head.windows(8).any(|part| part == b"\x04\0\0\0Go\0\0")
+}
+
 /// What the kernel starts in order to run a file.
 pub(crate) enum Interpreter {
     /// The GNU C library's dynamic loader.

@@ -27,7 +27,7 @@ mod server;
 mod store;
 
 pub use client::{Client, Launch};
-pub use form::Form;
+pub use form::{Form, is_go};
 pub use name::Name;
 pub use resolver::{Found, Loaded, Resolver, Runnable};
 pub use server::serve;

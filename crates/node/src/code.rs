@@ -3,7 +3,9 @@
 use crate::process::{Launcher, give_up};
 use regrow_code::{Client, Form, Name, Resolver, Store};
 use regrow_job::JobDir;
+use regrow_shm::{Board, Turn};
 use std::ffi::OsStr;
+use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -73,6 +75,26 @@ pub fn locate(path: &[u8]) -> Result<Vec<u8>, String> {
     }
 }
 
+fn is_go(program: &Path) -> bool {
+    let mut head = Vec::new();
+    let read = fs::File::open(program).and_then(|file| file.take(4096).read_to_end(&mut head));
+    read.is_ok() && regrow_code::is_go(&head)
+}
+
+/// Nothing shows what such a command does, not even that it goes on to run another. So it is taken for a script.
+fn run_unwatched_only_once(program: &Path) {
+    let Some(board) = Board::inherited() else { return };
+    board.note_script();
+    if board.turn() != Turn::First {
+        board.complain(&format!(
+            "the script that starts it had to run again, and would have run {}, whose effects on files cannot be \
+             seen. Start the program with a dynamically linked shell",
+            program.display()
+        ));
+        crate::script::crash();
+    }
+}
+
 /// `regrow __start PROGRAM ARGUMENT...`: becomes the kept copy of the program. It waits for the job
 /// directory, which the daemon must not.
 pub fn start() -> ! {
@@ -84,6 +106,9 @@ pub fn start() -> ! {
     let run = || -> io::Result<std::convert::Infallible> {
         let runnable = client.run(program.as_bytes()).map_err(io::Error::other)?;
         let launch = runnable.as_ref().map(|it| it.prepare()).transpose()?;
+        if launch.as_ref().is_none_or(|it| is_go(it.path.as_ref())) {
+            run_unwatched_only_once(program.as_ref());
+        }
         let mut command = Command::new(launch.as_ref().map_or(&program, |it| &it.path));
         match runnable.as_ref().and_then(|it| it.interpreter.split_first()) {
             Some((interpreter, rest)) => command.arg0(interpreter).args(rest),

@@ -71,7 +71,7 @@ pub fn finish() -> ! {
 }
 
 /// The daemon then halts the job if there is a complaint, and otherwise restarts the rank.
-fn crash() -> ! {
+pub fn crash() -> ! {
     loop {
         let _ = rustix::process::kill_process(rustix::process::getpid(), Signal::KILL);
     }

@@ -164,9 +164,8 @@ fn ignores_preload(path: &[u8], interpreters: u32) -> bool {
         let interpreter = line.split(u8::is_ascii_whitespace).find(|word| !word.is_empty());
         return interpreters > 0 && interpreter.is_some_and(|path| ignores_preload(path, interpreters - 1));
     }
-    let has = |wanted: &[u8]| head[..len].windows(wanted.len()).any(|part| part == wanted);
-    // Go makes its system calls without the C library. Its linker leaves a note near the start.
-    head.starts_with(b"\x7fELF") && (is_privileged || !has(b"ld-linux") || has(b"\x04\0\0\0Go\0\0"))
+    let is_static = !head[..len].windows(8).any(|part| part == b"ld-linux");
+    head.starts_with(b"\x7fELF") && (is_privileged || is_static || regrow_code::is_go(&head[..len]))
 }
 
 /// A program is watched only if it loads this library.

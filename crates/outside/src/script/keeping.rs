@@ -2,16 +2,16 @@
 //! memory and so in its checkpoints. A restored rank has no ancestors. As it exits, it hands the images to
 //! `regrow __finish`, which restores each in turn.
 
-use super::sharing::Shared;
+use super::sharing::{Shared, argument};
 use super::waiting::{IMAGE, REFUSAL};
-use super::{board, family, witness};
+use super::{board, family, nameless, witness};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Turn, fd};
 use rustix::fs::MemfdFlags;
 use rustix::io::FdFlags;
-use std::os::fd::IntoRawFd;
+use std::os::fd::{IntoRawFd, RawFd};
 use std::time::Duration;
 
 /// An ancestor is given this long to come to its wait. One that reads the rank's output never does.
@@ -32,6 +32,8 @@ pub struct Images {
     /// Innermost first.
     processes: Vec<Vec<u8>>,
     shared: Vec<Shared>,
+    /// The descriptors that get a stand-in (`nameless`), each after its process's place.
+    lost: Vec<(usize, RawFd)>,
 }
 
 fn image_of(pid: u32) -> Result<Vec<u8>, String> {
@@ -87,7 +89,11 @@ impl Session<'_> {
             true => Err("it has left the rank running in the background".into()),
             false => ancestors.iter().copied().map(image_of).collect(),
         };
-        let images = images.map(|processes| Images { processes, shared: self.find_shared(&ancestors) });
+        let images = images.map(|processes| Images {
+            processes,
+            shared: self.find_shared(&ancestors),
+            lost: nameless::find_shared(&ancestors),
+        });
         if let Err(reason) = &images {
             self.recorder.warn(format!(
                 "is started by a script that no checkpoint can bring back: {reason}. The job will halt if this \
@@ -132,21 +138,24 @@ impl Session<'_> {
         {
             let shared = images.shared.iter().map(|it| self.argument_for(it)).collect();
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
-            let Err(errno) = finish(&images.processes, shared);
+            let Err(errno) = finish(&images, shared);
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
     }
 }
 
-fn finish(images: &[Vec<u8>], shared: Vec<Vec<u8>>) -> rustix::io::Result<std::convert::Infallible> {
+fn finish(images: &Images, shared: Vec<Vec<u8>>) -> rustix::io::Result<std::convert::Infallible> {
     let _lifted = crate::lift_limits();
     let mut words = vec![board().regrow(), b"__finish".to_vec()];
-    for image in images {
+    for image in &images.processes {
         let (file, mut rest) = (rustix::fs::memfd_create("script", MemfdFlags::empty())?, &image[..]);
         while !rest.is_empty() {
             rest = &rest[rustix::io::write(&file, rest)?..];
         }
         words.push(file.into_raw_fd().to_string().into_bytes());
+    }
+    if !images.lost.is_empty() {
+        words.push(argument(libc::O_RDWR as u32, 0, &images.lost, nameless::make_stand_in()?));
     }
     words.extend(shared);
     for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD]) {

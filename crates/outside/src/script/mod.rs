@@ -14,6 +14,7 @@ mod changes;
 mod family;
 mod input;
 mod keeping;
+mod nameless;
 mod sharing;
 mod tee;
 mod waiting;
@@ -74,9 +75,12 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
-        _ => changes::check(call, place)
-            .or_else(|| crate::undoing::others::keep_for(&board(), call))
-            .or_else(|| crate::files::writing_through::open(call)),
+        _ => {
+            nameless::check(call, place);
+            changes::check(call, place)
+                .or_else(|| crate::undoing::others::keep_for(&board(), call))
+                .or_else(|| crate::files::writing_through::open(call))
+        }
     }
 }
 

@@ -1,0 +1,113 @@
+//! Deleted files, pipes and event counters that several of the script's processes have open, or one and the rank.
+//!
+//! Each image has a copy of its own, so after a restore none would see what another does there, or has done since it
+//! was captured. They are given a stand-in instead, and the job halts if the script uses that.
+
+use super::changes::cannot_be_watched;
+use super::sharing::{are_distinct, descriptors, flags_and_offset};
+use super::{family, halt};
+use crate::files::{Place, open_descriptors, path_of};
+use crate::syscall::{Syscall, borrow};
+use libc::*;
+use rustix::fs::{AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags};
+use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
+
+const STAND_IN: &str = "/memfd:regrow-lost";
+
+/// One descriptor of something that has no name.
+struct Held {
+    place: usize,
+    by: (u32, RawFd),
+    inode: (u64, u64),
+    kind: FileType,
+    access: OFlags,
+}
+
+impl Held {
+    fn at(place: usize, (pid, fd): (u32, RawFd)) -> Option<Held> {
+        let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
+        let (kind, path) = (FileType::from_raw_mode(status.st_mode), family::link(pid, &format!("fd/{fd}")));
+        let is_hidden_by_nfs = path.rsplit(|&byte| byte == b'/').next()?.starts_with(b".nfs");
+        (status.st_nlink == 0 || is_hidden_by_nfs || !path.starts_with(b"/")).then_some(())?;
+        let access = OFlags::from_bits_retain(flags_and_offset((pid, fd))?.0) & OFlags::ACCMODE;
+        Some(Held { place, by: (pid, fd), inode: (status.st_dev, status.st_ino), kind, access })
+    }
+
+    /// All event counters have one inode.
+    fn is(&self, other: &Held) -> bool {
+        self.inode == other.inode && (self.kind != FileType::Unknown || !are_distinct(self.by, other.by))
+    }
+
+    /// A copy of a pipe's end will do if it only writes, or if nothing will ever come. No process can be captured
+    /// whose pipe leads to another that still has the other end.
+    fn can_be_copied(&self, all: &[Held]) -> bool {
+        let is_empty = || {
+            let path = format!("/proc/{}/fd/{}", self.by.0, self.by.1);
+            let pipe = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+            pipe.and_then(rustix::io::ioctl_fionread) == Ok(0)
+        };
+        let has_writer = || all.iter().any(|it| it.is(self) && it.access != OFlags::RDONLY);
+        self.kind == FileType::Fifo && (self.access == OFlags::WRONLY || !has_writer() && is_empty())
+    }
+}
+
+/// Places in the line of ancestors, each with a descriptor. The ancestors must be waiting.
+pub fn find_shared(ancestors: &[u32]) -> Vec<(usize, RawFd)> {
+    let processes = ancestors.iter().copied().chain([crate::threads::real_pid() as u32]).enumerate();
+    let all = Vec::from_iter(
+        processes.flat_map(|(place, pid)| descriptors(pid).filter_map(move |fd| Held::at(place, (pid, fd)))),
+    );
+    let is_shared = |held: &Held| all.iter().any(|other| other.place != held.place && other.is(held));
+    let lost = all.iter().filter(|it| it.place < ancestors.len() && is_shared(it) && !it.can_be_copied(&all));
+    lost.map(|it| (it.place, it.by.1)).collect()
+}
+
+/// The path at which `regrow __finish` can open it.
+pub fn make_stand_in() -> rustix::io::Result<Vec<u8>> {
+    let file = rustix::fs::memfd_create(&STAND_IN["/memfd:".len()..], MemfdFlags::empty())?;
+    Ok(format!("/proc/self/fd/{}", file.into_raw_fd()).into_bytes())
+}
+
+fn is_stand_in(fd: RawFd) -> bool {
+    fd >= 0
+        && rustix::fs::fstat(borrow(fd)).is_ok_and(|status| status.st_nlink == 0 && status.st_size == 0)
+        && path_of(fd).starts_with(STAND_IN.as_bytes())
+}
+
+fn leads_to_stand_in(call: Syscall, Place { directory, argument }: Place) -> bool {
+    let (from, path) = (if directory < 0 { CWD } else { borrow(directory) }, call.path(argument));
+    let open = || rustix::fs::openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    match path {
+        [] => is_stand_in(directory),
+        _ => {
+            rustix::fs::statat(from, path, AtFlags::empty()).is_ok_and(|status| status.st_nlink == 0)
+                && open().is_ok_and(|file| is_stand_in(file.as_raw_fd()))
+        }
+    }
+}
+
+/// A stand-in may only be duplicated, passed on to a program that is watched, and closed.
+pub fn check(call: Syscall, place: Option<Place>) {
+    let is_at = |argument| is_stand_in(call.int(argument));
+    let is_used = match (call.number, place) {
+        (_, Some(place)) => leads_to_stand_in(call, place),
+        // A capture closes files while it copies the heap, so this must not allocate.
+        (SYS_close, _) => false,
+        (SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_getcwd, _) => false,
+        (SYS_mmap, _) => call.int(3) & MAP_ANONYMOUS == 0 && is_at(4),
+        (SYS_sendfile | SYS_tee, _) => is_at(0) || is_at(1),
+        (SYS_splice | SYS_copy_file_range, _) => is_at(0) || is_at(2),
+        (SYS_execve | SYS_execveat, _) => {
+            open_descriptors().is_ok_and(|fds| fds.into_iter().any(is_stand_in))
+                && (call.number == SYS_execveat || cannot_be_watched(call))
+        }
+        _ => crate::route::takes_descriptor(call) && is_at(0),
+    };
+    if is_used {
+        halt(&format!(
+            "the script that started it cannot be brought back: `{}` was about to use a deleted file or a pipe \
+             that several processes had open. Use a file that has a name",
+            rustix::thread::name().unwrap_or_default().to_string_lossy()
+        ));
+    }
+}
