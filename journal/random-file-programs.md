@@ -36,9 +36,10 @@ With that barred, 26,419 programs and 4.6 million calls agreed (`tests/random-fi
 
 ## A job that seemed to hang
 
-Seed 1258 did not end within 120 s of its last kill, once in a long run and then in 12 of 12 runs on a computer with a load of 45 to 155. It had not stopped.
-Its 45,562 lines run on disk with an archive every second, so most changes first sync a record of how to undo them, and its last kill comes at line 4,188.
+Seed 1258 went 120 s without ending or coming to its next kill, once in a long run and then in 12 of 12 runs on a computer with a load of 45 to 155. It had not stopped.
+Its 45,562 lines run on disk with an archive every second, so most changes first sync a record of how to undo them, and its kills lie far apart.
 In one sample a sync took 10 to 190 ms. The six jobs that were examined had all changed a file within seconds of being given up.
+Given 900 s, to find out whether it ends, it came out right in 460 s, with all six kills.
 
 ## What it does not do
 
