@@ -108,6 +108,36 @@ The whole audit then held on cecf6f7.
 A replayed hello from a daemon that the roster has forgotten does not oust its successor, because joins are ordered by the
 daemon's start. `crates/control/tests/rules` holds that.
 
+## Lanes
+
+An independent review read the lanes of bc42cae, and wrote `faults::lanes`, the loom tests of a lane's two ends, and the fuzz targets
+`lane_frames` and `lane_memory`. Random faults seldom strike a rank that holds a lane's lock or is in mid-frame, so `lane_faults.c` traces its
+system calls and signals it at that moment. Each test first waits until a lane's rings have resident pages, which shows that lanes are in use.
+The figures are single runs, on a machine with a load average of 80 to 290.
+
+No wrong answer, orphan or restarted survivor was found. These were, all but the last by reading:
+
+| What was wrong | Seen | Now |
+|---|---|---|
+| Any user of the machine could send to the abstract socket on which a rank sleeps, and pass it a descriptor. The rank then closes that | User `nobody` passed a TCP socket that lingers for 12 s, and the job stood still for all of the 8 s that it was watched | A socket filter drops what lacks a secret (38ecf63). The same attack holds up only the attacker |
+| A second thread that wanted the runtime kept sending to the rank's own socket. Unread datagrams count against their sender, which then could not wake its neighbours. They would sleep for 250 ms | not in a job | It sends only if none is waiting (38ecf63) |
+| A receiver that could not take a lane, for want of a descriptor, gave no credit. Its daemon did not know, so each message waited until the sender's daemon took over | With `ulimit -n` lowered to 256 in one rank, a mesh of four ran at 12% of its former rate | The rank says so, and is left out of lanes for 20 s (8442ca5): 93% |
+| Where receivers had no room for more lanes, senders replaced the ones that they had every 2 s, for ever | 48 ranks on 12 machines, all to all: 2,802 lane ends opened in the second 20 s | A lane stays unless a new one would reach more, and a refusal holds for 20 s (8442ca5): none |
+| Lanes could take up to 38 descriptors of a daemon for each rank, and so those that it needs for a recovery. Calls for lanes each had a thread, without bound | not in a job | They get only what is left over, and at most 32 calls are read at once (8442ca5) |
+| Positions that a rank had written over its lanes could overflow a sum in the daemon | by the fuzz target, as a sum that would not fit | The sum saturates (e8f684d) |
+
+Afterwards three jobs of `lanes.c burst` ran for 120 s each, with logs of 4 MiB, of 64 MiB, and no protection. Ranks were stopped or killed, at any
+moment or with the lock, and their lanes reset or damaged, 595 times in all. Every message was right, and only the 120 killed ranks restarted.
+On 8442ca5, `tests/chaos --faults 250 --jobs 5 --seed 1` made 494 faults in 9 jobs, with no violation.
+
+What remains:
+
+- A rank can write over the rings and marks of the neighbours with which it shares a lane. The daemon survives that, but cannot tell.
+- A grant takes the two lowest free descriptors for a moment. Another thread that opens a file just then gets a higher number.
+- `poll` refuses more descriptors than `ulimit -n`. A rank that lowers that below the number of its lanes, which is at most 27 with its own
+  socket, no longer sleeps, and gets those streams only through its daemon's repairs. This was not tried.
+- A rank that computes keeps its retired lanes, and those in grants that it has not read, until it next calls MPI.
+
 ## False alarms, and checks that were replaced
 
 - Two runs lost a paused daemon for no reason. It had been sent SIGHUP when the shell that started the run in the

@@ -284,3 +284,15 @@ fn lanes_leave_a_daemon_the_descriptors_that_it_may_need() {
     cluster.wait_for_lanes(2, 8, NONE);
     cluster.stop().assert_passed();
 }
+
+#[test]
+fn bursts_of_every_length_that_lie_unexpected_outlast_faults_in_their_lanes() {
+    let mut cluster = start(&format!("{PAIRS} --log-memory 64MiB --checkpoint-every 2s"), "burst 1000000");
+    let mut lanes = cluster.wait_for_lanes(2, 3, NONE);
+    for fault in [Job::reset_lanes, Job::damage_lanes] {
+        lanes = fault(&mut cluster, 2).wait_for_lanes(2, 2, &lanes);
+    }
+    cluster.kill_in_lane(2, InLane::Read).wait_for_recovery();
+    cluster.wait_for_lanes(2, 3, NONE);
+    cluster.stop().assert_passed();
+}
