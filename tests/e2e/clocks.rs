@@ -55,8 +55,34 @@ fn python_is_replayed_from_its_start_and_from_checkpoints() {
 
 #[test]
 fn no_interval_is_off_by_more_than_the_resolution_even_with_the_option_that_once_allowed_it() {
-    let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", ""));
+    let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", "ticking"));
     let outcome = job.finish();
     outcome.assert_passed();
     assert!(outcome.stderr.contains("--clock-slack has no effect"), "{}", outcome.stderr);
+}
+
+#[test]
+fn with_protection_off_no_clock_ticks() {
+    Job::run("-n 2 --machines 2 --protection off", &Program::new("intervals.c", "exact"))
+        .finish()
+        .assert_passed();
+}
+
+#[test]
+fn every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_the_resolution() {
+    let jobs = ["20 first", "20 last"]
+        .map(|args| Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.c", args)));
+    jobs.into_iter().for_each(|job| _ = job.finish().assert_passed());
+}
+
+#[test]
+fn a_program_that_sends_the_readings_of_ticking_clocks_outlasts_ranks_and_two_machines_at_once() {
+    for (interval, seed) in [("1h", 9), ("1s", 10)] {
+        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval}");
+        let mut job = Job::run(&options, &Program::new("sent_timings.c", ""));
+        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+        job.kill_at_random(3, seed).wait_for_recovery();
+        job.kill_machines(&["m1", "m2"]).wait_for_recovery();
+        job.stop().assert_passed();
+    }
 }

@@ -81,6 +81,8 @@ impl Program {
         };
         let path = built_once(source, |scratch| {
             let flags = ["-O2", "-pthread", "-lm", "-o", "program"];
+            let openmp = fs::read_to_string(&file).is_ok_and(|text| text.contains("#include <omp.h>"));
+            let flags = flags.into_iter().chain(openmp.then_some("-fopenmp"));
             succeed(Command::new(compiler).arg(&file).args(flags).current_dir(scratch));
             scratch.join("program")
         });

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 /// Beyond this many groups, receipts join the last. They then seem older than they are.
 const MOST_GROUPS: usize = 4096;
+const FIRST_GUESS: Duration = Duration::from_millis(1);
 const LONGEST_US: u64 = 3600 * 1_000_000;
 
 /// Receipts that a rank wrote in one go.
@@ -23,6 +24,8 @@ struct Group {
 pub struct Unsaved {
     stamp: Duration,
     groups: VecDeque<Group>,
+    /// It moves an eighth of the way to each time, or by an eighth of itself if that is less. So a stall hardly counts.
+    pub usual: Duration,
 }
 
 /// For all of a machine's ranks, since its daemon started. Each time is rounded up by a sixteenth at most.
@@ -54,8 +57,9 @@ impl Unsaved {
             group.end = Some(end);
         }
         while let Some(group) = self.groups.pop_front_if(|group| group.end <= Some(saved)) {
-            let us = now.saturating_sub(group.written).as_micros() as u64;
-            times.0.saturating_record_n(us, group.count);
+            let time = now.saturating_sub(group.written);
+            times.0.saturating_record_n(time.as_micros() as u64, group.count);
+            self.usual = (self.usual * 7 + time.min((self.usual * 2).max(FIRST_GUESS))) / 8;
         }
     }
 }

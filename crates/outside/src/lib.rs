@@ -44,7 +44,7 @@ pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use script::take_over_from_tee;
 pub use session::{Recorder, Session};
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
-pub use time::{CLOCK_RESOLUTION, now_for_any_thread};
+pub use time::{Caller, clock_resolution, now_for_any_thread};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
@@ -193,6 +193,7 @@ impl Session<'_> {
         if is_restored {
             // It knows file systems by the device numbers of the machine that it was on.
             self.outside.keeper = None;
+            self.outside.clocks.note_restore();
             self.detach_files();
             self.join_leg();
         }

@@ -140,7 +140,7 @@ const fn kind(number: i64) -> Option<Kind> {
     })
 }
 
-/// `stack` is the program's stack pointer, which only a call that starts a child needs.
+/// `stack` is the program's stack pointer, which is needed to start a child, and to tell who reads a clock.
 pub fn route(call: Syscall, stack: usize) -> Routed {
     let Some(kind) = kind(call.number) else { return Routed::Unwatched };
     if let Some(result) = code::route(call) {
@@ -177,6 +177,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         },
         Kind::Descriptor if let Some(result) = children::use_shared_offset(call) => Some(result),
         Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
+        Kind::Clock if threads::is_rank() => time::answer(call, time::Caller(stack)),
         _ => answer(call, kind),
     };
     let mut result = result.or_else(|| code::before_kernel(call));
@@ -197,10 +198,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
 /// The call's result, or `None` if the C library should go on and make it.
 fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
-        Kind::Loader | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
+        Kind::Loader | Kind::Clock | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
-        Kind::Clock => time::answer(call),
         Kind::Identity => children::address(call).or_else(|| identity::translate(call)),
         Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
         Kind::Machine => None,

@@ -2,17 +2,27 @@
 
 use crate::Outside;
 use regrow_protocol::rank::Recalled;
-use regrow_protocol::receipt::Outcome;
+use regrow_protocol::receipt::{Call, Outcome};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::time::Duration;
 
 /// The rank's sequence of receipts, and its line to the user. It takes no checkpoint.
 pub trait Recorder {
     /// Starts a numbered call. If that is live, it must be ended by `note` or `pass`.
     fn recall(&mut self) -> Recalled;
 
-    /// The same for a look at a clock, of which replay may take more or fewer.
+    /// The same for a look at a clock, of which replay may take more or fewer. One that is not ended leaves no trace.
     fn glance(&mut self) -> Recalled;
+
+    /// The current call, and how many sends the rank has begun.
+    fn position(&self) -> (Call, u64);
+
+    /// The outcomes of the glances that replay has left out since this was last asked.
+    fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)>;
+
+    /// How long a receipt usually holds a send. It is zero with protection off.
+    fn hold(&mut self) -> Duration;
 
     /// `None` means "nothing new", which costs no receipt of its own.
     fn note(&mut self, outcome: Option<Outcome>);

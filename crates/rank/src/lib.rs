@@ -16,7 +16,7 @@ mod runtime;
 mod stack;
 mod start;
 
-pub use regrow_outside::CLOCK_RESOLUTION;
+pub use regrow_outside::clock_resolution;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
 
@@ -81,7 +81,8 @@ pub fn machine_name() -> String {
 
 /// Seconds on a recorded clock that never runs backwards.
 pub fn seconds() -> f64 {
-    with(Runtime::time).as_secs_f64()
+    let caller = regrow_outside::Caller::here();
+    with(|runtime| runtime.time(caller)).as_secs_f64()
 }
 
 /// The same clock with no receipt, for a thread that may run beside the one that calls in.

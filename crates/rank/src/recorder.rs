@@ -4,12 +4,15 @@ use crate::link::Link;
 use crate::runtime::ProgramBuffer;
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Engine, Recalled, Stall};
-use regrow_protocol::receipt::Outcome;
+use regrow_protocol::receipt::{Call, Outcome};
 use regrow_shm::{Legacy, Record};
 use std::time::Duration;
 
 /// A change to a file is begun only with this much of the lease left.
 const LEASE_SLACK: Duration = Duration::from_millis(500);
+
+/// However soon a receipt is saved, it has taken a core from a rank for about this long.
+const SHORTEST_HOLD: Duration = Duration::from_micros(50);
 
 pub struct Recorder<'a> {
     pub engine: &'a mut Engine<ProgramBuffer>,
@@ -38,6 +41,19 @@ impl regrow_outside::Recorder for Recorder<'_> {
     fn glance(&mut self) -> Recalled {
         self.engine.begin_glance();
         self.finish_recall()
+    }
+
+    fn position(&self) -> (Call, u64) {
+        self.engine.position()
+    }
+
+    fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)> {
+        self.engine.take_skipped_glances()
+    }
+
+    fn hold(&mut self) -> Duration {
+        let protected = self.link.daemon().filter(|daemon| daemon.setup().protected);
+        protected.map_or(Duration::ZERO, |daemon| daemon.time_to_saved().max(SHORTEST_HOLD))
     }
 
     fn note(&mut self, outcome: Option<Outcome>) {

@@ -5,7 +5,7 @@ use crate::guest;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
-use regrow_outside::{Entrance, Outside, Patience, Session};
+use regrow_outside::{Caller, Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::Record;
@@ -260,8 +260,8 @@ impl Runtime {
     }
 
     /// `MPI_Wtime`.
-    pub fn time(&mut self) -> Duration {
-        self.look_outside(false, |session| session.job_time())
+    pub fn time(&mut self, caller: Caller) -> Duration {
+        self.look_outside(false, |session| session.job_time(caller))
     }
 
     /// A checkpoint can be taken before a session, and never inside one.

@@ -203,6 +203,10 @@ impl DaemonEnd {
         self.header().from_daemon.spin.store(spin.as_micros() as u32, Relaxed);
     }
 
+    pub fn set_time_to_saved(&self, time: Duration) {
+        self.header().from_daemon.time_to_saved.store(time.as_micros() as u32, Relaxed);
+    }
+
     pub fn want_capture(&mut self) {
         self.header().from_daemon.captures_wanted.fetch_add(1, Release);
         self.has_news = true;

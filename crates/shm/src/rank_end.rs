@@ -359,6 +359,11 @@ impl RankEnd {
         self.header().from_daemon.cut.load(Relaxed)
     }
 
+    /// How long this rank's receipts usually take to be saved, or zero before the first.
+    pub fn time_to_saved(&self) -> Duration {
+        Duration::from_micros(self.header().from_daemon.time_to_saved.load(Relaxed).into())
+    }
+
     pub fn note_progress(&self, progress: u64) {
         self.header().from_rank.progress.store(progress, Relaxed);
     }

@@ -271,6 +271,7 @@ impl EventLoop {
             if let Some(unsaved) = self.machine.unsaved(rank) {
                 let now = state.clock.on_machine(now);
                 rank_process.unsaved.settle(unsaved.end, unsaved.start, now, &mut state.time_to_saved);
+                rank_process.link.set_time_to_saved(rank_process.unsaved.usual);
             }
         }
     }

@@ -1,9 +1,8 @@
 //! What the rank's children have used. The kernel knows only those of this incarnation.
 
+use super::readings::{Change, Glance};
 use crate::Session;
-use crate::session::Question;
 use crate::syscall::Syscall;
-use regrow_protocol::rank::Recalled;
 use serde::{Deserialize, Serialize};
 use std::array::from_fn;
 use std::time::Duration;
@@ -40,7 +39,7 @@ impl Used {
         self.0 = from_fn(|at| if at == PEAK { self.0[at].max(more.0[at]) } else { self.0[at] + more.0[at] });
     }
 
-    fn max(self, other: Used) -> Used {
+    pub(super) fn max(self, other: Used) -> Used {
         Used(from_fn(|at| self.0[at].max(other.0[at])))
     }
 
@@ -60,17 +59,12 @@ impl Used {
 impl Session<'_> {
     /// The kernel's figure can be the greater, since it counts the children of a program that ran before `exec`.
     pub(super) fn read_usage_of_children(&mut self) -> Used {
-        let (question, clocks) = (Question::about(libc::SYS_getrusage, 1), &mut self.outside.clocks);
-        let known = clocks.shown_of_children.max(clocks.reaped);
-        clocks.shown_of_children = match self.recorder.glance() {
-            Recalled::Live => {
-                let used = known.max(Used::in_kernel());
-                self.recorder.note((used != known).then(|| question.encode(&used, &[])));
-                used
-            }
-            Recalled::Found(outcome) => known.max(question.decode(&outcome, &mut []).unwrap_or(known)),
-            Recalled::Missed => known,
-        };
-        clocks.shown_of_children
+        let known = self.outside.clocks.shown_of_children.max(self.outside.clocks.reaped);
+        self.outside.clocks.shown_of_children = known;
+        if self.glance() == Glance::Live {
+            let used = known.max(Used::in_kernel());
+            self.note_change((used != known).then_some(Change::Children(used)));
+        }
+        self.outside.clocks.shown_of_children
     }
 }

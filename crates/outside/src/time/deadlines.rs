@@ -12,13 +12,28 @@ use std::time::Duration;
 /// The latest reading in nanoseconds, if it was replayed. Otherwise zero.
 static REPLAYED: AtomicU64 = AtomicU64::new(0);
 
-pub fn note_replayed_time(time: Option<Duration>) {
-    REPLAYED.store(time.map_or(0, |time| time.as_nanos() as u64), Relaxed);
+/// How far the latest reading was behind the true time, in nanoseconds.
+static LAG: AtomicU64 = AtomicU64::new(0);
+/// Counts the recorded thread's sleeps, and its waits that ran to their deadlines. The next reading must show each in full.
+static SLEEPS: AtomicU64 = AtomicU64::new(0);
+
+/// `lag` is `None` if the reading was replayed.
+pub fn note_reading(time: u64, lag: Option<u64>) {
+    REPLAYED.store(if lag.is_none() { time } else { 0 }, Relaxed);
+    LAG.store(lag.unwrap_or(0), Relaxed);
+}
+
+pub fn sleeps() -> u64 {
+    SLEEPS.load(Relaxed)
 }
 
 /// `None` if the call has no deadline on one of our clocks.
 pub fn wait(call: Syscall) -> Option<Returned> {
     let is_absolute = call.int(1) & libc::TIMER_ABSTIME != 0;
+    let is_recorded = threads::is_recorded_thread();
+    if is_recorded && call.number == libc::SYS_clock_nanosleep {
+        SLEEPS.fetch_add(1, Relaxed);
+    }
     let (clock, argument) = match call.number {
         libc::SYS_clock_nanosleep if is_absolute => (call.int(0), 2),
         libc::SYS_futex => (futex_clock(call.int(1))?, 3),
@@ -30,8 +45,9 @@ pub fn wait(call: Syscall) -> Option<Returned> {
     // In replay every deadline is long past. A sleep may as well end at once, but a wait for another
     // thread must last as long as it could the first time.
     let now = match REPLAYED.load(Relaxed) {
-        replayed @ 1.. if call.number == libc::SYS_futex && threads::is_recorded_thread() => {
-            Duration::from_nanos(replayed)
+        replayed @ 1.. if call.number == libc::SYS_futex && is_recorded => Duration::from_nanos(replayed),
+        _ if is_recorded => {
+            timeline::now_for_any_thread().saturating_sub(Duration::from_nanos(LAG.load(Relaxed)))
         }
         _ => timeline::now_for_any_thread(),
     };
@@ -41,7 +57,11 @@ pub fn wait(call: Syscall) -> Option<Returned> {
         _ => ClockId::Monotonic,
     });
     let deadline = timespec(kernel_now.saturating_add(deadline.saturating_sub(zero + now)));
-    Some(call.with(argument, &raw const deadline as usize).execute())
+    let result = call.with(argument, &raw const deadline as usize).execute();
+    if is_recorded && result == -Returned::from(libc::ETIMEDOUT) {
+        SLEEPS.fetch_add(1, Relaxed);
+    }
+    Some(result)
 }
 
 fn futex_clock(operation: i32) -> Option<i32> {

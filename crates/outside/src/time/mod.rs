@@ -3,14 +3,20 @@
 //! The calendar and the monotonic clocks all show the job's own time, each plus a constant. So none
 //! runs backwards, on whichever machine the rank finds itself.
 
+mod call_sites;
 mod children;
+mod clock;
 mod deadlines;
 mod readings;
+mod resolution;
+mod ticks;
 mod timeline;
 
+pub use call_sites::Caller;
 pub use children::Used;
 pub use deadlines::wait;
-pub use readings::{CLOCK_RESOLUTION, Clocks};
+pub use readings::Clocks;
+pub use resolution::clock_resolution;
 pub use timeline::{freeze, now_for_any_thread, thaw};
 
 use crate::Session;
@@ -30,8 +36,8 @@ const TICKS_PER_SECOND: u128 = 100;
 
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
-    pub fn job_time(&mut self) -> Duration {
-        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
+    pub fn job_time(&mut self, caller: Caller) -> Duration {
+        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO, caller)
     }
 
     /// Until the rank first moves, its clocks show what its machine's do.
@@ -62,9 +68,9 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
 }
 
 /// The reading, for a caller that ignores what is finer than `grain`. `None` if the kernel's will do.
-fn read(clock: c_int, grain: Duration) -> Option<Duration> {
+fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
-    let recorded = if_recorded(|session| session.read_clock(source, zero, grain));
+    let recorded = if_recorded(|session| session.read_clock(source, zero, grain, caller));
     Some(zero + recorded.or_else(|| (source == Source::Job).then(timeline::now_for_any_thread))?)
 }
 
@@ -74,8 +80,8 @@ fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
         .flatten()
 }
 
-fn calendar(grain: Duration) -> Duration {
-    read(libc::CLOCK_REALTIME, grain).unwrap_or_else(|| machine_clock(ClockId::Realtime))
+fn calendar(grain: Duration, caller: Caller) -> Duration {
+    read(libc::CLOCK_REALTIME, grain, caller).unwrap_or_else(|| machine_clock(ClockId::Realtime))
 }
 
 fn machine_clock(clock: ClockId) -> Duration {
@@ -91,12 +97,12 @@ fn timeval(time: Duration) -> libc::timeval {
 }
 
 /// The system calls that read a clock.
-pub fn answer(call: Syscall) -> Option<Returned> {
+pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
     let ticks = |time: Duration| (time.as_millis() * TICKS_PER_SECOND / 1000) as i64;
     match call.number {
-        libc::SYS_clock_gettime => call.output(1, timespec(read(call.int(0), Duration::ZERO)?)),
+        libc::SYS_clock_gettime => call.output(1, timespec(read(call.int(0), Duration::ZERO, caller)?)),
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
-            call.output(1, if_recorded(|session| session.read_usage())?);
+            call.output(1, if_recorded(|session| session.read_usage(caller))?);
         }
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_CHILDREN => {
             call.output(1, if_recorded(|session| session.read_usage_of_children())?.words());
@@ -105,13 +111,11 @@ pub fn answer(call: Syscall) -> Option<Returned> {
             return if_recorded(|session| session.observe(call, 1, size_of::<libc::rusage>()));
         }
         libc::SYS_times => {
-            let tick = Duration::from_millis(10);
-            let ([user, system, now], children) = if_recorded(|session| {
-                let own = [Source::User, Source::System, Source::Job]
-                    .map(|it| session.read_clock(it, Duration::ZERO, tick));
-                (own, session.read_usage_of_children().times())
+            let (used, now) = if_recorded(|session| {
+                let used = session.read_times(caller);
+                (used, session.read_clock(Source::Job, Duration::ZERO, Duration::from_millis(10), caller))
             })?;
-            call.output(0, [user, system, children[0], children[1]].map(ticks));
+            call.output(0, used.map(ticks));
             return Some(ticks(source_of(libc::CLOCK_MONOTONIC)?.1 + now));
         }
         _ => return None,
@@ -121,7 +125,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
 
 /// Takes the place of the C library's function.
 pub unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int {
-    let Some(now) = read(clock, Duration::ZERO) else {
+    let Some(now) = read(clock, Duration::ZERO, Caller::here()) else {
         // SAFETY: the caller passes what the system call expects.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, time) } as c_int;
     };
@@ -138,7 +142,7 @@ unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_
     unsafe {
         let result = libc::syscall(libc::SYS_clock_getres, clock, resolution) as c_int;
         if let Some(resolution) = resolution.as_mut().filter(|_| result == 0 && source_of(clock).is_some()) {
-            *resolution = timespec(CLOCK_RESOLUTION).max(*resolution);
+            *resolution = timespec(clock_resolution()).max(*resolution);
         }
         result
     }
@@ -149,7 +153,7 @@ unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -
     // SAFETY: each is null, or has room for its answer. A time zone is two integers, always zero.
     unsafe {
         if let Some(time) = time.as_mut() {
-            *time = timeval(calendar(Duration::from_micros(1)));
+            *time = timeval(calendar(Duration::from_micros(1), Caller::here()));
         }
         if let Some(zone) = zone.cast::<[c_int; 2]>().as_mut() {
             *zone = [0; 2];
@@ -160,7 +164,7 @@ unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
-    let now = calendar(Duration::from_secs(1)).as_secs() as libc::time_t;
+    let now = calendar(Duration::from_secs(1), Caller::here()).as_secs() as libc::time_t;
     // SAFETY: it is null, or has room for the answer.
     if let Some(copy) = unsafe { copy.as_mut() } {
         *copy = now;

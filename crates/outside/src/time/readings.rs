@@ -1,138 +1,221 @@
-//! Recorded readings of clocks. Each one that differs from the last is a receipt.
+//! Recorded readings of clocks. Each one at which a clock advances is a receipt.
 
+use super::call_sites::{CallSites, Caller};
+use super::clock::{Advance, Clock, Look};
 use super::{Used, deadlines, machine_clock, timeline, timeval};
 use crate::Session;
-use crate::session::Question;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
-use regrow_protocol::receipt::Outcome;
+use regrow_protocol::receipt::{Call, Outcome};
 use rustix::time::ClockId;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     Job,
-    // The rest measure processor time, which starts again from zero in each incarnation.
+    // The rest measure processor time.
     Process,
     Thread,
-    User,
-    System,
+    /// That of `getrusage` and `times`, which say how much of it was spent in the kernel.
+    Usage,
 }
 
-const SOURCES: usize = 5;
-
-/// No reading is further than this behind the true time. It is what `MPI_Wtick` and `clock_getres` report.
-///
-/// Readings are exact until a program spins on a clock, which would make ten million receipts a second. Then its
-/// clocks move in steps of this length, since a reading that has not moved needs no receipt.
-pub const CLOCK_RESOLUTION: Duration = Duration::from_micros(1);
-
-/// A program is spinning after this many readings in a row, each within the resolution of the one before.
-const SPINNING_AFTER: u32 = 16;
+const SOURCES: [Source; 4] = [Source::Job, Source::Process, Source::Thread, Source::Usage];
 
 type Counters = [i64; 14];
 
+/// What a glance found. It says what was read, since a replay that reads something else may be handed it.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Change {
+    Clock(Source, Advance),
+    Counters(Counters),
+    Children(Used),
+}
+
+impl Change {
+    /// A program that spins on a clock makes a million a second, so an exact reading is a bare number.
+    fn encode(&self) -> Outcome {
+        match *self {
+            Change::Clock(source, Advance { time, system: 0, permit: 0, .. }) => {
+                Outcome::Number(time * SOURCES.len() as u64 + source as u64)
+            }
+            _ => Outcome::Bytes(postcard::to_stdvec(self).expect("a Vec has room")),
+        }
+    }
+
+    fn decode(outcome: &Outcome) -> Option<Change> {
+        match outcome {
+            Outcome::Number(number) => {
+                let advance = Advance { time: number / SOURCES.len() as u64, ..Advance::default() };
+                Some(Change::Clock(SOURCES[*number as usize % SOURCES.len()], advance))
+            }
+            Outcome::Bytes(bytes) => postcard::from_bytes(bytes).ok(),
+            _ => None,
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Glance {
+    Live,
+    Replayed,
+}
+
 pub struct Clocks {
-    /// What the program was last told.
-    shown: [Duration; SOURCES],
-    /// The processor time that earlier incarnations used.
-    carried: [Duration; SOURCES],
+    clocks: [Clock; SOURCES.len()],
+    call_sites: CallSites,
     counters: Counters,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
     pub(super) shown_of_children: Used,
-    /// The true time of the latest reading.
-    latest: Duration,
-    close_readings: u32,
 }
 
 impl Clocks {
     pub fn new(created: Option<Duration>) -> Clocks {
         timeline::start(created);
-        let zeroes = [Duration::ZERO; SOURCES];
         Clocks {
-            shown: zeroes,
-            carried: zeroes,
+            clocks: SOURCES
+                .map(|source| if source == Source::Usage { Clock::coarse() } else { Clock::default() }),
+            call_sites: CallSites::default(),
             counters: [0; 14],
             reaped: Used::default(),
             shown_of_children: Used::default(),
-            latest: Duration::ZERO,
-            close_readings: 0,
         }
     }
 
-    /// The time to show next, or `None` if the last will do.
-    fn read(&mut self, source: Source, zero: Duration, grain: Duration) -> Option<Duration> {
-        let now = timeline::now();
-        let is_close = now.saturating_sub(std::mem::replace(&mut self.latest, now)) < CLOCK_RESOLUTION;
-        self.close_readings = if is_close { self.close_readings.saturating_add(1) } else { 0 };
-        let grain = if self.close_readings < SPINNING_AFTER { grain } else { grain.max(CLOCK_RESOLUTION) };
+    pub fn note_restore(&mut self) {
+        self.clocks.iter_mut().for_each(Clock::note_replay);
+    }
 
-        let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
-        let measured = match source {
-            Source::Job => now,
-            Source::Process => machine_clock(ClockId::ProcessCPUTime),
-            Source::Thread => machine_clock(ClockId::ThreadCPUTime),
-            Source::User => duration(usage().user),
-            Source::System => duration(usage().system),
-        };
-        let (shown, carried) = (self.shown[source as usize], &mut self.carried[source as usize]);
-        *carried = shown.saturating_sub(measured).max(*carried);
-        let time = measured + *carried;
-
-        let grains = |time: Duration| (zero + time).as_nanos() as u64 / (grain.as_nanos() as u64).max(1);
-        (grains(time) > grains(shown)).then_some(time)
+    fn apply(&mut self, call: Call, change: Change) {
+        match change {
+            Change::Clock(source, advance) => self.clocks[source as usize].apply(call, advance),
+            Change::Counters(counters) => self.counters = counters,
+            Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
+        }
     }
 }
 
 impl Session<'_> {
-    /// The caller will add `zero`, and then drop what is finer than `grain`.
-    pub(super) fn read_clock(&mut self, source: Source, zero: Duration, grain: Duration) -> Duration {
-        let clocks = &mut self.outside.clocks;
+    /// Starts a glance, and applies what the receipts say up to it.
+    pub(super) fn glance(&mut self) -> Glance {
         let recalled = self.recorder.glance();
-        let is_live = recalled == Recalled::Live;
-        let shown = clocks.shown[source as usize];
-        // A receipt says which clock was read, since a replay that reads others may be handed it.
-        let time = match recalled {
-            Recalled::Live => {
-                let time = clocks.read(source, zero, grain);
-                let number = |time: Duration| time.as_nanos() as u64 * SOURCES as u64 + source as u64;
-                self.recorder.note(time.map(number).map(Outcome::Number));
-                time.unwrap_or(shown)
-            }
-            Recalled::Found(Outcome::Number(number)) if number % SOURCES as u64 == source as u64 => {
-                Duration::from_nanos(number / SOURCES as u64).max(shown)
-            }
-            Recalled::Found(_) | Recalled::Missed => shown,
-        };
-        clocks.shown[source as usize] = time;
-        if source == Source::Job {
-            deadlines::note_replayed_time((!is_live).then_some(time));
-            if !is_live {
-                timeline::reach(time);
-            }
+        let glance = if recalled == Recalled::Live { Glance::Live } else { Glance::Replayed };
+        let mut found = self.recorder.take_skipped_glances();
+        if let Recalled::Found(outcome) = recalled {
+            found.push((self.recorder.position().0, outcome));
         }
-        time
+        for (call, change) in found.iter().filter_map(|(call, it)| Some((*call, Change::decode(it)?))) {
+            if let Change::Clock(source, _) = change {
+                self.outside.clocks.clocks[source as usize].note_replay();
+            }
+            self.outside.clocks.apply(call, change);
+        }
+        glance
     }
 
-    pub(super) fn read_usage(&mut self) -> Usage {
-        let [user, system] = [Source::User, Source::System]
-            .map(|source| timeval(self.read_clock(source, Duration::ZERO, Duration::from_micros(1))));
-        let question = Question::about(libc::SYS_getrusage, 0);
-        let counters = match self.recorder.glance() {
-            Recalled::Live => {
-                let counters = usage().counters;
-                let is_new = counters != self.outside.clocks.counters;
-                self.recorder.note(is_new.then(|| question.encode(&counters, &[])));
-                counters
+    /// Ends a live glance.
+    pub(super) fn note_change(&mut self, change: Option<Change>) {
+        self.recorder.note(change.as_ref().map(Change::encode));
+        if let Some(change) = change {
+            self.outside.clocks.apply(self.recorder.position().0, change);
+        }
+    }
+
+    /// The caller will add `zero`, and then drop what is finer than `grain`.
+    pub(super) fn read_clock(
+        &mut self,
+        source: Source,
+        zero: Duration,
+        grain: Duration,
+        caller: Caller,
+    ) -> Duration {
+        self.outside.clocks.clocks[source as usize].count(self.recorder.position().1, deadlines::sleeps());
+        let glance = self.glance();
+        let (call, is_in_replay) = (self.recorder.position().0, self.recorder.is_in_replay());
+        let Clocks { clocks, call_sites, .. } = &mut self.outside.clocks;
+        let clock = &mut clocks[source as usize];
+        let mut live_at = None;
+        if glance == Glance::Replayed || is_in_replay && clock.may_have_been_silent() {
+            clock.note_replay();
+        } else {
+            let now = *live_at.insert(nanoseconds(timeline::now()));
+            let look = Look {
+                now,
+                measured: measure(source, now),
+                hold: nanoseconds(self.recorder.hold()),
+                zero: nanoseconds(zero),
+                grain: nanoseconds(grain),
+            };
+            let advance = clock.decide(call, look, |has_begun_to_tick| {
+                if has_begun_to_tick {
+                    *call_sites = CallSites::new();
+                }
+                call_sites.of(caller)
+            });
+            if advance.is_some() || !clock.may_be_silent(call) {
+                self.note_change(advance.map(|advance| Change::Clock(source, advance)));
             }
-            Recalled::Found(outcome) => {
-                question.decode(&outcome, &mut []).unwrap_or(self.outside.clocks.counters)
+        }
+        let time = self.outside.clocks.clocks[source as usize].show(call);
+        if source == Source::Job {
+            deadlines::note_reading(time, live_at.map(|now| now.saturating_sub(time)));
+            if live_at.is_none() {
+                timeline::reach(Duration::from_nanos(time));
             }
-            Recalled::Missed => self.outside.clocks.counters,
-        };
-        self.outside.clocks.counters = counters;
-        Usage { user, system, counters }
+        }
+        Duration::from_nanos(time)
+    }
+
+    /// The time in the program and in the kernel, and whether what goes with them should be read afresh.
+    fn read_processor_time(&mut self, caller: Caller) -> ([Duration; 2], bool) {
+        let time = self.read_clock(Source::Usage, Duration::ZERO, Duration::ZERO, caller);
+        let clock = &self.outside.clocks.clocks[Source::Usage as usize];
+        let system = Duration::from_nanos(clock.system());
+        ([time - system, system], !clock.stands_still())
+    }
+
+    pub(super) fn read_usage(&mut self, caller: Caller) -> Usage {
+        let (times, is_fresh) = self.read_processor_time(caller);
+        if is_fresh && self.glance() == Glance::Live {
+            let counters = usage().counters;
+            self.note_change(
+                (counters != self.outside.clocks.counters).then_some(Change::Counters(counters)),
+            );
+        }
+        let [user, system] = times.map(timeval);
+        Usage { user, system, counters: self.outside.clocks.counters }
+    }
+
+    /// The kernel's `struct tms`.
+    pub(super) fn read_times(&mut self, caller: Caller) -> [Duration; 4] {
+        let ([user, system], is_fresh) = self.read_processor_time(caller);
+        if is_fresh {
+            self.read_usage_of_children();
+        }
+        let clocks = &self.outside.clocks;
+        let [of_children, system_of_children] = clocks.shown_of_children.max(clocks.reaped).times();
+        [user, system, of_children, system_of_children]
+    }
+}
+
+fn nanoseconds(time: Duration) -> u64 {
+    time.as_nanos() as u64
+}
+
+/// A clock of processor time takes a system call even at a silent reading, as it does without Regrow. Nothing else
+/// could say how much of it each interval is owed.
+fn measure(source: Source, now: u64) -> [u64; 2] {
+    match source {
+        Source::Job => [now, 0],
+        Source::Process => [nanoseconds(machine_clock(ClockId::ProcessCPUTime)), 0],
+        Source::Thread => [nanoseconds(machine_clock(ClockId::ThreadCPUTime)), 0],
+        Source::Usage => {
+            let Usage { user, system, .. } = usage();
+            let [user, system] = [user, system].map(|it| (it.tv_sec * 1_000_000 + it.tv_usec) as u64 * 1000);
+            [user + system, system]
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use super::mailbox::Mailbox;
 use super::predictor::{Choices, Cycles, Timing};
 use super::replay_log::ReplayLog;
 use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
-use crate::receipt::{Call, GLANCE_BITS, Receipt, Tally, is_glance};
+use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
 use recording::Reliance;
 use replay::{Missing, Replay};
@@ -50,6 +50,7 @@ pub struct Engine<B> {
     missed: Option<Call>,
     /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
     told_of_miss: Call,
+    skipped_glances: Vec<(Call, Outcome)>,
     /// The message that the latest probe of any source found, until a receive is posted that accepts it.
     probed: Option<Pattern>,
     sends: Tally,
@@ -80,6 +81,7 @@ impl<B: Buffer> Engine<B> {
             call: ORIGIN,
             missed: None,
             told_of_miss: 0,
+            skipped_glances: Vec::new(),
             probed: None,
             sends: Tally::default(),
             has_sent: false,

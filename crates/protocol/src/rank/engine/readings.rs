@@ -3,7 +3,7 @@
 use super::replay::Recorded;
 use super::{Engine, OTHER_CALLS};
 use crate::rank::{Buffer, Port, Recalled, Stall};
-use crate::receipt::{Outcome, Receipt};
+use crate::receipt::{Call, Outcome, Receipt};
 
 impl<B: Buffer> Engine<B> {
     /// Records what `read` finds outside the process, or repeats what it found the first time.
@@ -42,6 +42,16 @@ impl<B: Buffer> Engine<B> {
             Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
             None => self.miss(port),
         }
+    }
+
+    /// The current call, and how many sends have begun. Both are the same in replay.
+    pub fn position(&self) -> (Call, u64) {
+        (self.call, self.sends.count)
+    }
+
+    /// The outcomes of the glances that replay has left out since this was last asked. Later ones may build on them.
+    pub fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)> {
+        std::mem::take(&mut self.skipped_glances)
     }
 
     /// A miss that timing did not decide, so that nothing need wait for it to be saved.

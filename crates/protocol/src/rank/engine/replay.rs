@@ -145,7 +145,9 @@ impl<B: Buffer> Engine<B> {
                 }
                 Some(Receipt::Forecast(forecast)) => self.adopt(0, forecast),
                 Some(Receipt::Missed { through }) if through < self.call || through == self.told_of_miss => {}
-                Some(Receipt::Decided { call, .. }) if call < self.call && is_glance(call) => {}
+                Some(Receipt::Decided { call, outcome }) if call < self.call && is_glance(call) => {
+                    self.skipped_glances.push((call, outcome));
+                }
                 Some(Receipt::Sent(tally)) if tally.count > self.sends.count => {
                     return Ok(Some(Missing::Call));
                 }

@@ -1,0 +1,203 @@
+//! One clock as the program sees it: what it shows by its receipts, and when a live rank makes another.
+//!
+//! A reading at which the clock does not advance is *silent*: it has no receipt, and holds no send. Whatever the
+//! rank sends next may then depend on it, and nothing says how many there were. So each receipt of a clock that
+//! ticks carries a *permit* for a number of silent readings. A successor that has run out of receipts shows those
+//! unmoved too, until the permit ends or it is proved that no predecessor got further.
+//!
+//! All times are in nanoseconds.
+
+use super::resolution;
+use super::ticks::{Budget, Ledger, Must, Reading};
+use regrow_protocol::receipt::{Call, GLANCE_BITS, is_glance};
+use serde::{Deserialize, Serialize};
+
+/// After this many readings with no send between them, a program may be waiting for the clock to advance.
+const PATIENCE: u32 = 256;
+
+/// A program is spinning after this many readings in a row, each within [`resolution::FINEST`] of the one before.
+const SPINNING_AFTER: u32 = 16;
+
+/// Replay may take more readings than its predecessor did, so it honours this many times what is permitted.
+const MARGIN: u32 = 2;
+const LEAST_PERMIT: u32 = 64;
+const GREATEST_PERMIT: u32 = 1 << 20;
+
+/// Between receipts a clock creeps on by a nanosecond for each reading, so that a program can divide by any interval.
+/// Replay may take more or fewer readings between two other calls, so each such call counts as this many.
+const CREEP_PER_CALL: u64 = 32;
+
+/// A receipt's contents.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Advance {
+    pub time: u64,
+    /// The part of `time` that was spent in the kernel, for the clock that says so.
+    pub system: u64,
+    pub permit: u32,
+    /// The binary logarithm of the resolution, if there is a permit.
+    pub resolution: u8,
+}
+
+/// What a live rank knows at a reading.
+pub struct Look {
+    pub now: u64,
+    /// The kernel's figures for [`Advance::time`] and [`Advance::system`], for this incarnation.
+    pub measured: [u64; 2],
+    pub hold: u64,
+    /// The caller will add `zero`, and then drop what is finer than `grain`.
+    pub zero: u64,
+    pub grain: u64,
+}
+
+#[derive(Default)]
+pub struct Clock {
+    // These are the same in replay.
+    latest: Advance,
+    advanced_in: Call,
+    shown: u64,
+    sends: u64,
+    sleeps: u64,
+    has_slept: bool,
+    readings_since_advance: u32,
+    readings_since_send: u32,
+    /// It is set if the kernel counts in microseconds, so that to creep would be to run ahead.
+    is_coarse: bool,
+
+    // These matter only to a live rank.
+    /// The processor time, in the program and in the kernel, that earlier incarnations used.
+    carried: [u64; 2],
+    read_at: u64,
+    close_readings: u32,
+    budget: Budget,
+    is_ticking: bool,
+    ledger: Ledger,
+    has_replayed: bool,
+}
+
+impl Clock {
+    pub fn coarse() -> Clock {
+        Clock { is_coarse: true, ..Clock::default() }
+    }
+
+    /// Every reading starts with this.
+    pub fn count(&mut self, sends: u64, sleeps: u64) {
+        self.has_slept = std::mem::replace(&mut self.sleeps, sleeps) != sleeps;
+        let follows_send = std::mem::replace(&mut self.sends, sends) != sends;
+        self.readings_since_send = if follows_send { 0 } else { self.readings_since_send.saturating_add(1) };
+        self.readings_since_advance = self.readings_since_advance.saturating_add(1);
+    }
+
+    /// A long run of glances overflows into the number of an ordinary call, which replay must find in the receipts.
+    pub fn may_be_silent(&self, call: Call) -> bool {
+        is_glance(call) && self.is_permitted(1)
+    }
+
+    /// Whether a predecessor that got this far may have been silent. None was once this incarnation has read the true time.
+    pub fn may_have_been_silent(&self) -> bool {
+        self.has_replayed && self.is_permitted(MARGIN)
+    }
+
+    fn is_permitted(&self, margin: u32) -> bool {
+        !self.has_slept
+            && self.readings_since_advance < margin * self.latest.permit
+            && self.readings_since_send < margin * PATIENCE
+    }
+
+    /// Whether it ticks, and has not advanced at this reading.
+    pub fn stands_still(&self) -> bool {
+        self.latest.permit > 0 && self.readings_since_advance > 0
+    }
+
+    pub fn apply(&mut self, call: Call, advance: Advance) {
+        if advance.permit > 0 {
+            resolution::widen(1 << advance.resolution);
+        }
+        (self.latest, self.advanced_in, self.readings_since_advance) = (advance, call, 0);
+    }
+
+    pub fn note_replay(&mut self) {
+        self.has_replayed = true;
+    }
+
+    /// Every reading ends with this.
+    pub fn show(&mut self, call: Call) -> u64 {
+        self.shown = self.unmoved(call);
+        self.shown
+    }
+
+    pub fn system(&self) -> u64 {
+        self.latest.system
+    }
+
+    fn unmoved(&self, call: Call) -> u64 {
+        let place =
+            |call: Call| call / (GLANCE_BITS + 1) * CREEP_PER_CALL + (call & GLANCE_BITS).min(CREEP_PER_CALL);
+        let creeps = self.latest.permit > 0 && !self.is_coarse;
+        let creep = if creeps { place(call).saturating_sub(place(self.advanced_in)) } else { 0 };
+        self.shown.max(self.latest.time + creep)
+    }
+
+    /// Whether a live reading advances the clock. `site` is told whether the clock has only now begun to tick.
+    pub fn decide(&mut self, call: Call, look: Look, site: impl FnOnce(bool) -> u64) -> Option<Advance> {
+        let Look { now, hold, zero, .. } = look;
+        if std::mem::take(&mut self.has_replayed) {
+            // No site is owed the time that recovery took, so the first interval has all of it.
+            self.shown = self.shown.max(self.latest.time);
+            self.ledger.restart(self.shown);
+        }
+        let [truth, system] = self.carry(look.measured);
+        let unmoved = self.unmoved(call);
+        let is_ticking = self.budget.is_spent(now, self.readings_since_send == 0, hold);
+        let is_patient = self.readings_since_send < PATIENCE;
+
+        let finest = resolution::FINEST.as_nanos() as u64;
+        let is_close = now.saturating_sub(std::mem::replace(&mut self.read_at, now)) < finest;
+        self.close_readings = if is_close { self.close_readings.saturating_add(1) } else { 0 };
+        let grain = look.grain.max(if self.close_readings < SPINNING_AFTER { 1 } else { finest });
+        let grains = |time: u64| (zero + time) / grain;
+        let needs_permit = is_ticking && is_patient && !self.may_be_silent(call);
+        let would_not_show = grains(self.shown + truth - self.ledger.truth()) == grains(self.shown);
+        if would_not_show && unmoved <= truth && !needs_permit && !self.has_slept {
+            return None;
+        }
+
+        let has_begun = !std::mem::replace(&mut self.is_ticking, is_ticking);
+        let resolution = if is_ticking { resolution::widen(self.ledger.resolution_wanted()) } else { 0 };
+        let time = self.ledger.advance(Reading {
+            now,
+            truth,
+            shown: self.shown,
+            unmoved,
+            site: if is_ticking { site(has_begun) } else { 0 },
+            sends: self.sends,
+            hold,
+            resolution: resolution::current(),
+            must: match () {
+                () if !is_ticking || self.has_slept => Must::Interval,
+                () if !self.may_be_silent(call) => Must::Debt,
+                () => Must::Nothing,
+            },
+        })?;
+
+        // The kernel's part of what is shown is its part of what was owed.
+        let (paid, owed) = (u128::from(time - self.shown), u128::from(truth - self.shown).max(1));
+        let system = self.latest.system + (u128::from(system - self.latest.system) * paid / owed) as u64;
+        let permit = self.latest.permit.max(self.readings_since_advance.saturating_mul(2));
+        Some(Advance {
+            time,
+            system,
+            permit: if is_ticking { permit.clamp(LEAST_PERMIT, GREATEST_PERMIT) } else { 0 },
+            resolution: resolution.max(1).ilog2() as u8,
+        })
+    }
+
+    /// Processor time starts again from zero in each incarnation, and the clock goes on from where it was.
+    fn carry(&mut self, [time, system]: [u64; 2]) -> [u64; 2] {
+        let [user_carried, system_carried] = &mut self.carried;
+        *system_carried = self.latest.system.saturating_sub(system).max(*system_carried);
+        let (user, system) = (time - system, system + *system_carried);
+        let least = (self.shown - self.latest.system).max(self.ledger.truth().saturating_sub(system));
+        *user_carried = least.saturating_sub(user).max(*user_carried);
+        [user + *user_carried + system, system]
+    }
+}

@@ -1,0 +1,240 @@
+//! Decides at which readings a clock that is read often advances, and by how much.
+//!
+//! Each advance is a receipt, and holds the next send. So time is *owed* to the call site at which each interval
+//! ends, and each site is paid what it is owed once in each *tick*. No site gets another's time, so a timer's total
+//! is right to within its own share of about one tick, however small that share is. Ticks start at multiples of a
+//! power of two on the job's time, so all ranks wait in the same step, and their waits do not add up.
+//!
+//! Only a live rank runs this, and receipts hold what it decides, so nothing here need repeat in replay.
+//! All times are in nanoseconds.
+
+use std::collections::BTreeMap;
+
+/// Readings are exact while they hold no more than one send in the time of this many holds, and ticks are as far apart.
+const THRIFT: u64 = 100;
+/// This many more sends may be held in a burst.
+const BURST: u64 = 64;
+
+const SHORTEST_TICK: u64 = 1 << 20;
+/// A site is paid within a tick and a half, which is then 2% of 20 s.
+const LONGEST_TICK: u64 = 1 << 28;
+
+/// An interval of this many holds is shown at once.
+const LONG: u64 = 32;
+/// A site that is due passes over at most this many intervals in search of a length that is owed.
+const MOST_PASSED: u32 = 8;
+/// Intervals of one octave of lengths may be short of this much that other lengths at their site were shown instead. Any
+/// more is reserved for them, and is worth a hold that other ranks do not share.
+const SHORTFALL: i64 = 1 << 23;
+
+/// A site is forgotten when it has not been read for this long. What it was owed is spread over later payments, each
+/// of which grows by this fraction at most.
+const FORGOTTEN: u64 = 8 << 30;
+const SPREAD: i64 = 128;
+/// Any more are treated as one.
+const MOST_SITES: usize = 1024;
+
+/// From a microsecond on.
+const OCTAVES: usize = 16;
+const LENGTHS_PER_OCTAVE: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct Reading {
+    /// The job's time.
+    pub now: u64,
+    /// What the clock ought to show.
+    pub truth: u64,
+    /// What it showed last, and what it will show now if it does not advance.
+    pub shown: u64,
+    pub unmoved: u64,
+    pub site: u64,
+    /// Counts the rank's sends.
+    pub sends: u64,
+    /// How long a receipt holds a send.
+    pub hold: u64,
+    /// How far the clock may be behind.
+    pub resolution: u64,
+    pub must: Must,
+}
+
+/// What a reading has to show, whatever that costs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Must {
+    Nothing,
+    /// The interval since the last reading.
+    Interval,
+    /// All that its site is owed.
+    Debt,
+}
+
+/// Whether readings hold sends too often to be exact. It is a leaky bucket.
+#[derive(Default)]
+pub struct Budget {
+    spent: u64,
+    latest: u64,
+    is_spent: bool,
+}
+
+impl Budget {
+    /// `follows_send` is true of the first reading after each send.
+    pub fn is_spent(&mut self, now: u64, follows_send: bool, hold: u64) -> bool {
+        let (cost, elapsed) = (THRIFT * hold, now.saturating_sub(std::mem::replace(&mut self.latest, now)));
+        self.spent = self.spent.saturating_sub(elapsed).min(2 * BURST * cost);
+        self.is_spent = self.spent > if self.is_spent { 0 } else { BURST * cost };
+        self.spent += u64::from(follows_send) * cost;
+        self.is_spent
+    }
+}
+
+/// One site may serve several timers, as in `total[kernel] += now() - start`. Only the lengths of their intervals tell
+/// those apart. So it also counts what each length is owed, and a payment falls on one that is owed more than is usual.
+#[derive(Default)]
+struct Site {
+    total: i64,
+    owed: i64,
+    owed_by_length: [[i64; LENGTHS_PER_OCTAVE]; OCTAVES],
+    usually_owed: i64,
+    read_at: u64,
+    /// When it last had its turn, the intervals that it has passed over since it was due again, and the octaves that
+    /// have been paid since.
+    turn_at: u64,
+    passed: u32,
+    paid: [bool; OCTAVES],
+}
+
+impl Site {
+    fn reserved_for(&self, octave: usize) -> i64 {
+        (self.owed_by_length[octave].iter().sum::<i64>() - SHORTFALL).max(0)
+    }
+
+    /// What an interval of this octave may be shown.
+    fn available_to(&self, octave: usize) -> i64 {
+        self.owed - (0..OCTAVES).filter(|&it| it != octave).map(|it| self.reserved_for(it)).sum::<i64>()
+    }
+
+    /// What is reserved is missing from the site's total, so a site that takes little time can leave only little.
+    fn has_neglected(&self, octave: usize) -> bool {
+        !self.paid[octave] && self.reserved_for(octave) >= (self.total / 64).clamp(SHORTFALL / 8, SHORTFALL)
+    }
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    sites: BTreeMap<u64, Box<Site>>,
+    /// The sum of what they are owed.
+    owed: i64,
+    /// At the last reading: its site, the truth, and how far the clock was left behind that.
+    site: u64,
+    truth: u64,
+    lag: i64,
+
+    tick: u64,
+    tick_wanted: u64,
+    /// The job's time and the truth at this tick's first reading.
+    began: [u64; 2],
+    /// The sends that this tick's turns have held, and the count of sends at the latest turn.
+    holds: u64,
+    held: u64,
+    /// How much faster than the job's time this clock runs, as that of a process with several threads does.
+    rate: u64,
+}
+
+impl Ledger {
+    /// Starts afresh, with the first interval counted from `shown`.
+    pub fn restart(&mut self, shown: u64) {
+        *self = Ledger { truth: shown, ..Ledger::default() };
+    }
+
+    /// The truth at the last reading.
+    pub fn truth(&self) -> u64 {
+        self.truth
+    }
+
+    /// The resolution with which ticks could be as long as holds call for.
+    pub fn resolution_wanted(&self) -> u64 {
+        4 * self.tick_wanted * self.rate
+    }
+
+    /// What to show, unless that is `unmoved`. It is never less than `shown`, and never more than the truth.
+    pub fn advance(&mut self, reading: Reading) -> Option<u64> {
+        let Reading { now, truth, shown, unmoved, hold, .. } = reading;
+        if self.tick == 0 || now / self.tick != self.began[0] / self.tick {
+            self.begin_tick(reading);
+        }
+        let interval = truth.saturating_sub(std::mem::replace(&mut self.truth, truth));
+        let lag = truth as i64 - unmoved as i64;
+        let due = lag - self.lag;
+
+        // An interval is known by both of its ends.
+        let key = std::mem::replace(&mut self.site, reading.site).rotate_left(17) ^ reading.site;
+        let key = if self.sites.len() < MOST_SITES || self.sites.contains_key(&key) { key } else { 0 };
+        let site = self.sites.entry(key).or_default();
+        let (was_owed, (octave, length)) = (site.owed, length_of(interval));
+        site.total += due;
+        site.owed += due;
+        self.owed += due;
+        site.owed_by_length[octave][length] += due;
+        let owed_to_length = site.owed_by_length[octave][length];
+        site.usually_owed += (owed_to_length - site.usually_owed) / 16;
+        site.read_at = now;
+
+        let moment = now - now % self.tick;
+        let is_due = site.turn_at < moment;
+        site.passed += u32::from(is_due);
+        let is_turn = is_due
+            && (was_owed == 0
+                || owed_to_length >= site.usually_owed
+                || site.passed > MOST_PASSED
+                || now - moment > self.tick / 2);
+        let payment = if reading.must == Must::Interval || interval >= LONG * hold * self.rate {
+            due
+        } else if lag < 0 || lag as u64 > reading.resolution - reading.resolution / 16 {
+            site.available_to(octave).max(due)
+        } else if reading.must == Must::Debt {
+            site.owed
+        } else if is_turn {
+            (site.turn_at, site.passed, site.paid) = (now, 0, [false; OCTAVES]);
+            self.holds += u64::from(std::mem::replace(&mut self.held, reading.sends) != reading.sends);
+            site.paid[octave] = true;
+            site.available_to(octave)
+        } else if !is_due && site.has_neglected(octave) {
+            site.paid[octave] = true;
+            site.available_to(octave).min(site.reserved_for(octave) + SHORTFALL)
+        } else {
+            self.lag = lag;
+            return None;
+        };
+
+        let spread = (lag - self.owed).min(payment / SPREAD).max(0);
+        let time = unmoved.saturating_add_signed(payment + spread).max(shown + 1).min(truth);
+        let paid = time as i64 - unmoved as i64 - spread;
+        site.owed -= paid;
+        site.owed_by_length[octave][length] -= paid;
+        self.owed -= paid;
+        self.lag = (truth - time) as i64;
+        Some(time)
+    }
+
+    fn begin_tick(&mut self, Reading { now, truth, hold, resolution, .. }: Reading) {
+        let [then, truth_then] = std::mem::replace(&mut self.began, [now, truth]);
+        let elapsed = now.saturating_sub(then).max(1);
+        let rate = (truth.saturating_sub(truth_then) + elapsed / 2) / elapsed;
+        self.rate = if self.tick == 0 { 1 } else { rate.max(1).next_power_of_two() };
+        let wanted = THRIFT * hold * self.holds.max(1);
+        self.tick_wanted = wanted.clamp(SHORTEST_TICK, LONGEST_TICK).next_power_of_two();
+        self.tick = self.tick_wanted.min(resolution / 2 / self.rate).max(SHORTEST_TICK);
+        self.holds = 0;
+        self.sites.retain(|_, site| now < site.read_at + FORGOTTEN);
+        self.owed = self.sites.values().map(|site| site.owed).sum();
+    }
+}
+
+/// The octave, and the length within it.
+fn length_of(interval: u64) -> (usize, usize) {
+    let Some(octave) = (interval >> 10).checked_ilog2() else { return (0, 0) };
+    let length = (interval * LENGTHS_PER_OCTAVE as u64) >> (octave + 10);
+    ((octave as usize).min(OCTAVES - 1), length as usize % LENGTHS_PER_OCTAVE)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,152 @@
+//! Loops on a simulated clock. `--nocapture` prints their figures, beside those of plain sampling with as many holds.
+
+use super::*;
+
+const US: u64 = 1000;
+const RUN: u64 = 20_000_000 * US;
+
+struct Interval {
+    site: u64,
+    timer: usize,
+    length: u64,
+    /// Whether a send follows it.
+    sends: bool,
+}
+
+struct Rng(u64);
+
+impl Rng {
+    fn below(&mut self, limit: u64) -> u64 {
+        self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.0 >> 33) % limit
+    }
+
+    /// Within a fifth of `mean`, but ten times as long once in 200 times.
+    fn around(&mut self, mean: u64) -> u64 {
+        (mean * 4 / 5 + self.below(mean * 2 / 5)) * if self.below(200) == 0 { 10 } else { 1 }
+    }
+}
+
+/// Runs a loop ten times for 20 s. Returns the worst error of a total, and the share of the time that holds would take.
+fn run(name: &str, hold: u64, step: impl Fn(&mut Rng, u64) -> Vec<Interval>) -> (f64, f64) {
+    let (mut worst, mut worst_sampled, mut cost, mut worst_lag) = (0f64, 0f64, 0f64, 0);
+    for seed in 0..10 {
+        let (mut rng, mut ledger, mut ends) = (Rng(seed), Ledger::default(), Vec::new());
+        let (mut now, mut shown, mut sends, mut holds, mut is_held) = (0, 0, 0, 0, false);
+        let (mut totals, mut resolution) = ([[0; 3]; 32], 1 << 26);
+        for number in 0.. {
+            for Interval { site, timer, length, sends: is_sending } in step(&mut rng, number) {
+                now += length;
+                resolution = ledger.resolution_wanted().max(resolution);
+                let (truth, unmoved, must) = (now, shown, Must::Nothing);
+                let advance = ledger.advance(Reading {
+                    now,
+                    truth,
+                    shown,
+                    unmoved,
+                    site,
+                    sends,
+                    hold,
+                    resolution,
+                    must,
+                });
+                let time = advance.unwrap_or(shown);
+                assert!(shown <= time && time <= now && now - time <= resolution);
+                totals[timer][0] += length;
+                totals[timer][1] += time - shown;
+                (shown, worst_lag) = (time, worst_lag.max(now - time));
+                ends.push((now, timer));
+                is_held |= advance.is_some();
+                sends += u64::from(is_sending);
+                holds += u64::from(is_sending && std::mem::take(&mut is_held));
+            }
+            if now >= RUN {
+                break;
+            }
+        }
+        let (tick, mut sampled) = (RUN / holds, 0);
+        for (end, timer) in ends {
+            if end / tick > sampled / tick {
+                totals[timer][2] += end - std::mem::replace(&mut sampled, end);
+            }
+        }
+        for [truth, shown, sampled] in
+            totals.map(|it| it.map(|it| it as f64)).into_iter().filter(|it| it[0] > 0.0)
+        {
+            worst = worst.max((shown / truth - 1.0).abs());
+            worst_sampled = worst_sampled.max((sampled / truth - 1.0).abs());
+        }
+        cost = cost.max((holds * hold) as f64 / RUN as f64);
+    }
+    let [percent, sampled, costs] = [worst, worst_sampled, cost].map(|it| it * 100.0);
+    let (hold, lag) = (hold / US, worst_lag / US / 1000);
+    println!(
+        "{name}, holds of {hold} us: {percent:.1}% (sampled {sampled:.1}%), cost {costs:.2}%, lag {lag} ms"
+    );
+    (worst, cost)
+}
+
+#[test]
+fn twenty_timers_around_ten_exchanges_have_the_right_totals_however_small_their_shares() {
+    let step = |rng: &mut Rng, _| {
+        let lengths = [200, 2 * US, 4 * US, 10 * US, 30 * US];
+        let interval = |timer: usize| Interval {
+            site: timer as u64,
+            timer,
+            length: rng.around(lengths[timer % 5]),
+            sends: timer.is_multiple_of(2),
+        };
+        (0..20).map(interval).collect()
+    };
+    let (error, cost) = run("ten exchanges", 125 * US, step);
+    assert!(error < 0.02 && cost < 0.012, "{error} {cost}");
+    assert!(run("ten exchanges", 2000 * US, step).0 < 0.02);
+}
+
+#[test]
+fn so_have_kernels_that_are_chosen_at_random_and_timed_at_one_place() {
+    for lengths in [&[300, 1500][..], &[100, 200, 600]] {
+        let step = |rng: &mut Rng, _| {
+            let timer = rng.below(lengths.len() as u64) as usize;
+            let kernel = Interval { site: 1, timer, length: rng.around(lengths[timer] * US), sends: true };
+            vec![kernel, Interval { site: 2, timer: 9, length: rng.around(20 * US), sends: false }]
+        };
+        let (error, cost) = run(&format!("kernels of {lengths:?} us"), 125 * US, step);
+        assert!(error < 0.05 && cost < 0.02, "{error} {cost}");
+        assert!(run(&format!("kernels of {lengths:?} us"), 2000 * US, step).0 < 0.05);
+    }
+}
+
+#[test]
+fn so_has_a_kernel_that_seldom_runs_and_is_timed_at_the_same_place() {
+    let step = |rng: &mut Rng, number: u64| {
+        let timer = usize::from(number.is_multiple_of(100));
+        vec![Interval { site: 1, timer, length: rng.around([180, 2000][timer] * US), sends: true }]
+    };
+    let (error, cost) = run("a seldom kernel", 125 * US, step);
+    assert!(error < 0.05 && cost < 0.02, "{error} {cost}");
+}
+
+#[test]
+fn so_have_loops_that_take_turns() {
+    let step = |rng: &mut Rng, number: u64| {
+        let timer = [0, 1, 1, 2, 2, 2, 2, 3][(number / 100 % 8) as usize];
+        vec![Interval { site: timer as u64, timer, length: rng.around(180 * US), sends: true }]
+    };
+    let (error, cost) = run("four loops", 125 * US, step);
+    assert!(error < 0.02 && cost < 0.02, "{error} {cost}");
+}
+
+#[test]
+fn a_burst_of_readings_is_exact_and_the_budget_refills() {
+    let (mut budget, hold, mut now) = (Budget::default(), 100 * US, 0);
+    for _ in 0..2 {
+        let mut is_spent = |pause| {
+            now += pause;
+            budget.is_spent(now, true, hold)
+        };
+        assert!((0..1000).all(|count| !is_spent(if count == 0 { 3 * BURST } else { 1 } * THRIFT * hold)));
+        assert!((0..BURST).all(|_| !is_spent(hold)));
+        assert!((0..1000).filter(|_| is_spent(hold)).count() > 990);
+    }
+}
