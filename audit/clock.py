@@ -4,7 +4,7 @@ import struct
 from collections import defaultdict, namedtuple
 
 Reading = namedtuple("Reading", "number before shown after")
-RESOLUTION = 1e-6  # what MPI_Wtick says
+RESOLUTION = 1e-6  # The program naps between readings, so they must be exact, whatever MPI_Wtick says.
 
 
 def incarnations(folder):

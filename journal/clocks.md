@@ -34,7 +34,7 @@ that had left the rank, a digest halts the job.
 
 A program that spins on a clock would make ten million receipts a second. After 16 readings less than 1 us apart, the clock
 moves only in steps of 1 us, and a reading that has not moved costs no receipt. Nor does `time` within one second. `MPI_Wtick` and
-`clock_getres` report that step, so no interval is off by more than the resolution that the program is told.
+`clock_getres` reported that step, until clocks that are read between frequent sends began to [tick](ticking-clocks.md).
 
 The steps were 20 us at first, while both calls reported a nanosecond, so a short interval after a spin could read as zero. Reporting
 20 us would have been honest too, but `gettimeofday`, `clock` and `getrusage` count microseconds and have no way to report a coarser step.

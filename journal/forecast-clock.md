@@ -1,6 +1,6 @@
 # `MPI_Wtime` in a fast loop
 
-**Decision:** `MPI_Wtime` is exact, and is recorded like [every other clock](clocks.md). For a time it was predicted: in a fast loop it
+**Decision:** `MPI_Wtime` is recorded like [every other clock](clocks.md), and [ticks](ticking-clocks.md) when it is read often. For a time it was predicted: in a fast loop it
 showed each real interval a few steps late. The last commit with that is a9a5e63, in `crates/protocol/src/rank/foresight/clock.rs`.
 `--clock-slack`, which bounded the error, is still accepted, and says that it has no effect.
 
@@ -11,7 +11,7 @@ about 900 us. A predicted interval belongs to an earlier step, so totals are rig
 every test of ours had such a loop. The document stated the bound, but nobody who reads a profile would think to doubt it. The
 prediction also helped only `MPI_Wtime`, where real models call `CPU_TIME` or `system_clock` as often.
 
-The price is that a send which follows a reading waits a round trip for the loggers. The rows for exact readings below say what that
+The price of exact readings is that a send which follows a reading waits a round trip for the loggers. The rows for exact readings below say what that
 costs. `tests/programs/intervals.c` now holds every interval against the kernel's clock.
 
 The rest of this entry describes the predicted clock as it was.

@@ -52,7 +52,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
     }
     check_log_memory(options.log_memory, ranks)?;
     if options.clock_slack.is_some() {
-        say("--clock-slack has no effect: MPI_Wtime is always exact");
+        say("--clock-slack has no effect: a clock that is read often chooses its own tick");
     }
     let installation = Installation::find()?;
     installation.check_library()?;

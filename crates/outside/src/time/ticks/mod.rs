@@ -8,6 +8,9 @@
 //! Only a live rank runs this, and receipts hold what it decides, so nothing here need repeat in replay.
 //! All times are in nanoseconds.
 
+mod site;
+
+use site::{Length, Site};
 use std::collections::BTreeMap;
 
 /// Readings are exact while they hold no more than one send in the time of this many holds, and ticks are as far apart.
@@ -21,11 +24,6 @@ const LONGEST_TICK: u64 = 1 << 28;
 
 /// An interval of this many holds is shown at once.
 const LONG: u64 = 32;
-/// A site that is due passes over at most this many intervals in search of a length that is owed.
-const MOST_PASSED: u32 = 8;
-/// Intervals of one octave of lengths may be short of this much that other lengths at their site were shown instead. Any
-/// more is reserved for them, and is worth a hold that other ranks do not share.
-const SHORTFALL: i64 = 1 << 23;
 
 /// A site is forgotten when it has not been read for this long. What it was owed is spread over later payments, each
 /// of which grows by this fraction at most.
@@ -33,10 +31,6 @@ const FORGOTTEN: u64 = 8 << 30;
 const SPREAD: i64 = 128;
 /// Any more are treated as one.
 const MOST_SITES: usize = 1024;
-
-/// From a microsecond on.
-const OCTAVES: usize = 16;
-const LENGTHS_PER_OCTAVE: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Reading {
@@ -63,7 +57,7 @@ pub enum Must {
     Nothing,
     /// The interval since the last reading.
     Interval,
-    /// All that its site is owed.
+    /// All that such intervals are owed.
     Debt,
 }
 
@@ -83,38 +77,6 @@ impl Budget {
         self.is_spent = self.spent > if self.is_spent { 0 } else { BURST * cost };
         self.spent += u64::from(follows_send) * cost;
         self.is_spent
-    }
-}
-
-/// One site may serve several timers, as in `total[kernel] += now() - start`. Only the lengths of their intervals tell
-/// those apart. So it also counts what each length is owed, and a payment falls on one that is owed more than is usual.
-#[derive(Default)]
-struct Site {
-    total: i64,
-    owed: i64,
-    owed_by_length: [[i64; LENGTHS_PER_OCTAVE]; OCTAVES],
-    usually_owed: i64,
-    read_at: u64,
-    /// When it last had its turn, the intervals that it has passed over since it was due again, and the octaves that
-    /// have been paid since.
-    turn_at: u64,
-    passed: u32,
-    paid: [bool; OCTAVES],
-}
-
-impl Site {
-    fn reserved_for(&self, octave: usize) -> i64 {
-        (self.owed_by_length[octave].iter().sum::<i64>() - SHORTFALL).max(0)
-    }
-
-    /// What an interval of this octave may be shown.
-    fn available_to(&self, octave: usize) -> i64 {
-        self.owed - (0..OCTAVES).filter(|&it| it != octave).map(|it| self.reserved_for(it)).sum::<i64>()
-    }
-
-    /// What is reserved is missing from the site's total, so a site that takes little time can leave only little.
-    fn has_neglected(&self, octave: usize) -> bool {
-        !self.paid[octave] && self.reserved_for(octave) >= (self.total / 64).clamp(SHORTFALL / 8, SHORTFALL)
     }
 }
 
@@ -168,38 +130,21 @@ impl Ledger {
         // An interval is known by both of its ends.
         let key = std::mem::replace(&mut self.site, reading.site).rotate_left(17) ^ reading.site;
         let key = if self.sites.len() < MOST_SITES || self.sites.contains_key(&key) { key } else { 0 };
-        let site = self.sites.entry(key).or_default();
-        let (was_owed, (octave, length)) = (site.owed, length_of(interval));
-        site.total += due;
-        site.owed += due;
+        let site = self.sites.entry(key).or_insert_with(|| Box::new(Site::new(now)));
+        let length = Length::of(interval);
+        site.count(now, length, due);
         self.owed += due;
-        site.owed_by_length[octave][length] += due;
-        let owed_to_length = site.owed_by_length[octave][length];
-        site.usually_owed += (owed_to_length - site.usually_owed) / 16;
-        site.read_at = now;
 
-        let moment = now - now % self.tick;
-        let is_due = site.turn_at < moment;
-        site.passed += u32::from(is_due);
-        let is_turn = is_due
-            && (was_owed == 0
-                || owed_to_length >= site.usually_owed
-                || site.passed > MOST_PASSED
-                || now - moment > self.tick / 2);
         let payment = if reading.must == Must::Interval || interval >= LONG * hold * self.rate {
             due
         } else if lag < 0 || lag as u64 > reading.resolution - reading.resolution / 16 {
-            site.available_to(octave).max(due)
-        } else if reading.must == Must::Debt {
-            site.owed
-        } else if is_turn {
-            (site.turn_at, site.passed, site.paid) = (now, 0, [false; OCTAVES]);
+            site.take_over_rare(length);
+            site.owed_to(length).max(due)
+        } else if site.takes_turn(length, due, self.tick) {
             self.holds += u64::from(std::mem::replace(&mut self.held, reading.sends) != reading.sends);
-            site.paid[octave] = true;
-            site.available_to(octave)
-        } else if !is_due && site.has_neglected(octave) {
-            site.paid[octave] = true;
-            site.available_to(octave).min(site.reserved_for(octave) + SHORTFALL)
+            site.owed_to(length)
+        } else if reading.must == Must::Debt || site.has_neglected(length, reading.resolution) {
+            site.owed_to(length)
         } else {
             self.lag = lag;
             return None;
@@ -208,8 +153,7 @@ impl Ledger {
         let spread = (lag - self.owed).min(payment / SPREAD).max(0);
         let time = unmoved.saturating_add_signed(payment + spread).max(shown + 1).min(truth);
         let paid = time as i64 - unmoved as i64 - spread;
-        site.owed -= paid;
-        site.owed_by_length[octave][length] -= paid;
+        site.owe(length, -paid);
         self.owed -= paid;
         self.lag = (truth - time) as i64;
         Some(time)
@@ -225,15 +169,8 @@ impl Ledger {
         self.tick = self.tick_wanted.min(resolution / 2 / self.rate).max(SHORTEST_TICK);
         self.holds = 0;
         self.sites.retain(|_, site| now < site.read_at + FORGOTTEN);
-        self.owed = self.sites.values().map(|site| site.owed).sum();
+        self.owed = self.sites.values().map(|site| site.owed()).sum();
     }
-}
-
-/// The octave, and the length within it.
-fn length_of(interval: u64) -> (usize, usize) {
-    let Some(octave) = (interval >> 10).checked_ilog2() else { return (0, 0) };
-    let length = (interval * LENGTHS_PER_OCTAVE as u64) >> (octave + 10);
-    ((octave as usize).min(OCTAVES - 1), length as usize % LENGTHS_PER_OCTAVE)
 }
 
 #[cfg(test)]

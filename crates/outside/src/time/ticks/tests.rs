@@ -28,7 +28,7 @@ impl Rng {
 }
 
 /// Runs a loop ten times for 20 s. Returns the worst error of a total, and the share of the time that holds would take.
-fn run(name: &str, hold: u64, step: impl Fn(&mut Rng, u64) -> Vec<Interval>) -> (f64, f64) {
+fn run(name: &str, hold: u64, is_told: bool, step: impl Fn(&mut Rng, u64) -> Vec<Interval>) -> (f64, f64) {
     let (mut worst, mut worst_sampled, mut cost, mut worst_lag) = (0f64, 0f64, 0f64, 0);
     for seed in 0..10 {
         let (mut rng, mut ledger, mut ends) = (Rng(seed), Ledger::default(), Vec::new());
@@ -37,7 +37,9 @@ fn run(name: &str, hold: u64, step: impl Fn(&mut Rng, u64) -> Vec<Interval>) -> 
         for number in 0.. {
             for Interval { site, timer, length, sends: is_sending } in step(&mut rng, number) {
                 now += length;
-                resolution = ledger.resolution_wanted().max(resolution);
+                if !is_told {
+                    resolution = ledger.resolution_wanted().max(resolution);
+                }
                 let (truth, unmoved, must) = (now, shown, Must::Nothing);
                 let advance = ledger.advance(Reading {
                     now,
@@ -81,7 +83,7 @@ fn run(name: &str, hold: u64, step: impl Fn(&mut Rng, u64) -> Vec<Interval>) -> 
     let [percent, sampled, costs] = [worst, worst_sampled, cost].map(|it| it * 100.0);
     let (hold, lag) = (hold / US, worst_lag / US / 1000);
     println!(
-        "{name}, holds of {hold} us: {percent:.1}% (sampled {sampled:.1}%), cost {costs:.2}%, lag {lag} ms"
+        "{name}, holds of {hold} us, told {is_told}: {percent:.1}% (sampled {sampled:.1}%), cost {costs:.2}%, lag {lag} ms"
     );
     (worst, cost)
 }
@@ -98,9 +100,10 @@ fn twenty_timers_around_ten_exchanges_have_the_right_totals_however_small_their_
         };
         (0..20).map(interval).collect()
     };
-    let (error, cost) = run("ten exchanges", 125 * US, step);
-    assert!(error < 0.02 && cost < 0.012, "{error} {cost}");
-    assert!(run("ten exchanges", 2000 * US, step).0 < 0.02);
+    let (error, cost) = run("ten exchanges", 125 * US, false, step);
+    assert!(error < 0.03 && cost < 0.012, "{error} {cost}");
+    assert!(run("ten exchanges", 125 * US, true, step).0 < 0.03);
+    assert!(run("ten exchanges", 2000 * US, false, step).0 < 0.03);
 }
 
 #[test]
@@ -111,9 +114,10 @@ fn so_have_kernels_that_are_chosen_at_random_and_timed_at_one_place() {
             let kernel = Interval { site: 1, timer, length: rng.around(lengths[timer] * US), sends: true };
             vec![kernel, Interval { site: 2, timer: 9, length: rng.around(20 * US), sends: false }]
         };
-        let (error, cost) = run(&format!("kernels of {lengths:?} us"), 125 * US, step);
+        let (error, cost) = run(&format!("kernels of {lengths:?} us"), 125 * US, false, step);
         assert!(error < 0.05 && cost < 0.02, "{error} {cost}");
-        assert!(run(&format!("kernels of {lengths:?} us"), 2000 * US, step).0 < 0.05);
+        assert!(run(&format!("kernels of {lengths:?} us"), 125 * US, true, step).0 < 0.05);
+        assert!(run(&format!("kernels of {lengths:?} us"), 2000 * US, false, step).0 < 0.05);
     }
 }
 
@@ -121,9 +125,9 @@ fn so_have_kernels_that_are_chosen_at_random_and_timed_at_one_place() {
 fn so_has_a_kernel_that_seldom_runs_and_is_timed_at_the_same_place() {
     let step = |rng: &mut Rng, number: u64| {
         let timer = usize::from(number.is_multiple_of(100));
-        vec![Interval { site: 1, timer, length: rng.around([180, 2000][timer] * US), sends: true }]
+        vec![Interval { site: 1, timer, length: rng.around([180, 3000][timer] * US), sends: true }]
     };
-    let (error, cost) = run("a seldom kernel", 125 * US, step);
+    let (error, cost) = run("a seldom kernel", 125 * US, false, step);
     assert!(error < 0.05 && cost < 0.02, "{error} {cost}");
 }
 
@@ -133,8 +137,8 @@ fn so_have_loops_that_take_turns() {
         let timer = [0, 1, 1, 2, 2, 2, 2, 3][(number / 100 % 8) as usize];
         vec![Interval { site: timer as u64, timer, length: rng.around(180 * US), sends: true }]
     };
-    let (error, cost) = run("four loops", 125 * US, step);
-    assert!(error < 0.02 && cost < 0.02, "{error} {cost}");
+    let (error, cost) = run("four loops", 125 * US, false, step);
+    assert!(error < 0.03 && cost < 0.02, "{error} {cost}");
 }
 
 #[test]

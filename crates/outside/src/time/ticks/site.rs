@@ -1,0 +1,149 @@
+//! What one call site is owed, and which of its intervals is shown that.
+//!
+//! A site may serve several timers, as in `total[kernel] += now() - start`. Only the lengths of their intervals tell those
+//! apart. So a site's turn falls on a length that is owed more than is usual. Long intervals are also kept in *bands* of an
+//! octave, and no band is shown another's time. That takes holds which other ranks do not share, so short intervals,
+//! whose spread is mostly noise, are all in one band.
+
+use std::array::from_fn;
+
+/// Octaves count from a microsecond. The short ones end at 262 us.
+const OCTAVES: usize = 16;
+const SHORT_OCTAVES: usize = 8;
+const LENGTHS_PER_OCTAVE: usize = 8;
+
+/// A site that is due passes over at most this many intervals.
+const MOST_PASSED: u64 = 8;
+
+/// Each timer's total over this time must be right.
+const SPAN: u64 = 20_000_000_000;
+
+#[derive(Clone, Copy)]
+pub struct Length(usize);
+
+impl Length {
+    pub fn of(interval: u64) -> Length {
+        let Some(octave) = (interval >> 10).checked_ilog2() else { return Length(0) };
+        let within = ((interval * LENGTHS_PER_OCTAVE as u64) >> (octave + 10)) as usize % LENGTHS_PER_OCTAVE;
+        Length((octave as usize).min(OCTAVES - 1) * LENGTHS_PER_OCTAVE + within)
+    }
+
+    fn band(self) -> usize {
+        (self.0 / LENGTHS_PER_OCTAVE).saturating_sub(SHORT_OCTAVES - 1)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    count: u64,
+    total: i64,
+    owed: i64,
+}
+
+pub struct Site {
+    whole: Account,
+    bands: [Account; OCTAVES - SHORT_OCTAVES + 1],
+    lengths: [Account; OCTAVES * LENGTHS_PER_OCTAVE],
+    usually_owed: i64,
+    counted_since: u64,
+    pub read_at: u64,
+    /// When it last had its turn, and the intervals that it has passed over since it was due again.
+    turn_at: u64,
+    passed: u64,
+}
+
+impl Site {
+    pub fn new(now: u64) -> Site {
+        Site {
+            whole: Account::default(),
+            bands: Default::default(),
+            lengths: from_fn(|_| Account::default()),
+            usually_owed: 0,
+            counted_since: now,
+            read_at: now,
+            turn_at: 0,
+            passed: 0,
+        }
+    }
+
+    fn accounts(&mut self, length: Length) -> [&mut Account; 3] {
+        [&mut self.whole, &mut self.bands[length.band()], &mut self.lengths[length.0]]
+    }
+
+    /// Counts an interval that has ended here, and is owed `time`.
+    pub fn count(&mut self, now: u64, length: Length, time: i64) {
+        self.read_at = self.read_at.max(now);
+        if self.read_at - self.counted_since > 2 * SPAN {
+            self.counted_since = self.read_at.midpoint(self.counted_since);
+            for account in self.bands.iter_mut().chain(&mut self.lengths).chain([&mut self.whole]) {
+                (account.count, account.total) = (account.count / 2, account.total / 2);
+            }
+        }
+        for account in self.accounts(length) {
+            (account.count, account.total) = (account.count + 1, account.total + time);
+        }
+        self.owe(length, time);
+        self.usually_owed += (self.lengths[length.0].owed - self.usually_owed) / 16;
+    }
+
+    pub fn owe(&mut self, length: Length, time: i64) {
+        self.accounts(length).into_iter().for_each(|account| account.owed += time);
+    }
+
+    pub fn owed(&self) -> i64 {
+        self.whole.owed
+    }
+
+    /// What an interval of this length may be shown.
+    pub fn owed_to(&self, length: Length) -> i64 {
+        self.bands[length.band()].owed
+    }
+
+    /// Whether the interval that was just counted, which is owed `time`, is the one to be paid in this tick.
+    pub fn takes_turn(&mut self, length: Length, time: i64, tick: u64) -> bool {
+        let moment = self.read_at - self.read_at % tick;
+        if self.turn_at >= moment {
+            return false;
+        }
+        self.passed += 1;
+        let takes_turn = self.whole.owed == time
+            || self.lengths[length.0].owed >= self.usually_owed && self.may_stand_for_band(length)
+            || self.passed > MOST_PASSED
+            || self.read_at - moment > tick / 2;
+        if takes_turn {
+            (self.turn_at, self.passed) = (self.read_at, 0);
+        }
+        takes_turn
+    }
+
+    /// A length that takes little time is likely to belong to another timer than the rest of its band does.
+    fn may_stand_for_band(&self, length: Length) -> bool {
+        self.lengths[length.0].total >= self.bands[length.band()].total / 64
+    }
+
+    /// Whether a band is unlikely to come up when the site is due.
+    fn is_rare(&self, band: usize) -> bool {
+        self.bands[band].count < self.whole.count / MOST_PASSED
+    }
+
+    /// Whether its band is owed enough to be paid out of turn, which is 2.5% of the band's total. But a site may have
+    /// several rare bands that are only noise, so for those it is 1% of the site's.
+    pub fn has_neglected(&self, length: Length, resolution: u64) -> bool {
+        let (share, most) = match self.is_rare(length.band()) {
+            true => (self.whole.total / 100, resolution / 16),
+            false => (self.bands[length.band()].total / 40, resolution / 2),
+        };
+        let in_span = share as f64 * SPAN as f64 / (self.read_at - self.counted_since).max(1) as f64;
+        self.owed_to(length) > (most as i64).min(in_span as i64) && self.may_stand_for_band(length)
+    }
+
+    /// For a clock that is too far behind to wait for the rare bands.
+    pub fn take_over_rare(&mut self, length: Length) {
+        for band in 0..self.bands.len() {
+            if self.is_rare(band) {
+                let owed = std::mem::take(&mut self.bands[band].owed);
+                self.bands[length.band()].owed += owed;
+            }
+        }
+    }
+}
