@@ -72,7 +72,23 @@ fn with_protection_off_no_clock_ticks() {
 fn every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_the_resolution() {
     let jobs = ["20 first", "20 last"]
         .map(|args| Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.c", args)));
-    jobs.into_iter().for_each(|job| _ = job.finish().assert_passed());
+    jobs.into_iter().for_each(|job| job.finish().assert_passed());
+}
+
+#[test]
+fn so_has_each_timer_of_a_loop_in_fortran() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.f90", "")).finish().assert_passed();
+}
+
+#[test]
+fn a_reading_at_which_the_clock_has_not_moved_is_no_receipt_and_holds_no_send() {
+    const SENDS: u64 = 200_000;
+    let program = Program::new("many_readings.c", &SENDS.to_string());
+    let outcome = Job::run("-n 2 --machines 3 --slots 1 -k 2", &program).finish();
+    outcome.assert_passed();
+    let sender = outcome.status.machine(outcome.status.ranks[0].machine.as_ref().unwrap()).unwrap();
+    let holding: u64 = sender.time_to_saved.iter().map(|&(_, count)| count).sum();
+    assert!((1..SENDS / 20).contains(&holding), "{holding} receipts held {SENDS} sends");
 }
 
 #[test]

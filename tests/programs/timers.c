@@ -1,5 +1,6 @@
 /* A profiler's view of a fast loop: ten exchanges a step and the work between them, each timed with every kind of clock
- * through one routine, and two kernels that are chosen at random and timed at one place. One kernel has OpenMP threads,
+ * through one routine; ten more in a loop, which has a timer for each pass; and two kernels that are chosen at random and
+ * timed at one place. One kernel has OpenMP threads,
  * which time themselves. Each total must be within 5% of the kernel's, and each interval within the resolution.
  *
  * usage: timers SECONDS first|last      (when it asks for the resolution) */
@@ -12,7 +13,8 @@
 #include <sys/time.h>
 #include <time.h>
 
-enum { EXCHANGES = 10, WORK = EXCHANGES, KERNELS = 2 * EXCHANGES, TEAM = KERNELS + 2, TIMERS, CLOCKS = 5, THREADS = 2 };
+enum { EXCHANGES = 10, WORK = EXCHANGES, LOOP = 2 * EXCHANGES, KERNELS = 3 * EXCHANGES, TEAM = KERNELS + 2, TIMERS };
+enum { CLOCKS = 5, THREADS = 2 };
 
 static const char *const NAMES[CLOCKS] = {"MPI_Wtime", "clock_gettime", "gettimeofday", "getrusage", "clock"};
 
@@ -106,6 +108,8 @@ int main(int argc, char **argv) {
     for (int goes_on = 1; goes_on; steps++) {
         EXCHANGE(0);
         EXCHANGE(1); EXCHANGE(2); EXCHANGE(3); EXCHANGE(4); EXCHANGE(5); EXCHANGE(6); EXCHANGE(7); EXCHANGE(8); EXCHANGE(9);
+#pragma GCC unroll 1
+        for (int field = LOOP; field < KERNELS; field++) begin(field), digest = pass_round(digest), end(field);
         int kernel = mix(steps, 1) >> 40 & 1;
         begin(KERNELS + kernel), work(kernel ? 1500 : 300), end(KERNELS + kernel);
         begin(TEAM), work_as_a_team(), end(TEAM);

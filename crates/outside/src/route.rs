@@ -10,7 +10,7 @@ use crate::files::{self, Place};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
-use crate::{children, code, identity, script, time, undoing};
+use crate::{Caller, children, code, identity, script, time, undoing};
 use libc::*;
 
 /// Greater than the number of any call that concerns us.
@@ -140,8 +140,8 @@ const fn kind(number: i64) -> Option<Kind> {
     })
 }
 
-/// `stack` is the program's stack pointer, which is needed to start a child, and to tell who reads a clock.
-pub fn route(call: Syscall, stack: usize) -> Routed {
+/// `caller` is needed to start a child, and to tell who reads a clock.
+pub fn route(call: Syscall, caller: Caller) -> Routed {
     let Some(kind) = kind(call.number) else { return Routed::Unwatched };
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
@@ -170,14 +170,14 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         Kind::Wait if script::is_watched() => script::route(call, None),
         _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
         _ if undoing::others::is_child() => undoing::others::route(call),
-        Kind::Start if threads::is_rank() => match children::start(call, stack) {
+        Kind::Start if threads::is_rank() => match children::start(call, caller.stack) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),
             Start::Live => return Routed::StartsChild,
         },
         Kind::Descriptor if let Some(result) = children::use_shared_offset(call) => Some(result),
         Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
-        Kind::Clock if threads::is_rank() => time::answer(call, time::Caller(stack)),
+        Kind::Clock if threads::is_rank() => time::answer(call, caller),
         _ => answer(call, kind),
     };
     let mut result = result.or_else(|| code::before_kernel(call));

@@ -7,6 +7,7 @@
 //!
 //! All times are in nanoseconds.
 
+use super::call_sites::CallSite;
 use super::resolution;
 use super::ticks::{Budget, Ledger, Must, Reading};
 use regrow_protocol::receipt::{Call, GLANCE_BITS, is_glance};
@@ -138,7 +139,7 @@ impl Clock {
     }
 
     /// Whether a live reading advances the clock. `site` is told whether the clock has only now begun to tick.
-    pub fn decide(&mut self, call: Call, look: Look, site: impl FnOnce(bool) -> u64) -> Option<Advance> {
+    pub fn decide(&mut self, call: Call, look: Look, site: impl FnOnce(bool) -> CallSite) -> Option<Advance> {
         let Look { now, hold, zero, .. } = look;
         if std::mem::take(&mut self.has_replayed) {
             // No site is owed the time that recovery took, so the first interval has all of it.
@@ -163,17 +164,18 @@ impl Clock {
 
         let has_begun = !std::mem::replace(&mut self.is_ticking, is_ticking);
         let resolution = if is_ticking { resolution::widen(self.ledger.resolution_wanted()) } else { 0 };
+        let site = if is_ticking { site(has_begun) } else { CallSite::default() };
         let time = self.ledger.advance(Reading {
             now,
             truth,
             shown: self.shown,
             unmoved,
-            site: if is_ticking { site(has_begun) } else { 0 },
+            site: site.key,
             sends: self.sends,
             hold,
             resolution: resolution::current(),
             must: match () {
-                () if !is_ticking || self.has_slept => Must::Interval,
+                () if !is_ticking || site.is_new || self.has_slept => Must::Interval,
                 () if !self.may_be_silent(call) => Must::Debt,
                 () => Must::Nothing,
             },

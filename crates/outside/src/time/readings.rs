@@ -150,7 +150,7 @@ impl Session<'_> {
             };
             let advance = clock.decide(call, look, |has_begun_to_tick| {
                 if has_begun_to_tick {
-                    *call_sites = CallSites::new();
+                    call_sites.find_code();
                 }
                 call_sites.of(caller)
             });

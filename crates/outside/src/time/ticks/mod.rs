@@ -97,6 +97,8 @@ pub struct Ledger {
     /// The sends that this tick's turns have held, and the count of sends at the latest turn.
     holds: u64,
     held: u64,
+    /// The holds of the tick before, or one.
+    last_holds: u64,
     /// How much faster than the job's time this clock runs, as that of a process with several threads does.
     rate: u64,
 }
@@ -140,11 +142,13 @@ impl Ledger {
         } else if lag < 0 || lag as u64 > reading.resolution - reading.resolution / 16 {
             site.take_over_rare(length);
             site.owed_to(length).max(due)
-        } else if site.takes_turn(length, due, self.tick) {
+        } else if site.takes_turn(length, due, self.tick, self.last_holds) {
             self.holds += u64::from(std::mem::replace(&mut self.held, reading.sends) != reading.sends);
             site.owed_to(length)
         } else if reading.must == Must::Debt || site.has_neglected(length, reading.resolution) {
             site.owed_to(length)
+        } else if let Some(owed) = site.owed_to_outlier(length, LONG * hold * self.rate) {
+            owed
         } else {
             self.lag = lag;
             return None;
@@ -164,10 +168,10 @@ impl Ledger {
         let elapsed = now.saturating_sub(then).max(1);
         let rate = (truth.saturating_sub(truth_then) + elapsed / 2) / elapsed;
         self.rate = if self.tick == 0 { 1 } else { rate.max(1).next_power_of_two() };
-        let wanted = THRIFT * hold * self.holds.max(1);
+        self.last_holds = std::mem::take(&mut self.holds).max(1);
+        let wanted = THRIFT * hold * self.last_holds;
         self.tick_wanted = wanted.clamp(SHORTEST_TICK, LONGEST_TICK).next_power_of_two();
         self.tick = self.tick_wanted.min(resolution / 2 / self.rate).max(SHORTEST_TICK);
-        self.holds = 0;
         self.sites.retain(|_, site| now < site.read_at + FORGOTTEN);
         self.owed = self.sites.values().map(|site| site.owed()).sum();
     }

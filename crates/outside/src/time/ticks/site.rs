@@ -12,8 +12,10 @@ const OCTAVES: usize = 16;
 const SHORT_OCTAVES: usize = 8;
 const LENGTHS_PER_OCTAVE: usize = 8;
 
-/// A site that is due passes over at most this many intervals.
+/// A site that is due passes over at most this many intervals. Ranks pass over different ones, so their holds add up.
+/// So it passes over none unless a tick has only a few holds.
 const MOST_PASSED: u64 = 8;
+const FEW_HOLDS: u64 = 4;
 
 /// Each timer's total over this time must be right.
 const SPAN: u64 = 20_000_000_000;
@@ -100,7 +102,7 @@ impl Site {
     }
 
     /// Whether the interval that was just counted, which is owed `time`, is the one to be paid in this tick.
-    pub fn takes_turn(&mut self, length: Length, time: i64, tick: u64) -> bool {
+    pub fn takes_turn(&mut self, length: Length, time: i64, tick: u64, holds: u64) -> bool {
         let moment = self.read_at - self.read_at % tick;
         if self.turn_at >= moment {
             return false;
@@ -109,6 +111,7 @@ impl Site {
         let takes_turn = self.whole.owed == time
             || self.lengths[length.0].owed >= self.usually_owed && self.may_stand_for_band(length)
             || self.passed > MOST_PASSED
+            || holds > FEW_HOLDS
             || self.read_at - moment > tick / 2;
         if takes_turn {
             (self.turn_at, self.passed) = (self.read_at, 0);
@@ -135,6 +138,13 @@ impl Site {
         };
         let in_span = share as f64 * SPAN as f64 / (self.read_at - self.counted_since).max(1) as f64;
         self.owed_to(length) > (most as i64).min(in_span as i64) && self.may_stand_for_band(length)
+    }
+
+    /// What an outlier among long intervals may be shown out of turn, once its length is owed enough to be worth a hold.
+    pub fn owed_to_outlier(&self, length: Length, worth: u64) -> Option<i64> {
+        let owed = self.lengths[length.0].owed;
+        let is_outlier = length.band() > 0 && !self.may_stand_for_band(length);
+        (is_outlier && owed > worth as i64).then(|| owed.min(self.owed_to(length)))
     }
 
     /// For a clock that is too far behind to wait for the rare bands.
