@@ -1,0 +1,43 @@
+# Clocks that tick
+
+**Decision:** a clock is exact while it is seldom read. Otherwise each place that reads it is shown its own time once in a tick, and
+the readings between make no receipt. The code is `crates/outside/src/time`, and [the limits](../docs/limits.md#clocks-that-tick) say what a program sees.
+
+## The problem
+
+An [exact reading](clocks.md) is a receipt, so the next send waits for the loggers. Models read `CPU_TIME` or `system_clock` around
+every exchange. Then every exchange waits a round trip, and wakes a daemon that has no core of its own. [Predicted readings](forecast-clock.md) showed
+intervals in the wrong steps. The aims were a cost of about 1%, no interval off by more than the reported resolution, each timer's total over 20 s
+within 5%, and no weaker recovery for a program that sends its timings.
+
+## Who is shown the time
+
+The obvious clock advances at the first reading after each tick, as a sampling profiler does. That gives a timer with a small share a few
+large samples. So time is owed to the place at which each interval ends, and each place is paid its own.
+
+These figures are **simulated**, by `cargo test -p regrow-outside ticks -- --nocapture`. Each is the worst total in ten runs of 20 s, in which a
+receipt holds a send for 125 us. The sampling clock has as many holds. The cost counts one rank's holds, and nothing else.
+
+| Loop | Sampled | Each place is paid its own | Cost |
+|---|--:|--:|--:|
+| twenty timers of 0.2 to 30 us around ten exchanges | 123% | 2.0% | 0.8% |
+| the same, in a program that has asked for the resolution | 89% | 0.2% | 4.0% |
+| the same as the first, with holds of 2 ms | 366% | 1.6% | 8.1% |
+| four loops that take turns | 3.9% | 2.0% | 0.7% |
+| kernels of 300 and 1,500 us, chosen at random and timed at one place | 30% | 0.7% | 0.8% |
+| such kernels of 100, 200 and 600 us | 23% | 3.2% | 1.0% |
+| the same, with holds of 2 ms | 44% | **19%** | 2.2% |
+| two such kernels of equal length | 10.5% | **5.2%** | 0.8% |
+| ten such kernels of equal length | 25% | **32%** | 0.8% |
+
+The last three rows miss the aim. Nothing but the lengths of their intervals tells those timers apart.
+
+A place is the return addresses near the top of the stack. At first that was all, and the test had to unroll its ten exchanges to pass. But
+a loop over fields may have a timer for each pass, and they all take equally long. So a place is also split by a register or word of the stack that cycles,
+which is the loop's counter. Finding it takes 64 readings. Those were at first pooled, which left one timer 5.4% short on a loaded computer. They are now exact.
+
+## Replay
+
+A reading that has not moved leaves no trace, so nothing says how many a predecessor made after its last receipt, and its messages may
+depend on them. Each receipt therefore permits a number of them, and a successor shows as many unmoved until it is proved to be on new ground.
+`tests/programs/sent_timings.c` sends the readings of every kind of clock, while ranks and two machines at once are killed.
