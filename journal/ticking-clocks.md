@@ -20,13 +20,13 @@ receipt holds a send for 125 us. The sampling clock has as many holds. The cost 
 
 | Loop | Sampled | Each place is paid its own | Cost |
 |---|--:|--:|--:|
-| twenty timers of 0.2 to 30 us around ten exchanges | 123% | 2.0% | 0.8% |
+| twenty timers of 0.2 to 30 us around ten exchanges | 184% | 2.0% | 0.8% |
 | the same, in a program that has asked for the resolution | 89% | 0.2% | 4.0% |
-| the same as the first, with holds of 2 ms | 366% | 1.6% | 8.1% |
-| four loops that take turns | 3.9% | 2.0% | 0.7% |
+| the same as the first, with holds of 2 ms | 332% | 0.9% | 8.7% |
+| four loops that take turns | 5.3% | 1.1% | 0.8% |
 | kernels of 300 and 1,500 us, chosen at random and timed at one place | 30% | 0.7% | 0.8% |
 | such kernels of 100, 200 and 600 us | 23% | 3.2% | 1.0% |
-| the same, with holds of 2 ms | 44% | **19%** | 2.2% |
+| the same, with holds of 2 ms | 59% | **23%** | 2.6% |
 | two such kernels of equal length | 10.5% | **5.2%** | 0.8% |
 | ten such kernels of equal length | 25% | **32%** | 0.8% |
 

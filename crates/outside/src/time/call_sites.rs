@@ -102,6 +102,8 @@ impl CallSites {
         };
         let maps = String::from_utf8_lossy(&maps);
         self.code = maps.lines().filter(|line| line.contains(" r-xp ")).filter_map(range).collect();
+        // What this library leaves on the stack depends on timing.
+        self.code.retain(|range| !range.contains(&(mix as *const () as usize)));
         self.stack_top =
             maps.lines().find(|it| it.ends_with("[stack]")).and_then(range).map_or(0, |it| it.end);
     }

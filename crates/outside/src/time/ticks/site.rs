@@ -129,11 +129,11 @@ impl Site {
         self.bands[band].count < self.whole.count / MOST_PASSED
     }
 
-    /// Whether its band is owed enough to be paid out of turn, which is 2.5% of the band's total. But a site may have
-    /// several rare bands that are only noise, so for those it is 1% of the site's.
+    /// Whether its band is owed enough to be paid out of turn, which is 2.5% of the band's total. Rare bands are often
+    /// only noise, so for those it is 0.2% of the site's. A site may have eight of them.
     pub fn has_neglected(&self, length: Length, resolution: u64) -> bool {
         let (share, most) = match self.is_rare(length.band()) {
-            true => (self.whole.total / 100, resolution / 16),
+            true => (self.whole.total / 500, resolution / 16),
             false => (self.bands[length.band()].total / 40, resolution / 2),
         };
         let in_span = share as f64 * SPAN as f64 / (self.read_at - self.counted_since).max(1) as f64;
