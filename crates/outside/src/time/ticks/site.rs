@@ -136,7 +136,9 @@ impl Site {
             true => (self.whole.total / 500, resolution / 16),
             false => (self.bands[length.band()].total / 40, resolution / 2),
         };
-        let in_span = share as f64 * SPAN as f64 / (self.read_at - self.counted_since).max(1) as f64;
+        // A stall among a site's first intervals may never come again.
+        let counted_for = (self.read_at - self.counted_since).max(SPAN / 20);
+        let in_span = share as f64 * SPAN as f64 / counted_for as f64;
         self.owed_to(length) > (most as i64).min(in_span as i64) && self.may_stand_for_band(length)
     }
 

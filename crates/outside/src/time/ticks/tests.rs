@@ -143,6 +143,16 @@ fn so_has_a_kernel_that_seldom_runs_and_is_timed_at_the_same_place() {
 }
 
 #[test]
+fn so_has_a_short_timer_that_stalls_once_at_the_start() {
+    let step = |rng: &mut Rng, number| {
+        let length = if number == 3 { 20_000 * US } else { rng.around(5 * US) };
+        let other = Interval { site: 2, timer: 1, length: rng.around(1000 * US), sends: true };
+        vec![Interval { site: 1, timer: 0, length, sends: false }, other]
+    };
+    assert!(run("an early stall", 1000 * US, false, step).0 < 0.03);
+}
+
+#[test]
 fn so_have_loops_that_take_turns() {
     let step = |rng: &mut Rng, number: u64| {
         let timer = [0, 1, 1, 2, 2, 2, 2, 3][(number / 100 % 8) as usize];
