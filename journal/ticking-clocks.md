@@ -20,21 +20,24 @@ receipt holds a send for 125 us. The sampling clock has as many holds. The cost 
 
 | Loop | Sampled | Each place is paid its own | Cost |
 |---|--:|--:|--:|
-| twenty timers of 0.2 to 30 us around ten exchanges | 184% | 2.0% | 0.8% |
-| the same, in a program that has asked for the resolution | 89% | 0.2% | 4.0% |
-| the same as the first, with holds of 2 ms | 332% | 0.9% | 8.7% |
-| four loops that take turns | 5.3% | 1.1% | 0.8% |
-| kernels of 300 and 1,500 us, chosen at random and timed at one place | 30% | 0.7% | 0.8% |
-| such kernels of 100, 200 and 600 us | 23% | 3.2% | 1.0% |
-| the same, with holds of 2 ms | 59% | **23%** | 2.6% |
-| two such kernels of equal length | 10.5% | **5.2%** | 0.8% |
-| ten such kernels of equal length | 25% | **32%** | 0.8% |
+| twenty timers of 0.2 to 30 us around ten exchanges | 206% | 0.8% | 1.0% |
+| the same, in a program that has asked for the resolution | 97% | 0.2% | 4.1% |
+| the same as the first, with holds of 2 ms | 164% | 0.8% | 10.7% |
+| four loops that take turns | 6% | 1.1% | 0.8% |
+| kernels of 300 and 1,500 us, chosen at random and timed at one place | 18% | 1.0% | 0.8% |
+| such kernels of 100, 200 and 600 us | 21% | 4.9% | 1.0% |
+| the same, with holds of 2 ms | 51% | **20%** | 2.9% |
+| two such kernels of equal length | 14% | **12%** | 0.8% |
+| ten such kernels of equal length | 32% | **41%** | 0.8% |
 
 The last three rows miss the aim. Nothing but the lengths of their intervals tells those timers apart.
 
 A place is the return addresses near the top of the stack. At first that was all, and the test had to unroll its ten exchanges to pass. But
 a loop over fields may have a timer for each pass, and they all take equally long. So a place is also split by a register or word of the stack that cycles,
 which is the loop's counter. Finding it takes 64 readings. Those were at first pooled, which left one timer 5.4% short on a loaded computer. They are now exact.
+
+Intervals of over 262 us are owed their time apart, by octaves, so that kernels at one place get their own. On a loaded computer that left up to 4.8% of a timer
+unpaid in octaves that seldom came again, and 6 to 11% of a short timer in two runs. A stall among its first intervals does that in the simulation. Both are now paid sooner.
 
 ## Replay
 
