@@ -44,7 +44,6 @@ mod lookout;
 mod loopback;
 mod member;
 mod metrics;
-mod nap;
 mod notice;
 mod oom;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
@@ -60,6 +59,7 @@ mod script;
 mod start;
 #[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
+mod ticker;
 mod time_to_saved;
 mod tokens;
 mod warming;

@@ -12,10 +12,10 @@ use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
 use crate::metrics::Metrics;
-use crate::nap::NapTimer;
 use crate::notice::Notice;
 use crate::process::Launcher;
 use crate::stops::StopDetector;
+use crate::ticker::Ticker;
 use crate::tokens::{CLIENTS, PEERS, WAKER};
 use mio::{Events, Poll, Waker};
 use regrow_job::JobDir;
@@ -129,7 +129,8 @@ pub fn start(
     let event_loop = EventLoop {
         peers: Box::new(mesh(Channel::Data, PEERS)?.closing(idleness(description.checkpoint_every))),
         lanes: Lanes::new(credentials.clone()),
-        nap_timer: NapTimer::new(poll.registry())?,
+        has_had_work: true,
+        ticker: Ticker::new(poll.registry())?,
         links: Links::new(me, description),
         clients: Clients::new(mesh(Channel::Client, CLIENTS)?),
         machine: Machine::new(Config {
@@ -179,7 +180,6 @@ pub fn start(
         metrics: Metrics::serve(job, address.ip()),
         news: Default::default(),
         last_work: clock.now(),
-        last_news: clock.now(),
         last_cleared: clock.now(),
     };
     Ok((event_loop, serving))

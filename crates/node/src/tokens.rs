@@ -6,7 +6,7 @@ use std::ops::Range;
 
 pub const WAKER: Token = Token(0);
 pub const DOORBELL: Token = Token(1);
-pub const NAP: Token = Token(2);
+pub const TICK: Token = Token(2);
 pub const PEERS: Range<usize> = 1 << 10..1 << 20;
 pub const CLIENTS: Range<usize> = 1 << 20..1 << 21;
 const FIRST_RANK: usize = CLIENTS.end;

@@ -6,7 +6,9 @@ use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::stopwatch::Awaited;
+use crate::tally::{Counted, Follower};
 use regrow_protocol::lane::Clearance;
+use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
@@ -24,6 +26,7 @@ pub struct DaemonEnd {
     empty_pages: Writer,
     inbox: Writer,
     outbox: Reader,
+    counters: Follower,
     /// Whether anything has been published that the rank may be waiting for.
     has_news: bool,
     pages: Pages,
@@ -104,6 +107,7 @@ impl DaemonEnd {
             empty_pages: empty_pages.writer(),
             inbox: inbox.writer(),
             outbox: outbox.reader(),
+            counters: Follower::new(),
             has_news: false,
             isolated_at: None,
             pages: Pages { mapping, size: setup.page_size },
@@ -117,7 +121,7 @@ impl DaemonEnd {
 
     /// Says whether the rank has said anything. `next_record` gives what it had said by now.
     pub fn look(&mut self) -> bool {
-        self.outbox.refresh()
+        self.counters.read(&self.pages.mapping.header().counters) | self.outbox.refresh()
     }
 
     /// Whether the rank has news that should not wait, since [`note_urgent_news`](Self::note_urgent_news).
@@ -165,10 +169,23 @@ impl DaemonEnd {
                 Some(encoded) => deliveries.push(encoded),
                 None => postcard::from_bytes(bytes).map(|other| record = Some(other)).is_ok(),
             })?;
-            match is_valid {
-                Some(false) => return Err(Corrupt),
-                Some(true) if record.is_none() => {}
-                _ => return Ok(record),
+            let reading = match (is_valid, record) {
+                (Some(false), _) => return Err(Corrupt),
+                (Some(true), None) => continue,
+                (Some(true), Some(Record::Counter(reading))) => Some(reading),
+                (Some(true), record) => return Ok(record),
+                (None, _) => self.counters.next_ahead(),
+            };
+            let Some(reading) = reading else { return Ok(None) };
+            match self.counters.take(reading) {
+                Some((Counted::BytesFor(to), len)) => return Ok(Some(Record::Extended { to, len })),
+                Some((Counted::ForeseenDeliveries, count)) => {
+                    return Ok(Some(Record::Report(Report::Foreseen {
+                        forecasts: 0,
+                        deliveries: count.into(),
+                    })));
+                }
+                None => {}
             }
         }
     }
@@ -280,14 +297,9 @@ impl DaemonEnd {
         }
     }
 
-    /// Asks the rank to write to [`fd::DOORBELL`](crate::fd::DOORBELL) when it next has news. Look once more after this.
+    /// Asks the rank to write to [`fd::DOORBELL`](crate::fd::DOORBELL) when it next has urgent news. Look once more after this.
     pub fn doze(&self) {
         self.header().daemon_doorbell.doze();
-    }
-
-    /// The same for urgent news alone. The daemon must then look by itself before long.
-    pub fn nap(&self) {
-        self.header().daemon_doorbell.nap();
     }
 
     pub fn rise(&self) {

@@ -11,20 +11,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 pub struct Doorbell(pub AtomicU32);
 
 pub const ASLEEP: u32 = 1;
-/// Asleep, but about to look anyway.
-const NAPPING: u32 = 2;
 const AWAKE: u32 = 0;
 
 impl Doorbell {
     /// Says that we are about to sleep. Look for work once more after this.
     pub fn doze(&self) {
         self.0.store(ASLEEP, Relaxed);
-        fence(SeqCst);
-    }
-
-    /// Like `doze`, for a sleep that only urgent news should end.
-    pub fn nap(&self) {
-        self.0.store(NAPPING, Relaxed);
         fence(SeqCst);
     }
 
@@ -39,12 +31,5 @@ impl Doorbell {
     pub fn ring(&self) -> bool {
         fence(SeqCst);
         self.0.load(Relaxed) != AWAKE && self.0.swap(AWAKE, Relaxed) != AWAKE
-    }
-
-    /// Likewise, for news that can wait until the end of a nap.
-    #[inline]
-    pub fn ring_softly(&self) -> bool {
-        fence(SeqCst);
-        self.0.load(Relaxed) == ASLEEP && self.0.swap(AWAKE, Relaxed) != AWAKE
     }
 }

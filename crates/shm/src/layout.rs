@@ -12,6 +12,7 @@ use crate::doorbell::Doorbell;
 use crate::ring::{Positions, Ring};
 use crate::stopwatch::Stopwatches;
 use crate::sync::{AtomicU32, AtomicU64};
+use crate::tally::Counters;
 use regrow_protocol::{Incarnation, Rank};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -95,7 +96,7 @@ pub struct FromRank {
     pub unreplayed: AtomicU64,
     /// Odd while neither the rank nor a program that it has started can be using a file. It only ever grows.
     pub outside: AtomicU64,
-    /// Counts the news that should not wait for the end of the daemon's nap.
+    /// Counts the news that should not wait for the daemon's next tick.
     pub urgent: AtomicU32,
     /// Nonzero if the rank has bytes for a lane that it could not ship, and has stopped trying.
     pub is_away: AtomicU32,
@@ -108,6 +109,7 @@ pub struct Header {
     pub setup: [u8; 512],
     pub from_daemon: FromDaemon,
     pub from_rank: FromRank,
+    pub counters: Counters,
     pub waits: Stopwatches,
     pub rank_doorbell: Doorbell,
     pub daemon_doorbell: Doorbell,

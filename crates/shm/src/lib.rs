@@ -26,6 +26,7 @@ mod runs;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 mod sync;
+mod tally;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 

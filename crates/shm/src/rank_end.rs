@@ -9,6 +9,7 @@ use crate::ring::{Reader, Writer, footprint};
 use crate::runs::{Cutter, Run};
 use crate::stopwatch::Awaited;
 use crate::sync;
+use crate::tally::{Adder, Counted};
 use regrow_protocol::lane::{Clearance, Gate};
 use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
@@ -50,8 +51,10 @@ pub struct RankEnd {
     runs: Vec<Run>,
     /// Whether the last append stopped for want of a page.
     needs_page: bool,
-    /// Whether the daemon has something to hear, and whether that should not wait for its next look.
-    has_news: bool,
+    counters: Adder,
+    /// The latest count of forecasts that the daemon has been told of.
+    forecasts: u64,
+    /// Whether the daemon has something to hear that should not wait for its next tick.
     is_urgent: bool,
     /// How many records have been written since it was last woken for that reason.
     unhurried: u32,
@@ -96,7 +99,8 @@ impl RankEnd {
             cutter: Cutter::new(setup.page_size),
             runs: vec![Run::default(); setup.ranks as usize],
             needs_page: false,
-            has_news: false,
+            counters: Adder::default(),
+            forecasts: 0,
             is_urgent: false,
             unhurried: 0,
             gate: Gate::new(setup.incarnation),
@@ -153,9 +157,21 @@ impl RankEnd {
         self.is_urgent = true;
     }
 
-    /// The same, for a record that can wait for the daemon's next look.
-    #[inline]
+    /// The same, for a record that can wait for the daemon's next tick.
     fn mention(&mut self, record: &Record) {
+        let only = if let Record::Appended { to, .. } = *record { Some(Counted::BytesFor(to)) } else { None };
+        while let Some(reading) = self.counters.next_to_repeat(&self.mapping.header().counters, only) {
+            self.push(&Record::Counter(reading));
+        }
+        self.push(record);
+    }
+
+    #[inline]
+    fn count(&mut self, counted: Counted, amount: u32) -> bool {
+        self.counters.add(&self.mapping.header().counters, counted, amount)
+    }
+
+    fn push(&mut self, record: &Record) {
         self.unhurried += 1;
         self.is_urgent |= self.unhurried >= MOST_UNHURRIED;
         self.scratch.clear();
@@ -168,10 +184,10 @@ impl RankEnd {
             let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
             self.header().waits[Awaited::Receipts].stop(crate::clock());
         }
-        self.has_news = true;
     }
 
-    /// Wakes the daemon, if it sleeps and there is anything for it.
+    /// Wakes the daemon, if it sleeps and there is anything urgent for it.
+    #[inline]
     pub fn wake_daemon(&mut self) {
         self.has_stamped = false;
         if std::mem::take(&mut self.has_taken) && !self.is_urgent {
@@ -179,16 +195,13 @@ impl RankEnd {
             sync::fence(SeqCst);
             self.is_urgent = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
         }
-        let (has_news, header) = (std::mem::take(&mut self.has_news), self.mapping.header());
-        let must_wake = if std::mem::take(&mut self.is_urgent) {
+        if std::mem::take(&mut self.is_urgent) {
             self.unhurried = 0;
-            header.from_rank.urgent.store(header.from_rank.urgent.load(Relaxed).wrapping_add(1), Release);
-            header.daemon_doorbell.ring()
-        } else {
-            has_news && header.daemon_doorbell.ring_softly()
-        };
-        if must_wake {
-            sync::wake_daemon();
+            let Header { from_rank, daemon_doorbell, .. } = self.header();
+            from_rank.urgent.store(from_rank.urgent.load(Relaxed).wrapping_add(1), Release);
+            if daemon_doorbell.ring() {
+                sync::wake_daemon();
+            }
         }
     }
 
@@ -467,6 +480,7 @@ impl Port for RankEnd {
                 Some(page)
             };
             let len = parts[0].len() + parts[1].len();
+            let is_same_run = self.runs[to as usize].room().len > 0;
             let Some(span) = self.cutter.place(&mut self.runs[to as usize], len, empty_page) else {
                 self.needs_page = true;
                 break;
@@ -481,10 +495,13 @@ impl Port for RankEnd {
                 *part = later;
             }
             appended += span.len as usize;
-            self.is_urgent |= !self.sending.append(to, start..end, needs);
+            let has_lane = self.sending.append(to, start..end, needs);
+            self.is_urgent |= !has_lane;
             let is_whole = parts.iter().all(|part| part.is_empty());
             self.sending.ship_latest(to, is_whole, &self.mapping, self.cleared());
-            self.mention(&Record::Appended { to, span });
+            if !(has_lane && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
+                self.mention(&Record::Appended { to, span });
+            }
             if !is_whole && self.is_urgent {
                 self.wake_daemon();
             }
@@ -507,7 +524,15 @@ impl Port for RankEnd {
         self.gate.note_report(&report);
         self.receiving.note_report(&report);
         match report {
-            Report::Foreseen { .. } => self.mention(&Record::Report(report)),
+            Report::Foreseen { forecasts, deliveries } => {
+                let is_same = std::mem::replace(&mut self.forecasts, forecasts) == forecasts;
+                if !(is_same
+                    && deliveries <= u16::MAX.into()
+                    && self.count(Counted::ForeseenDeliveries, deliveries as u32))
+                {
+                    self.mention(&Record::Report(report));
+                }
+            }
             Report::Needs { source, .. } if self.receiving.has_lane_from(source) => {
                 self.mention(&Record::Report(report))
             }

@@ -1,5 +1,6 @@
 //! What goes through the outbox and the inbox.
 
+use crate::tally::Reading;
 use regrow_protocol::rank::Report;
 use regrow_protocol::{Mark, Rank};
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,13 @@ pub enum Record {
     LeftUnsynced,
     /// The same, or else why it could not be restored on another machine.
     Rooted(String),
+    /// More bytes in the run that the last `Appended` to that rank was in.
+    Extended {
+        to: Rank,
+        len: u32,
+    },
+    /// A counter that has grown. The daemon's end turns it into the record that it stands for.
+    Counter(Reading),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

@@ -21,6 +21,14 @@ pub struct Run {
     given: u32,
 }
 
+impl Run {
+    /// How many more bytes fit in it.
+    #[inline]
+    pub fn room(&self) -> Span {
+        self.room
+    }
+}
+
 /// Cuts runs from pages.
 pub struct Cutter {
     page_size: u32,

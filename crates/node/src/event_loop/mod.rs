@@ -12,9 +12,9 @@ use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::metrics::Metrics;
-use crate::nap::{NAP, NapTimer};
 use crate::notice::Notice;
 use crate::rank_process::News;
+use crate::ticker::Ticker;
 use crate::tokens;
 use mio::{Events, Poll};
 use regrow_control::{JobState, View};
@@ -29,6 +29,10 @@ use std::time::{Duration, Instant};
 /// How long the loop sleeps while a logger is being waited for, and may have to be passed over.
 const DOZE: Duration = Duration::from_millis(4);
 
+/// Ticks are this long while ranks use their lanes and nothing else happens. It is also how long a message may wait whose
+/// rank expected to send another at once, and did not.
+const CALM_TICK: Duration = TICK.saturating_mul(4);
+
 /// Receipts that nobody waits for may linger at least this long, before they get a write of their own.
 const LINGER: Duration = Duration::from_micros(600);
 
@@ -39,7 +43,7 @@ pub struct EventLoop {
     pub machine: Machine,
     pub state: DaemonState,
     pub peers: Box<dyn DataNetwork>,
-    pub nap_timer: NapTimer,
+    pub ticker: Ticker,
     pub links: Links,
     pub lanes: Lanes,
     pub clients: Clients,
@@ -48,8 +52,8 @@ pub struct EventLoop {
     pub view: View,
     pub news: News,
     pub last_work: Time,
-    /// When a rank last had news of any kind.
-    pub last_news: Time,
+    /// Whether anything but the traffic on lanes has needed the loop since the last tick.
+    pub has_had_work: bool,
     /// When no frame was last lingering.
     pub last_cleared: Time,
 }
@@ -67,7 +71,7 @@ macro_rules! world {
 use world;
 
 impl EventLoop {
-    /// Works for one [`TICK`].
+    /// Works until the next tick.
     pub fn run_for_a_tick(&mut self) -> io::Result<()> {
         self.run_for_a_tick_or_until(|_| false)
     }
@@ -79,7 +83,10 @@ impl EventLoop {
     ) -> io::Result<()> {
         crate::watchdog::note_tick();
         let mut now = self.state.clock.now();
-        let end = now + TICK;
+        let has_routine_news = self.state.rank_processes.values_mut().any(|it| it.link.look());
+        let mut is_calm = !std::mem::take(&mut self.has_had_work) && has_routine_news;
+        let mut end = now + self.ticker.set(if is_calm { CALM_TICK } else { TICK });
+        self.attend_ranks(now, true);
         self.lanes.tick(&mut self.machine, now, world!(self));
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
@@ -110,10 +117,14 @@ impl EventLoop {
             let has_worked = self.round(now);
             now = self.state.clock.now();
             if has_worked {
-                self.last_work = now;
+                (self.last_work, self.has_had_work) = (now, true);
             }
-            if self.wait(now, end.saturating_sub(now), has_worked)? {
-                now = self.state.clock.now();
+            if self.has_had_work && std::mem::take(&mut is_calm) {
+                end = now + self.ticker.set(TICK);
+            }
+            let was_woken = self.wait(now, end, has_worked)?;
+            now = self.state.clock.now();
+            if was_woken {
                 self.last_work = now;
             }
         }
@@ -131,6 +142,7 @@ impl EventLoop {
     /// Says whether any rank had urgent news.
     fn round(&mut self, now: Time) -> bool {
         while let Ok(notice) = self.notices.try_recv() {
+            self.has_had_work = true;
             self.handle_notice(notice, now);
         }
         self.peers.complete(&mut |peers, completion| match completion {
@@ -149,7 +161,7 @@ impl EventLoop {
         });
         self.wake_ranks();
         self.clients.serve(&mut self.machine, &mut self.state, &mut *self.peers, &self.view, now);
-        let has_worked = self.attend_ranks(now);
+        let has_worked = self.attend_ranks(now, false);
 
         self.lanes.advance(&mut self.machine, now, world!(self));
 
@@ -171,31 +183,19 @@ impl EventLoop {
     }
 
     /// Waits for something to happen, and says whether anything did.
-    fn wait(&mut self, now: Time, most: Duration, has_worked: bool) -> io::Result<bool> {
+    fn wait(&mut self, now: Time, end: Time, has_worked: bool) -> io::Result<bool> {
         let has_backlog = self.peers.has_completions()
             || self.clients.mesh.has_backlog()
             || !self.state.loopback.is_empty();
-        let is_drowsy = !has_backlog && now >= self.last_work + self.state.cores.daemon_spin();
-        let most = most.min(self.flush_lingering(now, has_worked));
+        let is_drowsy = !has_backlog && now < end && now >= self.last_work + self.state.cores.daemon_spin();
+        let most = self.flush_lingering(now, has_worked);
         let mut timeout = Duration::ZERO;
         // If one of those writes failed, its link has just been listed for reading.
         if is_drowsy && !self.peers.has_completions() {
-            let is_napping = now < self.last_news + 2 * NAP;
-            let links = self.state.rank_processes.values().map(|rank_process| &rank_process.link);
-            links.for_each(|link| if is_napping { link.nap() } else { link.doze() });
-            let machine = &self.machine;
-            if !self
-                .state
-                .rank_processes
-                .iter_mut()
-                .any(|(&rank, rank_process)| rank_process.has_news(is_napping) && !machine.is_congested(rank))
-            {
-                timeout = if machine.is_waiting() { most.min(DOZE) } else { most };
-                // The next tick can wait for the end of the nap.
-                if is_napping {
-                    self.nap_timer.set();
-                    timeout = if self.peers.has_lingering() { timeout } else { TICK };
-                }
+            let processes = &self.state.rank_processes;
+            processes.values().for_each(|rank_process| rank_process.link.doze());
+            if !processes.iter().any(|(&rank, it)| it.has_news() && !self.machine.is_congested(rank)) {
+                timeout = if self.machine.is_waiting() { most.min(DOZE) } else { most };
             }
         } else if !has_backlog && !has_worked {
             std::thread::yield_now();
@@ -216,7 +216,7 @@ impl EventLoop {
                 rank_process.stirred = true;
             }
         }
-        Ok(self.events.iter().any(|event| event.token() != tokens::NAP))
+        Ok(self.events.iter().any(|event| event.token() != tokens::TICK))
     }
 
     /// Writes the frames that have lingered long enough. Says how soon to ask again.
@@ -228,10 +228,11 @@ impl EventLoop {
         }
         self.peers.submit(Haste::Lingering);
         self.last_cleared = now;
-        TICK
+        2 * CALM_TICK
     }
 
-    fn attend_ranks(&mut self, now: Time) -> bool {
+    /// Says whether any had urgent news. Other news waits for a tick.
+    fn attend_ranks(&mut self, now: Time, is_tick: bool) -> bool {
         let mut has_worked = false;
         let mut next = 0;
         while let Some((&rank, rank_process)) = self.state.rank_processes.range_mut(next..).next() {
@@ -240,9 +241,10 @@ impl EventLoop {
                 rank_process.finish_starting(&self.state.job, &mut self.news);
                 self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
             }
-            if (rank_process.has_news(false) || rank_process.stirred) && !self.machine.is_congested(rank) {
-                has_worked |= rank_process.has_news(true) || rank_process.stirred;
-                self.last_news = now;
+            if (is_tick || rank_process.has_news() || rank_process.stirred)
+                && !self.machine.is_congested(rank)
+            {
+                has_worked = true;
                 rank_process.attend(&mut self.news, &self.state.registry);
                 if self.state.cores == Cores::ToSpare {
                     rank_process.log.prepare();

@@ -30,8 +30,10 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use watermark::Watermark;
 
-/// The most empty pages that wait with the rank.
-const READY: usize = 64;
+/// The most empty pages that wait with the rank. At 100 MB/s they last from one tick to the next, however calm.
+const READY: usize = 224;
+/// The most pages that are being spilled at once.
+const SPILLING: usize = 256;
 /// Output that no console has taken stays in memory up to this size, and then it spills.
 const OUTPUT_IN_MEMORY: u64 = 1 << 20;
 const SPILL_RETRY: Duration = Duration::from_secs(1);
@@ -158,6 +160,11 @@ impl Log {
         self.has_used_disk = !checkpoint.pages.is_empty();
     }
 
+    /// What is left of the run in which the rank last wrote to `to`.
+    pub fn room(&self, to: Rank) -> Span {
+        self.streams.get(&Destination::Rank(to)).map(|stream| stream.run.room()).unwrap_or_default()
+    }
+
     /// Takes note of what the rank has written to its pages.
     pub fn appended(&mut self, to: Rank, span: Span) -> Result<(), Corrupt> {
         let stream = self.streams.entry(Destination::Rank(to)).or_insert_with(Stream::new);
@@ -274,7 +281,7 @@ impl Log {
         };
         // A whole budget that only awaits checkpoints means that those are the bottleneck. Spilling
         // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
-        let reserve = (self.pages / 16).clamp(1, 4 * READY);
+        let reserve = (self.pages / 16).clamp(1, SPILLING);
         self.has_plenty = free >= reserve.max(self.pages / 8);
         let shortage = if free < reserve && received() < budget { reserve - free } else { 0 };
         self.spill_as_needed(shortage, spiller, now);
@@ -295,7 +302,7 @@ impl Log {
             let under_way = self.under_way;
             let queue = if under_way < shortage && !self.spillable.is_empty() {
                 &mut self.spillable
-            } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < READY {
+            } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < SPILLING / 4 {
                 &mut self.output_spillable
             } else {
                 return;

@@ -9,7 +9,7 @@ use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::roster::{Circumstance, Proposal};
 use regrow_protocol::{Destination, Rank};
-use regrow_shm::{Corrupt, Record, Turn};
+use regrow_shm::{Corrupt, Record, Span, Turn};
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
 
@@ -24,50 +24,11 @@ pub struct News {
     pub proposals: Vec<Proposal>,
 }
 
-impl News {
-    /// The latest events, as far back as their order among themselves does not matter. The daemon would spend a
-    /// twentieth of a rank's core on busy lanes if it passed each append on by itself.
-    fn unordered(&mut self) -> impl Iterator<Item = &mut RankEvent> {
-        const MOST: usize = 64;
-        let latest = self.events.iter_mut().rev().take(MOST);
-        latest.take_while(|it| {
-            matches!(it, RankEvent::Appended { .. } | RankEvent::Report(Report::Foreseen { .. }))
-        })
-    }
-
-    /// Bytes that have a lane may join earlier ones, though never those from before a receipt or a forecast that they need.
-    fn add_append(&mut self, rank: Rank, len: u64, has_lane: bool) {
-        let to = Destination::Rank(rank);
-        let mut appends =
-            self.unordered().take_while(|it| has_lane && matches!(it, RankEvent::Appended { .. }));
-        let earlier = appends.find_map(|event| match event {
-            RankEvent::Appended { to: earlier, len } if *earlier == to => Some(len),
-            _ => None,
-        });
-        drop(appends);
-        match earlier {
-            Some(earlier) => *earlier += len,
-            None => self.events.push(RankEvent::Appended { to, len }),
-        }
-    }
-
-    fn add_foreseen(&mut self, forecasts: u64, deliveries: u64) {
-        let earlier = self.unordered().find_map(|event| match event {
-            RankEvent::Report(Report::Foreseen { forecasts, deliveries }) => Some((*forecasts, deliveries)),
-            _ => None,
-        });
-        match earlier {
-            Some((same, earlier)) if same == forecasts => *earlier = earlier.saturating_add(deliveries),
-            _ => self.events.push(RankEvent::Report(Report::Foreseen { forecasts, deliveries })),
-        }
-    }
-}
-
 impl RankProcess {
-    /// Whether `attend` has something to do that no further event will announce.
-    pub fn has_news(&mut self, only_urgent: bool) -> bool {
-        let has_said = self.link.has_urgent_news() || !only_urgent && self.link.look();
-        self.process.is_some() && (has_said || self.may_read()) || self.link.inbox_has_emptied()
+    /// Whether `attend` has something to do that no further event will announce, and that cannot wait for a tick.
+    pub fn has_news(&self) -> bool {
+        self.process.is_some() && (self.link.has_urgent_news() || self.may_read())
+            || self.link.inbox_has_emptied()
     }
 
     pub fn attend(&mut self, news: &mut News, registry: &Registry) {
@@ -155,19 +116,12 @@ impl RankProcess {
     fn handle(&mut self, record: Record, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
         let incarnation_id = self.incarnation_id;
         match record {
-            Record::Appended { to, .. } if to >= self.ranks => return Err(Corrupt),
-            Record::Appended { to, span } => {
-                self.log.appended(to, span)?;
-                self.payload_bytes += u64::from(span.len);
-                let has_lane = self.lanes.outlets.contains_key(&to);
-                if !has_lane {
-                    self.lanes.note_append(to);
-                }
-                news.add_append(to, span.len.into(), has_lane);
+            Record::Appended { to, .. } | Record::Extended { to, .. } if to >= self.ranks => {
+                return Err(Corrupt);
             }
-            Record::Report(Report::Foreseen { forecasts, deliveries }) => {
-                news.add_foreseen(forecasts, deliveries)
-            }
+            Record::Appended { to, span } => self.note_append(to, span, news)?,
+            Record::Extended { to, len } => self.note_append(to, Span { len, ..self.log.room(to) }, news)?,
+            Record::Counter(_) => unreachable!("the link turns these into other records"),
             Record::Report(report) => {
                 if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
                     self.unsaved.add(1);
@@ -226,6 +180,16 @@ impl RankProcess {
                 news.proposals.push(Proposal::Unfit { incarnation_id, reason });
             }
         }
+        Ok(())
+    }
+
+    fn note_append(&mut self, to: Rank, span: Span, news: &mut News) -> Result<(), Corrupt> {
+        self.log.appended(to, span)?;
+        self.payload_bytes += u64::from(span.len);
+        if !self.lanes.outlets.contains_key(&to) {
+            self.lanes.note_append(to);
+        }
+        news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
         Ok(())
     }
 

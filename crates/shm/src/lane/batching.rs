@@ -2,7 +2,7 @@
 //!
 //! A write costs as much as copying 30 KiB. But a program may compute for an hour after any send, and nothing of Regrow's
 //! runs in the rank meanwhile. So a send waits only if sends like it have always been followed at once by another.
-//! If that proves wrong, the daemon ships it at its next look.
+//! If that proves wrong, the daemon ships it at its next tick, and such sends need far more evidence from then on.
 
 use regrow_protocol::Rank;
 use std::time::Duration;
@@ -11,13 +11,20 @@ use std::time::Duration;
 const SOON: Duration = Duration::from_micros(30);
 /// No batch is put off for longer.
 const OLDEST: Duration = Duration::from_micros(120);
-/// How often in a row a kind of send must have been followed, and how much more often once it was kept waiting in vain.
-const EVIDENCE: i8 = 4;
-const PENALTY: i8 = 100;
+/// How often in a row a kind of send must have been followed, and by what that is multiplied each time one has waited in vain.
+const EVIDENCE: u32 = 4;
+const PENALTY: u32 = 16;
+const MOST_EVIDENCE: u32 = 1 << 14;
+
+#[derive(Clone, Copy)]
+struct Kind {
+    streak: u32,
+    needed: u32,
+}
 
 pub struct Batching {
     /// By receiver and place in the batch.
-    streaks: [i8; 256],
+    kinds: [Kind; 256],
     sends: usize,
     /// The kind of the latest send, and when it returned.
     latest: Option<(usize, Duration)>,
@@ -26,15 +33,21 @@ pub struct Batching {
 
 impl Batching {
     pub fn new() -> Batching {
-        Batching { streaks: [0; 256], sends: 0, latest: None, put_off_since: None }
+        Batching {
+            kinds: [Kind { streak: 0, needed: EVIDENCE }; 256],
+            sends: 0,
+            latest: None,
+            put_off_since: None,
+        }
     }
 
     /// Call for each send. Says whether it should wait. If not, write, and call [`note_written`](Self::note_written).
     pub fn should_wait(&mut self, to: Rank, now: Duration) -> bool {
         self.judge_latest(now, true);
-        let kind = (to as usize + 37 * self.sends.min(63)) % self.streaks.len();
+        let kind = (to as usize + 37 * self.sends.min(63)) % self.kinds.len();
         (self.latest, self.sends) = (Some((kind, now)), self.sends + 1);
-        self.streaks[kind] >= EVIDENCE && now < *self.put_off_since.get_or_insert(now) + OLDEST
+        let Kind { streak, needed } = self.kinds[kind];
+        streak >= needed && now < *self.put_off_since.get_or_insert(now) + OLDEST
     }
 
     pub fn note_written(&mut self, now: Duration) {
@@ -54,12 +67,15 @@ impl Batching {
 
     fn judge_latest(&mut self, now: Duration, is_send: bool) {
         let Some((kind, returned)) = self.latest.take() else { return };
-        let (gap, streak) = (now.saturating_sub(returned), self.streaks[kind]);
-        self.streaks[kind] = match is_send && gap < SOON {
-            true => EVIDENCE.min(streak + 1),
-            false if self.is_waiting() && gap > 8 * OLDEST => -PENALTY,
-            false => streak.min(0),
-        };
+        let (gap, was_waiting) = (now.saturating_sub(returned), self.is_waiting());
+        let Kind { streak, needed } = &mut self.kinds[kind];
+        *streak = if is_send && gap < SOON { streak.saturating_add(1) } else { 0 };
+        if was_waiting && gap > 8 * OLDEST {
+            *needed = MOST_EVIDENCE.min(*needed * PENALTY);
+        } else if *streak > *needed * PENALTY * PENALTY {
+            // The rank may only have lost its core that time.
+            *needed = EVIDENCE.max(*needed / PENALTY);
+        }
     }
 }
 
