@@ -26,8 +26,8 @@ const SOURCES_IN_A_RECORD: usize = 16;
 const MOST_UNHURRIED: u32 = 16 << 10;
 const FEW_PAGES: u64 = 32;
 
-/// A rank that has waited this long offers its core to others between looks.
-const KEEPS_CORE: Duration = Duration::from_micros(2);
+/// After one in this many parts of its spin, a waiting rank offers its core to others between looks.
+const KEEPS_CORE: u32 = 100;
 
 /// Ends the sleep of this process's rank, from another of its threads.
 pub fn wake_self() {
@@ -412,15 +412,15 @@ impl RankEnd {
         serves_lanes: bool,
         mut is_ready: impl FnMut(&mut RankEnd) -> bool,
     ) -> bool {
-        let drowsy_from = began + Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
+        let spin = Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
         while !is_ready(self) {
             let now = crate::clock();
             if now >= deadline {
                 return false;
-            } else if now < drowsy_from.min(began + KEEPS_CORE) {
+            } else if now < began + spin / KEEPS_CORE {
                 std::hint::spin_loop();
                 continue;
-            } else if now < drowsy_from {
+            } else if now < began + spin {
                 rustix::thread::sched_yield();
                 continue;
             }

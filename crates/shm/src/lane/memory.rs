@@ -47,8 +47,9 @@ pub struct Stream {
     pub outlet: Outlet,
     pub inlet: Inlet,
     pub(super) receiver: Doorbell,
-    /// Within a machine: what all its pieces may cost together. Zero until the receiver has the lane.
-    credit: Line<AtomicU64>,
+    /// What all its pieces may cost together, which is zero until the receiver has the lane. A sender on another machine
+    /// has been told the second figure.
+    credit: Line<[AtomicU64; 2]>,
     ring: Positions,
 }
 
@@ -69,7 +70,11 @@ unsafe impl Sync for LaneMemory {}
 
 impl Stream {
     pub(super) fn credit(&self) -> &AtomicU64 {
-        &self.credit.0
+        &self.credit.0[0]
+    }
+
+    pub(super) fn credit_told(&self) -> &AtomicU64 {
+        &self.credit.0[1]
     }
 }
 
@@ -133,26 +138,33 @@ impl LaneMemory {
         Some(self.header().reading.0[0].load(Relaxed)).filter(|count| count % 2 == 1)
     }
 
-    /// Unless another rank is reading the socket, lets `read` do so. It gets `buffer` and the length of the unfinished
-    /// frame at its start, and returns what is unfinished afterwards.
+    /// Runs `action` unless another rank is using the socket. On the kernel's own lock, the second to come would sleep.
+    pub(super) fn try_locked(&self, action: impl FnOnce()) {
+        let [lock, _] = &self.header().reading.0;
+        let count = lock.load(Relaxed);
+        if count.is_multiple_of(2) && lock.compare_exchange(count, count + 1, Acquire, Relaxed).is_ok() {
+            action();
+            lock.store(count + 2, Release);
+        }
+    }
+
+    /// Likewise lets `read` read the socket. It gets `buffer` and the length of the unfinished frame at its start, and
+    /// returns what is unfinished afterwards.
     pub(super) fn try_reading(
         &self,
         buffer: &mut [u8],
         read: impl FnOnce(&mut [u8], usize) -> std::ops::Range<usize>,
     ) {
-        let [lock, unfinished] = &self.header().reading.0;
-        let count = lock.load(Relaxed);
-        if count % 2 == 1 || lock.compare_exchange(count, count + 1, Acquire, Relaxed).is_err() {
-            return;
-        }
-        // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
-        let kept = unsafe { std::slice::from_raw_parts_mut(self.0.add(UNFINISHED_AT), LONGEST_FRAME) };
-        let len = LONGEST_FRAME.min(unfinished.load(Relaxed) as usize);
-        buffer[..len].copy_from_slice(&kept[..len]);
-        let rest = read(buffer, len);
-        kept[..rest.len()].copy_from_slice(&buffer[rest.clone()]);
-        unfinished.store(rest.len() as u64, Relaxed);
-        lock.store(count + 2, Release);
+        let [_, unfinished] = &self.header().reading.0;
+        self.try_locked(|| {
+            // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
+            let kept = unsafe { std::slice::from_raw_parts_mut(self.0.add(UNFINISHED_AT), LONGEST_FRAME) };
+            let len = LONGEST_FRAME.min(unfinished.load(Relaxed) as usize);
+            buffer[..len].copy_from_slice(&kept[..len]);
+            let rest = read(buffer, len);
+            kept[..rest.len()].copy_from_slice(&buffer[rest.clone()]);
+            unfinished.store(rest.len() as u64, Relaxed);
+        });
     }
 
     /// # Safety

@@ -1,8 +1,8 @@
 //! The lanes that bring streams to a rank. While it waits, it reads their sockets for their other receivers too.
 
-use super::frame::Frame;
+use super::frame::{Frame, HEADER};
 use super::grant::Socket;
-use super::memory::{FIRST_CREDIT, LaneMemory, RING, cost};
+use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, cost};
 use crate::Address;
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::{fd, sync};
@@ -13,9 +13,10 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
 use std::os::fd::AsFd;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-/// Credit is given back in steps of this size.
+/// Credit is given back in steps of this size. If that takes a write, it is left for a moment with nothing else to do,
+/// until twice as much is owed.
 const CREDIT_STEP: u64 = RING as u64 / 4;
 const LONGEST_READ: usize = 128 << 10;
 
@@ -25,7 +26,7 @@ struct Lane {
     ring: Reader,
     /// Whether the oldest piece in the ring cannot be taken yet.
     is_blocked: bool,
-    /// The credit that the sender could have, and that it has been given.
+    /// The credit that the sender could have, and what was last put in the lane's memory.
     credit: u64,
     credit_given: u64,
     connection: Option<Connection>,
@@ -166,10 +167,12 @@ impl Receiving {
     #[inline]
     pub fn read_sockets(&mut self) {
         // Unlike a read, a poll does not take the socket's lock, which an arriving packet needs.
-        if self.polled.is_empty()
-            || rustix::event::poll(&mut self.polled, Some(&Timespec::default())) == Ok(0)
-        {
+        if self.polled.is_empty() {
             return;
+        }
+        if rustix::event::poll(&mut self.polled, Some(&Timespec::default())) == Ok(0) {
+            let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
+            return lanes.find(|lane| lane.untold() >= CREDIT_STEP).into_iter().for_each(Lane::tell_credit);
         }
         let mut has_ended = false;
         for (_, &index) in
@@ -211,22 +214,40 @@ impl Lane {
     fn pass(&mut self, next: u64, len: usize) {
         self.ring.advance(next);
         self.credit += cost(len);
-        if self.credit >= self.credit_given + CREDIT_STEP {
+        if self.credit >= self.credit_given + CREDIT_STEP / 4 {
             self.give_credit();
         }
     }
 
     fn give_credit(&mut self) {
         self.credit_given = self.credit;
-        let Some(connection) = &self.connection else {
-            return self.memory.stream(self.index).credit().store(self.credit, Release);
-        };
-        let frame = Frame { stream: self.index, position: self.credit, bytes: &[] }.header();
-        if rustix::net::send(&connection.socket, &frame, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
-            != Ok(frame.len())
-        {
-            self.memory.note_broken();
+        self.memory.stream(self.index).credit().store(self.credit, Release);
+        if self.connection.is_some() && self.untold() >= 2 * CREDIT_STEP {
+            self.tell_credit();
         }
+    }
+
+    fn untold(&self) -> u64 {
+        self.credit_given.saturating_sub(self.memory.stream(self.index).credit_told().load(Relaxed))
+    }
+
+    /// One write does for all the lane's streams.
+    fn tell_credit(&self) {
+        let Some(Connection { socket, rings, .. }) = &self.connection else { return };
+        self.memory.try_locked(|| {
+            let mut frames = [[0; HEADER]; MOST_STREAMS];
+            for (index, frame) in frames.iter_mut().enumerate().take(rings.len()) {
+                let credit = self.memory.stream(index).credit().load(Acquire);
+                self.memory.stream(index).credit_told().store(credit, Relaxed);
+                *frame = Frame { stream: index, position: credit, bytes: &[] }.header();
+            }
+            let frames = frames[..rings.len()].as_flattened();
+            if rustix::net::send(socket, frames, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+                != Ok(frames.len())
+            {
+                self.memory.note_broken();
+            }
+        });
     }
 }
 
