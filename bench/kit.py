@@ -19,10 +19,10 @@ def pack_regrow(kit, build, packages=()):
 
 
 def compile_program(sources, program):
-    subprocess.run(["mpicc.mpich", "-O2", *(HERE / source for source in sources), "-o", program], check=True)
+    subprocess.run(["mpicc.mpich", "-O2", *(HERE / source for source in sources), "-lm", "-o", program], check=True)
 
 
-def init_job(kit, name, flags, program):
+def init_job(kit, name, flags, program, build="."):
     """Makes the job `kit/jobs/name`. Its ranks get none of this computer's environment."""
-    init = [kit / "bin/regrow", "init", kit / "jobs" / name, "--cwd", kit, *flags, "--", *program]
+    init = [kit / build / "bin/regrow", "init", kit / "jobs" / name, "--cwd", kit, *flags, "--", *program]
     subprocess.run(init, check=True, stdin=subprocess.DEVNULL, env={"PATH": os.defpath})

@@ -29,6 +29,8 @@ WORKLOADS = {
     "waitsome": Workload("edges", f"-w 40000 -m {STATE_MIB} -c waitsome", 5000, messages_per_step=8),
     "coast": Workload("coast", "--cells 384", 1, "--tides"),
     "zipf": Workload("zipf", f"-w 40000 -m {STATE_MIB}", 3000),
+    "estuary": Workload("estuary", f"-w 4 -m {STATE_MIB}", 5000),
+    "estuary-timers": Workload("estuary", f"-w 4 -m {STATE_MIB} -t", 5000),
     "deep": Workload("halo", f"-w 200000 -m {STATE_MIB} -f 5", 1000, messages_per_step=40),
 }
 NETPIPE = {"mpich": ("netpipe-mpich2", "NPmpich2"), "openmpi": ("netpipe-openmpi", "NPopenmpi")}
@@ -62,5 +64,5 @@ def build(program, mpi, tools):
     else:
         sources = [(BENCH if program == "halo" else programs) / f"{program}.c", programs / "stopwatch.c"]
         sources += [programs / "partners.c"] * (program == "rival")
-        subprocess.run([*compiler, *sources, "-pthread", "-o", out / program], check=True)
+        subprocess.run([*compiler, *sources, "-pthread", "-lm", "-o", out / program], check=True)
     return out / program
