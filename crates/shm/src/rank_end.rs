@@ -167,7 +167,7 @@ impl RankEnd {
     }
 
     #[inline]
-    fn count(&mut self, counted: Counted, amount: u32) -> bool {
+    pub(crate) fn count(&mut self, counted: Counted, amount: u32) -> bool {
         self.counters.add(&self.mapping.header().counters, counted, amount)
     }
 

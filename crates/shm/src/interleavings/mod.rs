@@ -240,3 +240,24 @@ fn a_missed_poll_is_never_seen_before_the_receipts_that_precede_it() {
         },
     );
 }
+
+#[test]
+fn what_is_only_counted_keeps_its_place_among_the_records() {
+    check(
+        Some(3),
+        |daemon| {
+            let mut heard = Vec::new();
+            for _ in 0..2 {
+                daemon.look();
+                heard.extend(std::iter::from_fn(|| daemon.next_record(&mut Default::default()).unwrap()));
+            }
+            let extended = |len| Record::Extended { to: 0, len };
+            assert!([extended(3), Record::Finalized, extended(4)].starts_with(&heard), "{heard:?}");
+        },
+        |rank| {
+            rank.count(crate::tally::Counted::BytesFor(0), 3);
+            rank.tell(&Record::Finalized);
+            rank.count(crate::tally::Counted::BytesFor(0), 4);
+        },
+    );
+}

@@ -46,6 +46,7 @@ loom::lazy_static! {
             setup: [0; _],
             from_daemon: Default::default(),
             from_rank: Default::default(),
+            counters: Default::default(),
             waits: Default::default(), rank_doorbell: Default::default(),
             daemon_doorbell: Default::default(),
             rings: Default::default(),
