@@ -78,6 +78,15 @@ catalogue! {
     /// A restarted sender breaks new ground and gets a lane of its own, while its predecessor's may still bring pieces.
     LANE_REOPENED = Scenario::new(&[&[Send, Send, Choose, Send], &[Receive]], &[Crash(0)])
         .calm(1).replicas(1, 2).lanes(&[(0, 1)]).whims(2).brisk();
+    /// The same for a restarted receiver.
+    LANE_RECEIVER_REOPENED =
+        Scenario { programs: &[&[Send, Send, Send], &[Receive, Receive]], faults: &[Crash(1)], ..LANE_REOPENED };
+    /// The sender checkpoints what its daemon has only just heard of, the receiver what came on a lane, and both crash.
+    LANE_BOTH_LOST = Scenario {
+        programs: &[&[Send, Choose, Send, Checkpoint], &[Receive, Receive, Checkpoint]],
+        faults: &[Crash(1), Crash(0)],
+        ..LANE
+    }.whims(0);
     /// A zombie runs on by its forecast, fed on a lane by a source whose daemon has yet to hear of that send.
     LANE_FENCE = Scenario::new(
         &[&[Post(Some(1)), Wait, Foretell, Post(None), Wait, SendTo(1), Finish], &[SendTo(0), SendTo(0), Finish]],
@@ -144,4 +153,23 @@ catalogue! {
         ],
         &[Crash(1), Crash(2), Move(0)],
     ).calm(1).replicas(1, 4).laggard(1);
+    LARGE_LANE = LANE.whims(4).mishaps(1);
+    LARGE_LANE_IMPATIENT = Scenario { faults: &[Impatience(0), Impatience(0)], ..LANE };
+    /// The sender's daemon may free bytes that the rank has claimed.
+    LARGE_LANE_TRIMMING =
+        Scenario { programs: &[&[Send, Send, Send], &[Receive, Receive, Checkpoint]], ..LANE }.whims(4);
+    LARGE_LANE_SENDER_LOST = LANE_SENDER_LOST.whims(2);
+    LARGE_LANE_SENDER_UNHURRIED = Scenario { is_brisk: false, ..LANE_SENDER_LOST };
+    LARGE_LANE_RECEIVER_UNHURRIED = Scenario { is_brisk: false, ..LANE_RECEIVER_LOST }.whims(1);
+    LARGE_LANE_REOPENED = Scenario { is_brisk: false, ..LANE_REOPENED }.whims(3);
+    LARGE_LANE_ROUND = LANE_BOTH_LOST.in_rounds();
+    LARGE_LANE_FENCE = Scenario { is_brisk: false, ..LANE_FENCE }.whims(1);
+    /// Each has a lane to the other, both forecast, and both restart.
+    LARGE_LANE_CYCLE = Scenario::new(
+        &[
+            &[SendTo(1), Post(Some(1)), Wait, Foretell, Post(None), Wait, SendTo(1), Finish],
+            &[SendTo(0), Post(Some(0)), Wait, Foretell, SendTo(0), Post(Some(0)), Wait, Finish],
+        ],
+        &[Crash(0), Crash(1)],
+    ).calm(4).replicas(1, 2).lanes(&[(0, 1), (1, 0)]).brisk();
 }

@@ -48,6 +48,8 @@ holds! {
     a_zombies_lane_brings_nothing_that_its_successor_is_not_told_of: LANE_SENDER_LOST;
     a_lost_receiver_finds_what_came_on_a_lane: LANE_RECEIVER_LOST;
     a_restarted_sender_may_have_a_lane_again: LANE_REOPENED;
+    a_restarted_receiver_may_have_a_lane_again: LANE_RECEIVER_REOPENED;
+    checkpoints_hold_what_went_on_a_lane: LANE_BOTH_LOST;
     the_fence_counts_what_was_claimed_for_a_lane: LANE_FENCE;
     a_lane_waits_for_the_forecast_that_was_relied_on: LANE_FORECAST;
 }
