@@ -164,6 +164,14 @@ catalogue! {
     LARGE_LANE_REOPENED = Scenario { is_brisk: false, ..LANE_REOPENED }.whims(3);
     LARGE_LANE_ROUND = LANE_BOTH_LOST.in_rounds();
     LARGE_LANE_FENCE = Scenario { is_brisk: false, ..LANE_FENCE }.whims(1);
+    /// The successor has a checkpoint, so its ack may reach the source before its question or the roster does.
+    LARGE_LANE_FENCE_AFTER_ACK = Scenario {
+        programs: &[
+            &[Post(Some(1)), Wait, Checkpoint, Foretell, Post(None), Wait, SendTo(1), Finish],
+            &[SendTo(0), SendTo(0), Finish],
+        ],
+        ..LANE_FENCE
+    }.calm_by_rank(4, 1).replicas(2, 3);
     /// Each has a lane to the other, both forecast, and both restart.
     LARGE_LANE_CYCLE = Scenario::new(
         &[

@@ -475,7 +475,11 @@ impl ArchiveStore for DaemonIo<'_> {
 impl Consensus for DaemonIo<'_> {
     fn propose(&mut self, proposal: Proposal) {
         // The others only inform the user.
-        if let Proposal::Settled { .. } | Proposal::Commit { .. } | Proposal::Halt { .. } = proposal {
+        if let Proposal::Settled { .. }
+        | Proposal::Commit { .. }
+        | Proposal::Halt { .. }
+        | Proposal::Crashed { .. } = proposal
+        {
             self.output.proposals.push(proposal);
         }
     }

@@ -183,7 +183,8 @@ impl Process {
                 self.choose()
             }
             Step::Send => {
-                let digest = self.memory.choices.iter().fold(0, |digest, choice| digest * 5 + choice);
+                let place = self.memory.sent[peer].len() as Choice;
+                let digest = self.memory.choices.iter().fold(place, |digest, choice| digest * 5 + choice);
                 self.memory.sent[peer].push(digest as u8);
                 Some(RankEvent::Appended { to: Destination::Rank(self.peer()), len: 1 })
             }

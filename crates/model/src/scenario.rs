@@ -11,7 +11,7 @@ use regrow_protocol::Rank;
 pub enum Step {
     /// Makes a receipt. Every incarnation that is free to choose chooses differently.
     Choose,
-    /// Sends a byte that depends on every choice so far.
+    /// Sends a byte that depends on its place in the stream, and on every choice so far.
     Send,
     /// Waits for a byte, and makes a receipt.
     Receive,

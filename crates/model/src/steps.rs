@@ -115,8 +115,11 @@ impl Steps {
         let (answers, others): (Vec<_>, Vec<_>) = output.packets.into_iter().partition(
             |packet| matches!(&self.inputs[input], Input::Packet(request) if packet.answers(request)),
         );
-        let (halts, proposals): (Vec<_>, Vec<_>) =
-            output.proposals.into_iter().partition(|proposal| matches!(proposal, Proposal::Halt { .. }));
+        // A daemon reports a crash when it takes its rank to be talking nonsense, which none here does.
+        let (halts, proposals): (Vec<_>, Vec<_>) = output
+            .proposals
+            .into_iter()
+            .partition(|proposal| matches!(proposal, Proposal::Halt { .. } | Proposal::Crashed { .. }));
         let claims = self.claims.id(Claims::of(&next, output.durable));
         let next = self.nodes.id(next);
         let outcome = Rc::new(Outcome {
