@@ -81,6 +81,15 @@ fn what_a_receiver_has_covered_is_compared_before_it_is_freed() {
 }
 
 #[test]
+fn a_rank_that_has_diverged_may_go_on_writing_after_its_log_has_spilled() {
+    let mut lone = restored(&[], &[]);
+    answer(&mut lone, ONE, ones(100), ones(40));
+    assert!(diverges(&write(&mut lone, ONE, 50)));
+    lone.spilled = ORIGIN + 50;
+    assert!(!write(&mut lone, ONE, 10).iter().any(|act| matches!(act, Act::Ship(..) | Act::Free(..))));
+}
+
+#[test]
 fn a_replay_that_prints_less_halts_even_with_no_console() {
     let mut lone = restored(&[], &[Receipt::Printed(mark(80))]);
     assert!(!diverges(&write(&mut lone, Stdout, 79)));

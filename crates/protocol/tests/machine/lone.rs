@@ -1,8 +1,8 @@
 //! One real [`Machine`]. The test plays its ranks, its disk, the consensus group and every other machine.
 
 use regrow_protocol::machine::{
-    ArchiveStore, Config, Consensus, Limits, Machine, Manifest, Network, Peer, RankEvent, RankProcesses,
-    SenderLogs, TICK, Task, VaultEvent, Vaults,
+    ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer, RankEvent,
+    RankProcesses, SenderLogs, TICK, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
@@ -29,9 +29,20 @@ pub enum Act {
     Ship(Peer, Destination, Range<u64>),
     Free(Rank, Destination, u64),
     LeaveOutput(Rank, Destination, Range<u64>),
-    Deliver { rank: Rank, source: Rank, bytes: Vec<u8> },
-    Start { incarnation_id: IncarnationId, checkpoint: Option<CheckpointId>, receipts: Vec<u8> },
+    Deliver {
+        rank: Rank,
+        source: Rank,
+        bytes: Vec<u8>,
+    },
+    Start {
+        incarnation_id: IncarnationId,
+        checkpoint: Option<CheckpointId>,
+        receipts: Vec<u8>,
+    },
     Stop(Rank),
+    /// Each with the rank at the far end.
+    CloseOutlet(Rank),
+    CloseInlet(Rank),
     PermitEffect(Rank, Time),
     RequestCapture(Rank),
     Pin(CheckpointId, Manifest),
@@ -55,6 +66,10 @@ pub struct Lone {
     pub is_computing: bool,
     /// Whether its store has long failed to deliver a read.
     pub disk_hangs: bool,
+    /// In each stream of its sender logs, what is before this has spilled and cannot be read at once.
+    pub spilled: u64,
+    /// What its ranks have committed at each inlet. They claim nothing at their outlets.
+    pub committed: Option<Mark>,
 }
 
 /// With k = 2, and no checkpoint that a test does not ask for.
@@ -103,6 +118,8 @@ impl Lone {
             room: u64::MAX,
             is_computing: false,
             disk_hangs: false,
+            spilled: 0,
+            committed: None,
         };
         lone.decide(|roster| roster.machines = Arc::new(machines.into()));
         lone
@@ -158,8 +175,8 @@ impl Lone {
 
     /// Any call of the machine, with the flush that follows each.
     pub fn step(&mut self, happen: impl FnOnce(&mut Machine, Time, &mut Acts)) -> Vec<Act> {
-        let Lone { room, is_computing, disk_hangs, .. } = *self;
-        let mut acts = Acts { done: Vec::new(), room, is_computing, disk_hangs };
+        let Lone { room, is_computing, disk_hangs, spilled, committed, .. } = *self;
+        let mut acts = Acts { done: Vec::new(), room, is_computing, disk_hangs, spilled, committed };
         happen(&mut self.machine, self.now, &mut acts);
         self.machine.flush(self.now, &mut acts);
         self.room = acts.room;
@@ -182,9 +199,29 @@ pub struct Acts {
     room: u64,
     is_computing: bool,
     disk_hangs: bool,
+    spilled: u64,
+    committed: Option<Mark>,
 }
 
-impl regrow_protocol::machine::Lanes for Acts {}
+impl Lanes for Acts {
+    fn outlet(&mut self, _rank: Rank, _to: Rank) -> OutletState {
+        OutletState { kept_from: u64::MAX, ..OutletState::default() }
+    }
+
+    fn close_outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
+        self.done.push(Act::CloseOutlet(to));
+        self.outlet(rank, to)
+    }
+
+    fn inlet(&mut self, _rank: Rank, _from: Rank) -> Option<Mark> {
+        self.committed
+    }
+
+    fn close_inlet(&mut self, _rank: Rank, from: Rank) -> Option<Mark> {
+        self.done.push(Act::CloseInlet(from));
+        self.committed
+    }
+}
 
 impl Network for Acts {
     fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
@@ -203,7 +240,8 @@ impl Network for Acts {
 
 impl SenderLogs for Acts {
     fn digest(&mut self, _rank: Rank, _stream: Destination, start: Mark, end: u64) -> Option<Mark> {
-        Some(start.after(&vec![0; (end - start.position) as usize]))
+        (start.position >= self.spilled.min(end))
+            .then(|| start.after(&vec![0; (end - start.position) as usize]))
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {

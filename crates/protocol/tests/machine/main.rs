@@ -8,6 +8,7 @@ mod cuts;
 mod diverging;
 mod endings;
 mod hosting;
+mod lanes;
 mod leases;
 mod lone;
 mod moving;

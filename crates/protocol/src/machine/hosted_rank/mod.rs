@@ -313,6 +313,10 @@ impl HostedRank {
     }
 
     fn handle_append(&mut self, to: Destination, len: u64, cx: &mut Context<impl World>) {
+        // Nothing more leaves a halted rank. A comparison that has failed would be repeated, on bytes that may have spilled.
+        if self.stage == Stage::Halted {
+            return;
+        }
         if to == Destination::Stdout && cx.config.protected {
             let printed =
                 cx.world.digest(self.incarnation_id.rank, to, self.printed, self.printed.position + len);
