@@ -68,6 +68,10 @@ pub enum Bug {
     ShipUncleared,
     /// A rank goes on taking from the lane of a sender whose successor has been answered.
     InletStaysOpen,
+    /// A rank goes on taking from a lane whose inlet has been closed for any other reason.
+    CommitAfterClose,
+    /// An inlet tells the daemon the position of what the rank has taken, without its digest.
+    InletLosesDigest,
     /// What a rank sends after a capture takes a lane at once.
     CaptureIsNoHold,
     /// A source says that it has sent no more, because its daemon has not read of what left on a lane.
@@ -93,8 +97,8 @@ impl Bug {
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
             Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
             Bug::HideDivergence => Promise::SameAnswer,
-            Bug::RestartNeighbour => Promise::SurvivorsGoOn,
-            Bug::CryWolf => Promise::HaltsOnlyBeyondLimits,
+            Bug::RestartNeighbour | Bug::CommitAfterClose => Promise::SurvivorsGoOn,
+            Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,
             Bug::NeverRewind | Bug::NeverPassOn => Promise::NeverHangs,
             Bug::PrintRepeats => Promise::OutputOnce,
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,

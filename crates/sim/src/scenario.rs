@@ -158,7 +158,7 @@ impl Scenario {
         if !dice.one_in(5) && !focus.no_lanes {
             scenario.lanes = Some(LaneSettings::draw(dice, scenario.log_size));
             for _ in 0..dice.pick(&[0, 0, 1, 2]) {
-                let fault = faults::in_mid_claim(scenario.protected, dice);
+                let fault = faults::on_a_lane(scenario.protected, dice);
                 scenario.faults.insert(dice.between(0, scenario.faults.len()), fault);
             }
         }

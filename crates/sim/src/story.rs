@@ -220,6 +220,11 @@ impl Story {
         self.process(rank).is_some_and(Process::is_in_mid_frame)
     }
 
+    /// Whether the rank holds the lock on the socket of a lane.
+    pub fn is_reading_socket(&self, rank: Rank) -> bool {
+        self.process(rank).is_some_and(|process| process.ends.sockets_being_read().next().is_some())
+    }
+
     /// Ends every pause, cut and loss of messages, empties full disks, and brings the console back.
     pub fn heal(&mut self) -> &mut Story {
         (self.0.env.censor, self.0.env.uninformed, self.0.env.neglected) = (None, None, None);

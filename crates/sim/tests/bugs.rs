@@ -63,5 +63,7 @@ caught! {
     holding_the_others_for_a_laggard_is_caught: HoldForLaggard,
     shipping_without_a_clearance_is_caught: ShipUncleared,
     an_inlet_that_outlives_its_sender_is_caught: InletStaysOpen,
+    committing_at_a_closed_inlet_is_caught: CommitAfterClose,
+    an_inlet_that_loses_the_digest_is_caught: InletLosesDigest,
     a_lane_that_crosses_a_cut_is_caught: CaptureIsNoHold,
 }

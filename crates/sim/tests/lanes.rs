@@ -27,10 +27,14 @@ fn receive(source: Rank) -> [Op; 2] {
 }
 
 /// Rank 0 sends to rank 1 twice, a second apart. Rank 1 does a step once it has both.
-fn pair() -> Story {
+fn two_messages() -> Workload {
     let sender = vec![Op::send(1, 0, 8), Op::Compute(SECOND), Op::send(1, 0, 8), Op::Compute(SECOND)];
     let receiver = [&receive(0)[..], &receive(0), &[Op::Fold, Op::Compute(SECOND)]].concat();
-    Story::new(with_lanes(Workload::of([sender, receiver])))
+    Workload::of([sender, receiver])
+}
+
+fn pair() -> Story {
+    Story::new(with_lanes(two_messages()))
 }
 
 #[test]
@@ -74,6 +78,40 @@ fn a_rank_that_is_killed_in_mid_frame_gets_its_lanes_back() {
     job.run_until(|job| job.is_in_mid_frame(1)).crash(1).await_incarnation(1, 1);
     job.run_until(|job| job.has_lane(0, 1) && job.has_lane(1, 2));
     job.finish().assert_same_as_failure_free().assert_restarted_only(&[1]);
+}
+
+#[test]
+fn a_rank_may_be_killed_after_it_has_shipped_and_before_it_has_told_its_daemon() {
+    let lanes = Some(LaneSettings { ships_first: true, ..LaneSettings::STEADY });
+    let mut job = Story::new(Scenario { lanes, ..Scenario::calm(two_messages(), 3) });
+    job.run_for(SECOND / 2).neglect(0).run_until(|job| job.steps_of(1) == 1).crash(0).heal();
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[0]);
+}
+
+/// Rank 0 sends to ranks 2 and 3 in each step. They share a machine, and so a socket, which rank 2 is reading.
+fn two_readers() -> Story {
+    let sender = [Op::send(2, 0, 8), Op::send(3, 0, 8), Op::Compute(SECOND / 100)].repeat(100);
+    let receiver = [&receive(0)[..], &[Op::Fold]].concat().repeat(100);
+    let workload = Workload::of([sender, Vec::new(), receiver.clone(), receiver]);
+    let mut job = Story::new(Scenario { machines: 7, spares: 5, ..with_lanes(workload) });
+    assert!(job.machine_of(2) == job.machine_of(3) && job.machine_of(2) != job.machine_of(0));
+    job.run_until(|job| job.steps_of(3) >= 10 && job.is_reading_socket(2));
+    job
+}
+
+#[test]
+fn a_frozen_reader_that_holds_the_lock_does_not_stop_its_neighbour() {
+    let mut job = two_readers();
+    job.freeze(2, 60 * SECOND).run_for(2 * SECOND);
+    assert!(job.count("lanes locked by a frozen neighbour") == 1 && job.steps_of(3) >= 100);
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[]);
+}
+
+#[test]
+fn a_reader_that_dies_with_the_lock_is_restarted_alone() {
+    let mut job = two_readers();
+    assert_eq!(job.crash(2).count("lanes locked by a dead neighbour"), 1);
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[2]);
 }
 
 /// Rank 0 claims its second message, and ships it only once it has a successor.

@@ -74,6 +74,13 @@ impl Daemon {
     fn relay_next(&mut self, incarnation_id: IncarnationId, env: &mut Env) -> bool {
         let is_congested = self.machine.is_congested(incarnation_id.rank);
         let process = self.here.process(incarnation_id).expect("only a roster stops a rank");
+        if process.withholds_append(env) {
+            env.count("appends that a struck rank had not told of");
+            if process.state != State::Dead {
+                env.tell(process.node, process.frozen_until - env.now, super::Event::Relay(incarnation_id));
+            }
+            return false;
+        }
         let (link, relay) = (&mut process.link, &mut process.relay);
         if is_congested {
             env.count("congested ranks");

@@ -54,6 +54,8 @@ pub enum Moment {
     Ship,
     /// A rank has claimed bytes for a lane, and has yet to ship them.
     Claim,
+    /// Something has come for a rank on a socket that it shares with a neighbour, and it is about to read that.
+    Arrive,
     Lease,
     Exit,
     // The stages of a checkpoint.
@@ -196,12 +198,12 @@ pub(crate) fn in_mid_forecast(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
     (0..count).map(draw).collect()
 }
 
-/// A fault for a rank that is about to put bytes on a lane. An unprotected job survives only a freeze.
-pub(crate) fn in_mid_claim(is_protected: bool, dice: &mut Dice) -> (Trigger, Fault) {
+/// A fault for a rank that is about to put bytes on a lane, or is reading one. An unprotected job survives only a freeze.
+pub(crate) fn on_a_lane(is_protected: bool, dice: &mut Dice) -> (Trigger, Fault) {
     use Fault::*;
     let kinds = [FreezeRank, FreezeRank, CrashAnyRank, CrashAnyRank, Pause, CutOff(Cut::Control)];
     let fault = if is_protected { dice.pick(&kinds) } else { FreezeRank };
-    (Trigger::At(Moment::Claim, dice.scale(1, 16) - 1), fault)
+    (Trigger::At(dice.pick(&[Moment::Claim, Moment::Arrive]), dice.scale(1, 16) - 1), fault)
 }
 
 /// One loss after another, each as soon as the job claims that it can take it.

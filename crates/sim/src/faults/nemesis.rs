@@ -300,17 +300,22 @@ impl Sim {
             return false;
         };
         let process = self.daemons[home].here.processes.get_mut(&rank).filter(|process| process.is_alive());
-        process.map(|process| process.kill(SIGKILL, &mut self.env)).is_some()
+        let Some(process) = process else { return false };
+        process.kill(SIGKILL, &mut self.env);
+        self.daemons[home].leave_sockets_locked(rank, None, &mut self.env);
+        true
     }
 
     pub(crate) fn freeze(&mut self, rank: Rank, lasts: Duration) -> bool {
-        let process = self.home(rank).and_then(|home| self.daemons[home].here.processes.get_mut(&rank));
+        let Some(home) = self.home(rank) else { return false };
+        let process = self.daemons[home].here.processes.get_mut(&rank);
         let Some(process) = process.filter(|process| process.is_alive()) else { return false };
         process.frozen_until = self.env.now + lasts;
         self.nemesis.mended = self.nemesis.mended.max(process.frozen_until);
         if process.is_in_mid_frame() {
             self.env.count("ranks frozen between a claim and its shipping");
         }
+        self.daemons[home].leave_sockets_locked(rank, Some(self.env.now + lasts), &mut self.env);
         true
     }
 

@@ -9,10 +9,10 @@ pub use rank::RankLanes;
 
 use super::world::{DaemonIo, hosted};
 use super::{Daemon, State};
-use crate::Bug;
 use crate::dice::Dice;
 use crate::env::{Env, trace};
 use crate::network::node;
+use crate::{Bug, Moment};
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{Lanes, OutletState, Peer};
 use regrow_protocol::message::Message;
@@ -39,6 +39,8 @@ pub struct LaneSettings {
     pub neglect: Duration,
     /// A rank waits once this many of its events are unread.
     pub most_events: usize,
+    /// A rank tells its daemon of an append only after it has shipped it. So one that is struck may not have.
+    pub ships_first: bool,
 }
 
 impl LaneSettings {
@@ -51,6 +53,7 @@ impl LaneSettings {
         forgotten: 0,
         neglect: Duration::ZERO,
         most_events: 1000,
+        ships_first: false,
     };
 
     pub(crate) fn draw(dice: &mut Dice, log_size: usize) -> LaneSettings {
@@ -62,6 +65,7 @@ impl LaneSettings {
             forgotten: dice.pick(&[0, 0, 2, 30]),
             neglect: if dice.one_in(2) { Duration::ZERO } else { dice.micros(100, 30_000) },
             most_events: dice.scale(24, 400),
+            ships_first: dice.one_in(2),
         }
     }
 }
@@ -80,6 +84,8 @@ pub struct Lane {
     pieces: VecDeque<(u64, Vec<u8>)>,
     arrived: usize,
     last_arrival: Time,
+    /// Until then nothing arrives, since a frozen rank holds the lock on its socket.
+    locked_until: Time,
     /// Nothing more arrives.
     is_broken: bool,
     committed: Option<Mark>,
@@ -108,6 +114,13 @@ impl OpenEnds {
 
     pub fn has_outlet_to(&self, to: Rank) -> bool {
         self.outlets.contains_key(&to)
+    }
+
+    /// The senders on other machines whose lanes have brought something that the rank has yet to take. One rank's lanes
+    /// to one machine share a socket, and the rank is taken to hold the lock on each of these.
+    pub fn sockets_being_read(&self) -> impl Iterator<Item = IncarnationId> {
+        let lanes = self.inlets.values().map(|lane| lane.borrow());
+        lanes.filter(|lane| lane.has_socket() && lane.arrived > 0).map(|lane| lane.from)
     }
 
     /// The daemon has shipped a stream up to `end`, so the rank need not.
@@ -168,12 +181,39 @@ impl Daemon {
                 pieces: VecDeque::new(),
                 arrived: 0,
                 last_arrival: Time::ZERO,
+                locked_until: Time::ZERO,
                 is_broken: false,
                 committed: None,
                 is_inlet_closed: false,
             };
             let delay = env.dice.up_to(settings.setup);
             tell(self.here.id, delay, Event::Open(Rc::new(RefCell::new(lane)), End::Inlet), env);
+        }
+    }
+
+    /// The rank has been frozen until then, or killed. Its neighbours get nothing from a socket that it was reading.
+    /// A real daemon soon retires such a lane, but nothing may depend on that.
+    pub fn leave_sockets_locked(&self, reader: Rank, until: Option<Time>, env: &mut Env) {
+        for sender in self.here.processes[&reader].ends.sockets_being_read().collect::<Vec<_>>() {
+            for lane in
+                self.here.processes.values().filter_map(|process| process.ends.inlets.get(&sender.rank))
+            {
+                let lane = &mut *lane.borrow_mut();
+                if lane.from != sender {
+                    continue;
+                }
+                match until {
+                    Some(until) => lane.locked_until = lane.locked_until.max(until),
+                    None => lane.is_broken = true,
+                }
+                if lane.to.rank != reader {
+                    env.count(if until.is_some() {
+                        "lanes locked by a frozen neighbour"
+                    } else {
+                        "lanes locked by a dead neighbour"
+                    });
+                }
+            }
         }
     }
 
@@ -192,11 +232,23 @@ impl Daemon {
             Event::Put(incarnation_id) => {
                 self.here.process(incarnation_id).into_iter().for_each(|process| process.put_claimed(env));
             }
+            Event::Arrive(lane, sent) if env.now < lane.borrow().locked_until => {
+                env.count("pieces that waited for a locked socket");
+                let delay = lane.borrow().locked_until - env.now;
+                tell(self.here.id, delay, Event::Arrive(lane, sent), env);
+            }
             Event::Arrive(lane, sent) => {
+                let from = lane.borrow().from;
+                let receivers =
+                    self.here.processes.values().filter(|it| it.ends.inlets.contains_key(&from.rank));
+                let is_shared = receivers.count() > 1;
                 let lane = &mut *lane.borrow_mut();
                 if lane.arrive(sent, env)
                     && let Some(process) = self.here.process(lane.to)
                 {
+                    if lane.has_socket() && is_shared {
+                        env.reach(Moment::Arrive, process.node, lane.to.rank);
+                    }
                     process.wake(State::Asleep, env);
                 }
             }
@@ -257,6 +309,10 @@ impl Lane {
         if end == End::Outlet { self.from } else { self.to }
     }
 
+    fn has_socket(&self) -> bool {
+        self.machines[0] != self.machines[1]
+    }
+
     fn is_closed(&self, end: End) -> bool {
         if end == End::Outlet { self.is_outlet_closed } else { self.is_inlet_closed }
     }
@@ -265,8 +321,8 @@ impl Lane {
         let lane = &mut *shared.borrow_mut();
         lane.outlet.shipped = at + bytes.len() as u64;
         lane.pieces.push_back((at, bytes));
-        let ([sender, receiver], latency) = (lane.machines, env.scenario.latency);
-        let mut delay = if sender == receiver { Duration::ZERO } else { latency + env.dice.up_to(latency) };
+        let ([_, receiver], latency) = (lane.machines, env.scenario.latency);
+        let mut delay = if lane.has_socket() { latency + env.dice.up_to(latency) } else { Duration::ZERO };
         if env.dice.percent(env.network.weather.delayed) {
             delay += env.dice.millis(5, 3000);
         }
@@ -322,14 +378,17 @@ impl Lanes for DaemonIo<'_> {
     }
 
     fn inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
-        hosted(self.here, rank).ends.inlets[&from].borrow().committed
+        let committed = hosted(self.here, rank).ends.inlets[&from].borrow().committed;
+        committed
+            .map(|mark| if self.env.has(Bug::InletLosesDigest) { Mark { digest: 0, ..mark } } else { mark })
     }
 
     fn close_inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {
         let lane = hosted(self.here, rank).ends.inlets.remove(&from).expect("it is open");
         let lane = &mut *lane.borrow_mut();
+        let is_replaced = self.env.checkers.is_replaced(lane.from);
         lane.is_inlet_closed =
-            !(self.env.has(Bug::InletStaysOpen) && self.env.checkers.is_replaced(lane.from));
+            !self.env.has(if is_replaced { Bug::InletStaysOpen } else { Bug::CommitAfterClose });
         lane.committed
     }
 }

@@ -7,6 +7,7 @@ use crate::dice::Dice;
 use crate::env::Env;
 use crate::{Bug, Moment};
 use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
+use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{Destination, Incarnation, IncarnationId, Mark, Rank};
@@ -19,6 +20,8 @@ pub struct RankLanes {
     pub merger: Merger,
     is_protected: bool,
     cleared: Clearance,
+    /// It has left to its daemon whatever it could not ship, and no clearance wakes it.
+    is_away: bool,
     /// How many receipts of outcomes the rank has reported. Each piece keeps this count for the checkers.
     outcomes: usize,
     outlets: BTreeMap<Rank, (Shared, Backlog<usize>)>,
@@ -38,6 +41,7 @@ impl RankLanes {
             merger: Merger::new(env.scenario.workload.ranks()),
             is_protected: env.scenario.protected,
             cleared: Clearance::default(),
+            is_away: false,
             outcomes: 0,
             outlets: BTreeMap::new(),
             inlets: BTreeMap::new(),
@@ -57,11 +61,11 @@ impl RankLanes {
         }
     }
 
-    /// Says whether anything may have been waiting for this.
+    /// Says whether the rank has been looking out for this.
     pub(super) fn clear(&mut self, cleared: Clearance) -> bool {
         assert!(cleared.covers(self.cleared), "a clearance is never taken back");
         self.cleared = cleared;
-        self.outlets.values().any(|(_, backlog)| !backlog.pieces.is_empty())
+        !self.is_away && self.outlets.values().any(|(_, backlog)| !backlog.pieces.is_empty())
     }
 
     /// Says whether the report goes to the daemon.
@@ -154,6 +158,8 @@ impl Process {
         let is_ignored = !lanes.is_protected || env.has(Bug::ShipUncleared);
         let cleared = if is_ignored { EVERY_CLEARANCE } else { lanes.cleared };
         let (settings, before) = (env.scenario.lanes.expect("the job has lanes"), lanes.claimed.len());
+        // A rank that is about to be stopped or descheduled cannot say that it will be away.
+        lanes.is_away = env.dice.one_in(2);
         lanes.outlets.retain(|&rank, (shared, backlog)| {
             let (lane, to) = (&mut *shared.borrow_mut(), Destination::Rank(rank));
             let Some(stream) = self.link.streams.get(&to) else { return true };
@@ -189,11 +195,14 @@ impl Process {
             if backlog.pieces.front().is_some_and(|piece| !cleared.covers(piece.needs)) {
                 env.count("pieces that waited for a clearance");
             }
-            // A rank that is about to be stopped or descheduled cannot say that it will be away.
-            let is_away = self.state != State::Asleep && env.dice.one_in(2);
             let written = stream.start + stream.bytes.len() as u64;
             let start = backlog.pieces.front().map_or(written, |piece| piece.at);
-            lane.outlet.kept_from = if is_away { u64::MAX } else { start };
+            // A real rank moves this on only when it forgets something.
+            lane.outlet.kept_from = match lanes.is_away {
+                true => u64::MAX,
+                false if env.dice.one_in(4) => start,
+                false => start.min(lane.outlet.kept_from),
+            };
             true
         });
         if lanes.claimed.len() > before {
@@ -208,6 +217,14 @@ impl Process {
     /// Whether it has claimed bytes that are not yet on their lane.
     pub fn is_in_mid_frame(&self) -> bool {
         self.link.lanes.as_ref().is_some_and(|lanes| !lanes.claimed.is_empty())
+    }
+
+    /// Whether all that its daemon has yet to read is an append, which the rank was struck too soon to tell of.
+    pub(in crate::daemon) fn withholds_append(&self, env: &Env) -> bool {
+        env.scenario.lanes.is_some_and(|lanes| lanes.ships_first)
+            && (self.state == State::Dead || env.now < self.frozen_until)
+            && self.link.events.len() == 1
+            && matches!(self.link.events[0], RankEvent::Appended { .. })
     }
 
     fn put_later(&mut self, env: &mut Env) {
