@@ -465,10 +465,6 @@ impl Port for RankEnd {
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
             self.change_lanes();
         }
-        let (hold, needs) = self.gate.before_append(to);
-        if let Some(hold) = hold.filter(|_| self.setup.protected) {
-            self.tell(&Record::Report(hold));
-        }
         let page_size = self.setup.page_size as usize;
         while parts.iter().any(|part| !part.is_empty()) {
             let empty_page = || {
@@ -485,6 +481,10 @@ impl Port for RankEnd {
                 self.needs_page = true;
                 break;
             };
+            let (hold, needs) = self.gate.before_append(to);
+            if let Some(hold) = hold.filter(|_| self.setup.protected) {
+                self.tell(&Record::Report(hold));
+            }
             let start = span.page as usize * page_size + span.offset as usize;
             let (mut at, end) = (start, start + span.len as usize);
             for part in &mut parts {
@@ -543,5 +543,38 @@ impl Port for RankEnd {
     fn missed(&mut self, call: u64) {
         self.has_unsaved = true;
         self.header().from_rank.missed.store(call, Release);
+    }
+}
+
+#[cfg(all(test, not(loom)))]
+mod tests {
+    use super::*;
+    use crate::DaemonEnd;
+
+    #[test]
+    fn a_hold_follows_a_restarted_ranks_first_bytes_for_a_receiver_even_if_they_had_to_wait_for_a_page() {
+        let setup = Setup {
+            rank: 0,
+            incarnation: 1,
+            ranks: 3,
+            protected: true,
+            daemon: 0,
+            machine: String::new(),
+            created: Duration::ZERO,
+            page_size: 4096,
+            pages: 2,
+            first_placement: Default::default(),
+        };
+        let (mut daemon, files) = DaemonEnd::create(&setup).unwrap();
+        let mut rank = RankEnd::new(Mapping::new(files.link.as_fd()).unwrap(), setup);
+        assert_eq!(rank.append(1, [b"first", &[]]), 0);
+        assert!(daemon.give_page(0) && daemon.give_page(1));
+        assert_eq!([1, 2].map(|to| rank.append(to, [b"first", &[]])), [5; 2]);
+
+        daemon.look();
+        let records =
+            Vec::from_iter(std::iter::from_fn(|| daemon.next_record(&mut Default::default()).unwrap()));
+        let first = records.iter().position(|it| matches!(it, Record::Appended { to: 1, .. })).unwrap();
+        assert!(matches!(records[first + 1], Record::Report(Report::Hold(_))), "{records:?}");
     }
 }

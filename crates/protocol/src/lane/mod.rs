@@ -76,7 +76,8 @@ impl Gate {
         self.must_hold = true;
     }
 
-    /// Call before each append. Says what must be reported first, and what those bytes need.
+    /// Call before each append, once it is certain that a byte will be written. Says what must be reported first, and
+    /// what those bytes need.
     #[inline]
     pub fn before_append(&mut self, to: Rank) -> (Option<Report>, Clearance) {
         let hold = self.must_hold.then(|| {
