@@ -103,6 +103,9 @@ pub struct Focus {
     /// Leave every payload to the daemons, rather than in one run of five
     #[arg(long)]
     pub no_lanes: bool,
+    /// Give every run lanes, and begin it with faults for the ranks that are using them
+    #[arg(long, conflicts_with = "no_lanes")]
+    pub lanes: bool,
 }
 
 impl Scenario {
@@ -155,12 +158,17 @@ impl Scenario {
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
         let dice = &mut Dice::new(seed.rotate_left(16) ^ 1);
-        if !dice.one_in(5) && !focus.no_lanes {
+        if (!dice.one_in(5) || focus.lanes) && !focus.no_lanes {
             scenario.lanes = Some(LaneSettings::draw(dice, scenario.log_size));
             for _ in 0..dice.pick(&[0, 0, 1, 2]) {
                 let fault = faults::on_a_lane(scenario.protected, dice);
                 scenario.faults.insert(dice.between(0, scenario.faults.len()), fault);
             }
+        }
+        if focus.lanes {
+            scenario
+                .faults
+                .splice(..0, (0..dice.between(2, 5)).map(|_| faults::on_a_lane(scenario.protected, dice)));
         }
         scenario
     }

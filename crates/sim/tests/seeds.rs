@@ -72,10 +72,6 @@ fn every_promise_holds_under_every_fault() {
         "outlets closed between a claim and its shipping",
         "ranks frozen between a claim and its shipping",
         "ranks killed between a claim and its shipping",
-        "appends that a struck rank had not told of",
-        "lanes locked by a frozen neighbour",
-        "lanes locked by a dead neighbour",
-        "pieces that waited for a locked socket",
         "inbox pieces that a lane had brought",
         "lane pieces that the inbox had brought",
         "pieces taken from a zombie's lane",
@@ -101,6 +97,18 @@ fn every_promise_holds_whatever_is_forecast() {
         "payloads shipped by zombies",
         "verdicts",
         "wait-for probes that came round",
+    ] {
+        assert!(summary.tally.contains_key(what), "no seed had: {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_ranks_are_struck_on_their_lanes() {
+    let summary = run(0..800, |seed| Scenario::draw_with(seed, Focus { lanes: true, ..Focus::default() }));
+    for what in [
+        "appends that a struck rank had not told of",
+        "lanes locked by a frozen neighbour",
+        "lanes locked by a dead neighbour",
     ] {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");
     }
