@@ -22,6 +22,7 @@ input, and a step of the search is a table look-up. That gives 80,000 to 330,000
 | `FreedIsNotNeeded` | no sender has freed what the receiver's newest incarnation lacks |
 | `StreamsAgree` | what a receiver has is what its sender's newest incarnation sends |
 | `NewGroundIsNew` | whatever any incarnation ships, even a zombie, every later one has sent again before it breaks new ground |
+| `SuccessorIsToldAll` | a receiver takes no more from a lane than the sender's successor is first told |
 | `RecoveryIsPossible` | no rank halts; and from each state where nothing more would happen by itself, with zombies dead and timeouts firing, every program finishes and settles on one set |
 
 ## What "every state" covers, and what it does not
@@ -127,6 +128,46 @@ No property failed. k = 2 unless it says otherwise. The first three run with the
 
 With every machine hearing late, a circle of three did not finish in 500 s.
 
+## Lanes
+
+Here ranks run the real `Gate`, `Backlog` and `Merger` of a [lane](../crates/protocol/src/lane/mod.rs). Claiming, shipping, taking from
+the inbox, taking from a lane and being heard by the daemon are steps of their own, so the daemon may act between any two. A rank that is frozen
+in mid-frame is one whose next step comes late, and a locked socket is a piece that comes late or never. A budget of *whims* lets a driver
+open or close an end, lose a piece, or leave a rank's bytes to its daemon, at any moment. A rank ships rubbish in place of bytes that its
+daemon has freed. Not covered: credit, throttles, the cuts of archives, and more than one lane from a rank.
+
+No property failed. The first eight run with the tests. k is 1 or 2, and times are for one core of a shared computer.
+
+| Scenario | What goes wrong | States | Transitions | Seconds |
+|---|---|---:|---:|---:|
+| `LANE` | no fault; two whims | 11,852 | 30,794 | 0.3 |
+| `LANE_SENDER_LOST` | the sender becomes a zombie that keeps its lane | 208,548 | 868,784 | 2 |
+| `LANE_RECEIVER_LOST` | the receiver does, and may checkpoint what came on it | 6,155 | 21,951 | 0.1 |
+| `LANE_REOPENED` | a restarted sender gets a lane again; two whims | 51,522 | 177,276 | 0.9 |
+| `LANE_RECEIVER_REOPENED` | a restarted receiver does | 77,452 | 247,263 | 0.5 |
+| `LANE_BOTH_LOST` | both checkpoint, and both crash | 397,677 | 1,770,324 | 3 |
+| `LANE_FENCE` | a zombie is fed on a lane by a source whose daemon has not heard of that send | 56,686 | 203,409 | 0.8 |
+| `LANE_FORECAST` | a rank answers on a lane by its forecast, and dies | 37,130 | 136,887 | 0.9 |
+| `LARGE_LANE` | four whims and a mishap | 652,327 | 2,516,310 | 5 |
+| `LARGE_LANE_IMPATIENT` | the sender's timeouts fire twice, at any moments | 469,590 | 1,521,965 | 3 |
+| `LARGE_LANE_TRIMMING` | the daemon frees bytes that the rank has claimed; four whims | 352,567 | 1,117,531 | 2 |
+| `LARGE_LANE_SENDER_LOST` | `LANE_SENDER_LOST` with two whims | 10,130,214 | 49,556,252 | 59 |
+| `LARGE_LANE_SENDER_UNHURRIED` | `LANE_SENDER_LOST`, not brisk | 3,697,203 | 17,762,092 | 18 |
+| `LARGE_LANE_RECEIVER_UNHURRIED` | `LANE_RECEIVER_LOST`, not brisk, with a whim | 7,113,092 | 38,474,291 | 69 |
+| `LARGE_LANE_REOPENED` | `LANE_REOPENED`, not brisk, with three whims | 861,050 | 3,956,095 | 4 |
+| `LARGE_LANE_ROUND` | `LANE_BOTH_LOST` in a round | 1,726,666 | 7,799,791 | 18 |
+| `LARGE_LANE_FENCE` | `LANE_FENCE`, not brisk, with a whim | 2,729,224 | 12,579,642 | 22 |
+| `LARGE_LANE_FENCE_AFTER_ACK` | the successor's ack reaches the source before its question | 917,244 | 3,942,838 | 6 |
+| `LARGE_LANE_CYCLE` | a lane each way; both forecast, and both crash | 17,996,779 | 65,222,120 | 102 |
+
+The other 23 large scenarios were run again on the protocol with lanes, and held in 293 million states.
+
+Two blind spots were closed on the way. A byte now depends on its place in its stream, since otherwise a repeated byte looks like the next one.
+And a daemon that disowns its rank now counts as a halt.
+
+Of [eleven missing safeguards](simulator.md#lanes) that the simulator had not noticed, these scenarios caught two: an outlet that is not closed by the fence
+or a roster (`LANE_FENCE`), and one that is not closed by a successor's ack (only `LARGE_LANE_FENCE_AFTER_ACK`).
+
 ## Deliberate bugs
 
 Each is made by forging what a machine hears, says or stores. `tests/model.rs` demands the counterexample.
@@ -136,8 +177,10 @@ Each is made by forging what a machine hears, says or stores. `tests/model.rs` d
 | one logger counts for all; a seal that does not seal; one answer counts for all; a partly copied log is trusted; settling early; retiring on a stale roster | `SavedIsKept` |
 | one vault counts for all; a seal that does not seal; what recovery found is not stored again; damage is hidden; a commit is forgotten | `DurableIsKept` |
 | a sender frees what has merely arrived; a checkpoint leaves out the tail; an uncommitted checkpoint is trusted; committing early; falling back with short tails | `FreedIsNotNeeded` |
-| a send passes its unsaved receipt | `StreamsAgree` |
+| a send passes its unsaved receipt, through the daemon or on a lane | `StreamsAgree` |
 | a send passes its unsaved forecast; a verdict whatever has been sent; a verdict from a source that is still retracing; no fence | `NewGroundIsNew` |
+| a lane passes an unsaved forecast; an outlet stays open after the fence; the fence ignores claims, or counts only what has left | `NewGroundIsNew` |
+| an inlet stays open after a successor is answered; closing it overlooks the last commit | `SuccessorIsToldAll` |
 | a vault acknowledges what it never wrote; settling before the checkpoint is copied; a question is never passed on | `RecoveryIsPossible` |
 
 With two ranks the missing fence goes unnoticed, and rightly: see [the simulator](simulator.md#forecasts). It takes `LARGE_FORECAST_CIRCLE`

@@ -7,6 +7,7 @@ on simulated time, with the real `Engine`, `Machine` and `Ledger`. A seed decide
     cargo run --release -p regrow-sim -- --seeds 0..1000000
     cargo run --release -p regrow-sim -- --seed 2975 --trace
     cargo run --release -p regrow-sim -- --forecasts           # short runs that live by their forecasts
+    cargo run --release -p regrow-sim -- --lanes               # ranks are struck while they use their lanes
     cargo run --release -p regrow-sim -- --bug skip-seal       # watch a checker fire
     cargo run --release -p regrow-sim -- scale                 # 512 machines lose a rack: see rack-loss.md
 
@@ -35,14 +36,14 @@ accounts. Deliberate bugs forge or bend messages and `World` calls, so the proto
 
 | Promise | Checker | Deliberate bugs |
 |---|---|---|
-| Saved on k before anything dependent leaves | `saved` | release early; forget a missed poll; send before a forecast is saved |
+| Saved on k before anything dependent leaves | `saved` | release early; forget a missed poll; send before a forecast is saved; ship on a lane without a clearance |
 | What was relied on, every successor inherits | `inherited` | skip the seal; a wiped replica answers "nothing" |
-| One history for each rank | `history` | ignore receipts |
-| New ground is new | `ground` | a verdict without asking; a verdict without a fence |
+| One history for each rank | `history` | ignore receipts; leave a zombie's inlet open |
+| New ground is new | `ground` | a verdict without asking; a verdict without a fence; a fence that ignores claims |
 | The failure-free answer; no loss, repeat or reordering | `answer` | hide divergence |
-| Survivors never roll back | `survivors` | restart a neighbour |
+| Survivors never roll back | `survivors` | restart a neighbour; commit at a closed inlet |
 | Freed only after a durable checkpoint | `durable` | trim early; leave the tail out; trust a provisional checkpoint; forget a commit; commit early; fall back with short tails |
-| Halt only beyond the limits, and with a report | `halting` | find a faithful replay to differ |
+| Halt only beyond the limits, and with a report | `halting` | find a faithful replay to differ; an inlet loses the digest |
 | Never hang | `progress` | never rewind; never pass an inquest's question on |
 | Output exactly once | `output` | print repeats |
 | Bounded memory and disk | `memory` | ignore windows; hoard checkpoints |
@@ -160,6 +161,61 @@ Three went unnoticed in 13,000 seeds: following the forecast of a receive whose 
 asker's roster has not replaced, and dropping a verdict that more bytes have overtaken. The fence, too, is beyond the seeds. A source with a stale
 roster sends its verdict to the old machine, so the fence matters only where such a source passes a question on, round three ranks or more.
 `tests/forecasts.rs` tells that story with and without it.
+
+## Lanes
+
+On a [lane](../crates/protocol/src/lane/mod.rs) a rank ships and takes a stream by itself. Four seeds in five have lanes, and run the real
+`Gate`, `Backlog` and `Merger`. The rings and sockets are a stand-in, which is less fair than they are: it opens and closes each end at
+random, never tells one end of the other, loses a lane's tail, and leaves a rank's reports unread for up to 30 ms. A claim and its
+shipping are two events, so a fault can fall between them. The checkers judge bytes when they are claimed.
+
+| Runs that had | Of 100,000 | Of 50,000 with `--lanes` |
+|---|---:|---:|
+| a piece taken from a lane | 67,693 | 42,705 |
+| a rank killed; frozen between a claim and its shipping | 1,756; 1,574 | 5,921; 5,586 |
+| a rank struck before it had told its daemon of an append | 987 | 2,246 |
+| a lane locked by a dead; a frozen neighbour | 230; 174 | 736; 664 |
+| a piece taken from a zombie's lane; by a zombie | 501; 677 | 810; 966 |
+| a claim; a commit that a closed end refused | 57,275; 37,388 | 38,426; 24,067 |
+
+No promise was broken by seeds 0 to 100,000, nor by 15,000 each with `--forecasts` and `--diverging`, nor by 8,000 each with `--archives`
+and `--drains`. Nor was any with `--lanes`, from seed 100,000 on: 50,000 seeds alone, 40,000 with `--forecasts`, 15,000 with `--diverging`, and
+10,000 each with `--archives` and `--drains`. With 200 of `--real-control --marathon`, that is 271,200 runs and 552 simulated hours.
+
+**The stand-in was compared with the real ends, by reading both.** It was kinder in four ways, and now is not:
+
+- It had no lock. One rank's lanes to one machine share a socket, so a reader that is frozen or killed now stops its neighbours' lanes too.
+  A real daemon retires such a lane after three ticks. The simulated one need not, so the daemons' own repair has to suffice.
+- A real rank ships an append before it tells its daemon. A rank that is struck in between has sent more than its daemon knows of.
+- A real rank that sleeps leaves its backlog to the daemon, and no clearance wakes it.
+- A real rank moves `kept_from` on only when it forgets something.
+
+None of these broke a promise. Still not simulated are the batching of writes, frames and their checksums, the daemon's merging of appends, and
+its choice of which streams get a lane. Two things were wrong, and each has a test:
+
+22. **A real rank could overtake bytes that had yet to be compared.** A restarted rank's first bytes for a receiver are followed by a hold,
+    so that nothing leaves on a lane before that receiver has said what it got the first time. The real end asked the gate before it had a page.
+    With a full log, the retry used the hold up before the bytes. The comparison found this; the stand-in had always asked afterwards.
+23. **A diverged rank could panic its daemon** (the deliberate bug `inlet-loses-digest`, at one of its first 1,500 seeds). A comparison that had
+    failed was repeated at the rank's next append, and by then the log had spilled. This is older than lanes. A halted rank's appends are now ignored.
+
+Thirty-five safeguards of lanes were taken out of a copy of the protocol, one at a time. The seeds noticed nineteen:
+
+| Taken out | Runs that broke a promise |
+|---|---|
+| waiting for a hold; for forecasts; a hold after a receipt; clearing a hold only once it is saved | 147; 25; 141; 116 of 200 |
+| carrying the digest on: in the rank; in the daemon | 45; 48 of 200 |
+| trimming what the inbox repeats; following the inbox's position | a panic within 200 |
+| noting what lanes have brought: at a capture; on closing an inlet | 59; 6 of 200 |
+| reading the outlet before an ack; counting claims as this incarnation's bytes | 1; 2 of 200 |
+| sending again what a lane has lost | 59 of 200 |
+| closing an inlet for a successor: at all; at a roster; at its stream status | 7; 6; 1 of 1,500 |
+| taking over from a rank that ships nothing; no lanes in replay; claims count at the fence | 6; 2; 1 of 1,500 |
+
+The unit tests of the gate, the backlog and the merger caught five more. Eleven passed 1,500 seeds and every story. Most of them are about who may have
+a lane, or close an end at the first of several signs of a successor. [The model check](model-checking.md#lanes) caught two of those, and
+`crates/protocol/tests/machine/lanes.rs` was written for them and catches ten. The last refuses an outlet to a receiver that the
+roster has replaced, which the stream refuses too.
 
 ## Where the simulator was wrong
 
