@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use regrow_rank::{Address, Pattern};
+use regrow_rank::{Address, Pattern, Request};
 
-use super::{Hierarchy, RADIX};
+use super::Hierarchy;
 use crate::comm::Comm;
 use crate::constants::ERR_OTHER;
 use crate::datatype::Data;
@@ -106,13 +106,44 @@ impl<'a> Link<'a> {
 
     /// Fills each buffer exactly, from its member. All are posted first, so that no message has to be kept aside.
     pub async fn receive_all<'b>(self, buffers: impl IntoIterator<Item = (usize, &'b mut [u8])>) {
-        let mut posted = Vec::with_capacity(RADIX);
-        for (from, buffer) in buffers {
-            // SAFETY: `buffer` is borrowed until the receive completes, and operations are never dropped midway.
-            let request =
-                unsafe { regrow_rank::receive(self.pattern(from), buffer.as_mut_ptr(), buffer.len()) };
-            posted.push((request, buffer.len()));
+        self.complete(self.post_all(buffers)).await;
+    }
+
+    /// Sends each payload and fills each buffer, `segment` bytes of each at a time. None may be empty.
+    pub async fn exchange(
+        self,
+        payloads: &[(usize, &[u8])],
+        buffers: Vec<(usize, &mut [u8])>,
+        segment: usize,
+    ) {
+        let mut buffers =
+            Vec::from_iter(buffers.into_iter().map(|(from, it)| (from, it.chunks_mut(segment))));
+        let mut post_next =
+            || self.post_all(buffers.iter_mut().filter_map(|(from, rest)| Some((*from, rest.next()?))));
+        let longest = payloads.iter().map(|(_, payload)| payload.len()).max().unwrap_or(0);
+        let (mut round, mut posted) = (0, post_next());
+        while round < longest.div_ceil(segment) || !posted.is_empty() {
+            for &(to, payload) in payloads {
+                payload.chunks(segment).nth(round).into_iter().for_each(|bytes| self.send(to, bytes));
+            }
+            // A member that has had this round's segments may send its next at once.
+            self.complete(std::mem::replace(&mut posted, post_next())).await;
+            round += 1;
         }
+    }
+
+    fn post_all<'b>(self, buffers: impl IntoIterator<Item = (usize, &'b mut [u8])>) -> Vec<(Request, usize)> {
+        let post = |(from, buffer): (usize, &mut [u8])| {
+            // SAFETY: the callers borrow `buffer` until the receive completes, and operations are never dropped midway.
+            (
+                unsafe { regrow_rank::receive(self.pattern(from), buffer.as_mut_ptr(), buffer.len()) },
+                buffer.len(),
+            )
+        };
+        buffers.into_iter().map(post).collect()
+    }
+
+    async fn complete(self, posted: Vec<(Request, usize)>) {
         for (request, capacity) in posted {
             let len = progress::completion(request).await.len as usize;
             if len != capacity {

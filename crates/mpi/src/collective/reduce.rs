@@ -21,6 +21,9 @@ const TINY_OPERAND: usize = 1 << 10;
 /// Up to this many bytes from each member, one round between machines costs less than two with fewer bytes.
 const ONE_ROUND: usize = 96 << 10;
 
+/// A lane has room for two messages of this length. What does not fit is left to the daemons, which copy it again.
+const SEGMENT: usize = 64 << 10;
+
 /// One member's view of a reduction.
 #[derive(Clone, Copy)]
 pub struct Reduction<'a> {
@@ -64,8 +67,7 @@ impl<'a> Reduction<'a> {
         let mut bytes = result.room();
         bytes[self.share(owners)].copy_from_slice(values.get(0));
         for level in levels.iter().rev() {
-            level.parts.iter().for_each(|part| self.hand_down(level, &part.owners, &bytes));
-            self.take_down(level, &mut bytes).await;
+            self.hand_down(level, 0..level.parts.len(), &mut bytes).await;
         }
         bytes.store();
     }
@@ -80,12 +82,11 @@ impl<'a> Reduction<'a> {
         let mut bytes = Scratch::zeroed(len);
         bytes[self.share(&top.whole)].copy_from_slice(values.get(0));
         for level in self.levels.iter().rev() {
-            let part = level.parts.iter().find(|part| part.members.contains(&root));
-            self.hand_down(level, &part.expect("this group has the root").owners, &bytes);
-            if !level.own().members.contains(&root) {
+            let part = level.parts.partition_point(|part| part.members.end <= root);
+            self.hand_down(level, part..part + 1, &mut bytes).await;
+            if part != level.own {
                 break;
             }
-            self.take_down(level, &mut bytes).await;
         }
         bytes
     }
@@ -161,11 +162,11 @@ impl<'a> Reduction<'a> {
         for (height, level) in (1..).zip(self.levels) {
             let value = |value| values.as_ref().map_or(&*operand, |values| values.get(value));
             let had = self.share(&level.own().owners);
-            let send_to = |owners: &Owners| {
+            let mut payloads = Vec::with_capacity(level.slots());
+            let mut send_to = |owners: &Owners| {
                 for (member, run) in self.owners(owners, had.clone()).filter(|it| it.0 != self.link.rank()) {
                     let run = from(had.start, run);
-                    (0..level.own().slots.len())
-                        .for_each(|index| self.link.send(member, &value(index)[run.clone()]));
+                    payloads.extend((0..level.own().slots.len()).map(|it| (member, &value(it)[run.clone()])));
                 }
             };
             let share = if is_repeated && height == self.levels.len() {
@@ -184,27 +185,28 @@ impl<'a> Reduction<'a> {
                     awaited.extend(pieces.filter_map(|piece| self.unless_own(piece, own, &had)));
                 }
             }
-            self.link.receive_all(awaited).await;
+            self.link.exchange(&payloads, awaited, segment(level)).await;
             values = Some(self.join(level, bytes, share.len()));
         }
         values.expect("there is more than one member")
     }
 
-    /// Sends this member's share of the result, as one of the whole group, to those of `owners` who own it.
-    fn hand_down(self, level: &Level, owners: &Owners, result: &[u8]) {
-        for (member, run) in self.owners(owners, self.share(&level.whole)) {
-            if member != self.link.rank() {
-                self.link.send(member, &result[run]);
-            }
+    /// The members of the whole group have their shares of the result. This gives the members of `parts` theirs.
+    async fn hand_down(self, level: &Level, parts: Range<usize>, result: &mut [u8]) {
+        let (had, is_other) = (self.share(&level.whole), |member| member != self.link.rank());
+        let (before, rest) = result.split_at_mut(had.start);
+        let (own, after) = rest.split_at_mut(had.len());
+        let runs = level.parts[parts.clone()].iter().flat_map(|part| self.owners(&part.owners, had.clone()));
+        let payloads =
+            runs.filter(|it| is_other(it.0)).map(|(member, run)| (member, &own[from(had.start, run)]));
+        let wanted = if parts.contains(&level.own) { self.share(&level.own().owners) } else { 0..0 };
+        let mut awaited = Vec::with_capacity(level.parts.len());
+        for (start, side) in [(0, before), (had.end, after)] {
+            let [first, end] = [wanted.start, wanted.end].map(|at| at.clamp(start, start + side.len()));
+            let pieces = self.pieces(&level.whole, first..end, &mut side[from(start, first..end)]);
+            awaited.extend(pieces.map(|(member, _, room)| (member, room)));
         }
-    }
-
-    /// Receives the rest of this member's share of the result, as one of its part.
-    async fn take_down(self, level: &Level, result: &mut [u8]) {
-        let share = self.share(&level.own().owners);
-        let pieces = self.pieces(&level.whole, share.clone(), &mut result[share]);
-        let others = pieces.filter(|(member, ..)| *member != self.link.rank());
-        self.link.receive_all(others.map(|(member, _, room)| (member, room))).await;
+        self.link.exchange(&Vec::from_iter(payloads), awaited, segment(level)).await;
     }
 
     fn join(self, level: &'a Level, mut bytes: Scratch, len: usize) -> Values<'a> {
@@ -255,6 +257,11 @@ impl<'a> Reduction<'a> {
 
 /// A member, a run of the operand's bytes that it owns, and room for them.
 type Piece<'a> = (usize, Range<usize>, &'a mut [u8]);
+
+/// Between machines, to wait for each segment would leave a link idle for much of the time.
+fn segment(level: &Level) -> usize {
+    if level.is_within_machine { SEGMENT } else { usize::MAX }
+}
 
 /// The slots of a level, with the whole values of this member's part in theirs.
 fn place(level: &Level, values: &Values) -> Scratch {
