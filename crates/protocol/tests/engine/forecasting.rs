@@ -32,6 +32,55 @@ fn a_rank_that_stops_holding_out_takes_the_request_that_is_complete() {
     assert_eq!(rank.ask(wait_any(&requests)), Ok(Answer::One(1)));
 }
 
+/// Two requests, of which the second completes first. Says whether the rank held out for the first.
+fn holds_out_in_a_step(rank: &mut Solo, is_in_vain: bool) -> bool {
+    let requests = [1, 2].map(|source| rank.post(from(source)));
+    rank.hear_from([2]);
+    let has_held_out = rank.ask(wait_any(&requests)) == Err(Stall::Pending);
+    if has_held_out && is_in_vain {
+        rank.engine.stop_holding_out();
+        rank.ask(wait_any(&requests)).unwrap();
+    }
+    rank.hear_from([1]);
+    if has_held_out && !is_in_vain {
+        assert_eq!(rank.ask(wait_any(&requests)), Ok(Answer::One(0)));
+    }
+    requests.into_iter().for_each(|request| _ = rank.wait(request).unwrap());
+    rank.send(1);
+    has_held_out
+}
+
+#[test]
+fn a_neighbour_that_is_late_once_costs_no_receipt_in_the_next_step() {
+    let mut rank = used_to_choosing();
+    assert!(holds_out_in_a_step(&mut rank, true));
+    assert!(holds_out_in_a_step(&mut rank, false));
+}
+
+#[test]
+fn a_neighbour_that_is_always_late_is_seldom_waited_for() {
+    let mut rank = used_to_choosing();
+    assert!((0..1000).filter(|_| holds_out_in_a_step(&mut rank, true)).count() < 100);
+}
+
+#[test]
+fn a_collector_that_never_sends_and_replaces_each_request_is_kept_waiting_only_once() {
+    let mut collector = used_to_choosing();
+    let (mut requests, mut waits) = ([1, 2].map(|source| collector.post(from(source))), 0);
+    for turn in 1..1000 {
+        let index = usize::from(turn % 50 != 0);
+        let source = index as u32 + 1;
+        collector.hear_from([source]);
+        while collector.ask(wait_any(&requests)) == Err(Stall::Pending) {
+            collector.engine.stop_holding_out();
+            waits += 1;
+        }
+        collector.wait(requests[index]).unwrap();
+        requests[index] = collector.post(from(source));
+    }
+    assert_eq!(waits, 1);
+}
+
 #[test]
 fn a_master_that_answers_each_worker_at_once_is_never_kept_waiting() {
     let mut master = used_to_choosing();

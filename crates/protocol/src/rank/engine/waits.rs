@@ -77,6 +77,11 @@ impl<B: Buffer> Engine<B> {
         self.choices.is_holding_out
     }
 
+    /// Whether the program has yet to use up some of the requests that it last chose among.
+    pub fn has_requests_left(&self) -> bool {
+        self.choices.left > 0
+    }
+
     pub fn stop_holding_out(&mut self) {
         self.choices.give_up();
     }
@@ -173,7 +178,8 @@ impl<B: Buffer> Engine<B> {
         in_order: Option<&[Request]>,
     ) -> Result<Answer, Stall> {
         let forecast = in_order.and_then(|chosen| Some((chosen, self.choices.forecast()?)));
-        let may_hold_out = forecast.is_some() && self.choices.is_worth_waiting(self.evidence);
+        let may_hold_out =
+            forecast.is_some() && self.choices.is_worth_waiting(query.requests.len(), self.evidence);
         let mut pieces = 0;
         loop {
             if let Some((chosen, serial)) = forecast
