@@ -2,7 +2,6 @@
 
 use crate::checkpoint::{Checkpointer, Returned};
 use crate::guest;
-use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
@@ -22,6 +21,9 @@ const UNEXPECTED_LIMIT: usize = 8 << 20;
 
 /// A rank that has missed this many polls in a row offers its core at each further one.
 const EAGER_POLLS: u32 = 16;
+
+/// How long `Waitany` and `Waitsome` wait for the outcome that was forecast, once they could have another.
+const HOLD_OUT: Duration = Duration::from_millis(2);
 
 /// How long a diverted call that may go unrecorded waits for another thread to leave MPI.
 const BRIEF: Duration = Duration::from_millis(1);
@@ -62,7 +64,6 @@ pub struct Runtime {
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
-    hold_out: HoldOut,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -146,7 +147,6 @@ impl Runtime {
             link,
             progress: 0,
             misses_in_a_row: 0,
-            hold_out: HoldOut::default(),
             pid: 0,
         };
         runtime.begin_incarnation();
@@ -238,11 +238,6 @@ impl Runtime {
             daemon.ship();
             daemon.read_sockets();
         }
-        let is_choice = query.blocking && query.probe.is_none();
-        if is_choice && self.engine.has_requests_left() {
-            self.hold_out.note_return(regrow_shm::clock());
-        }
-        let limit = self.hold_out.limit();
         let answer = self.call(|engine, link| {
             let mut deadline = None;
             loop {
@@ -250,14 +245,11 @@ impl Runtime {
                     Err(Stall::Pending) if engine.is_holding_out() => {}
                     answer => return answer,
                 }
-                if !link.wait_for_mail(*deadline.get_or_insert_with(|| regrow_shm::clock() + limit)) {
+                if !link.wait_for_mail(*deadline.get_or_insert_with(|| regrow_shm::clock() + HOLD_OUT)) {
                     engine.stop_holding_out();
                 }
             }
         });
-        if is_choice {
-            self.hold_out.note_answer(regrow_shm::clock());
-        }
         let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
         if self.misses_in_a_row > EAGER_POLLS {

@@ -22,7 +22,7 @@ pub struct Choices {
     /// Choices since the program last sent with requests left over, less the penalties.
     streak: u32,
     /// How many of the latest choice's requests have not been used up.
-    pub left: usize,
+    left: usize,
     pub is_holding_out: bool,
     /// Whether it has waited in vain since the program last used up all its requests. The late one may never come.
     has_given_up: bool,
