@@ -80,9 +80,30 @@ These are calculated, for an allreduce on 5 machines of 4.
 | **Long: a share for each rank of a machine, cut again among the machines; each sends 1.9n** | 2 | 8 |
 | **Up to about 64 KiB: the same, but every machine works out the whole result** | 1 | 4 |
 
+## Segments
+
+A send that does not fit in its lane is left to the daemon as soon as it returns, since the program might then compute for an hour.
+So the daemons copied and checked much of every long reduction. Within a machine, shares now go 64 KiB at a time (`Link::exchange`).
+
+These are CPU seconds of all the daemons' event loops, from `perf record`, for 200 allreduces of 4 MiB on 8 ranks with `--log-memory 256M`.
+The computer was overloaded, so the elapsed times meant nothing. The ranks' own copying changed by less than the noise.
+
+| | 2 machines of 4 | 4 machines of 2 |
+|---|---|---|
+| whole shares | 3.0, 3.3 | 3.8, 4.0 |
+| **segments within a machine** | 1.6, 2.2 | 2.9, 2.8 |
+
+Segments between machines too were built first, and did about as well on loopback. But they allow only 64 KiB on its way to each member,
+which by calculation would leave a real link idle for half the time or more.
+
+What remains is mostly the log. In a short run its pages are all touched for the first time, and an allreduce of 64 KiB or more took
+two to ten times as long as under Open MPI, on that overloaded computer. Once the log was warm, clearing scratch memory and combining were an eighth to a fifth
+of a rank's work on the bytes, and the rest was copies and checksums.
+
 ## Known weaknesses
 
 - Only members that are consecutive in a communicator count as sharing a machine. One that interleaves machines gains nothing.
+- What a member sends to several others is logged once for each.
 - A long `Bcast`, `Scan`, `Allgather` and the others do not follow the machines.
 - Between the groups of an intercommunicator, gather, scatter and allgather are linear.
 - `Comm_split` gathers 8 bytes from every rank on every rank: 32 KiB at 4,096.

@@ -76,6 +76,29 @@ each worker is never kept waiting.
 A message that had already come used to be matched as its receive was posted, and its receipt then held the sends just behind.
 The match is now put off until the program waits.
 
+## A neighbour that is late
+
+After waiting 2 ms in vain, a rank used not to wait again for 16 choices. Each of those that came out of order made a receipt, so
+one late neighbour held the sends of several steps. Now it stops waiting only until the program has used up that set of requests, and loses
+16 choices of a streak of up to 512. A program that adds requests to a set before it is used up is not kept waiting at all.
+
+These are the steps whose sends were held by a miss, for each wait in vain, counted by a temporary patch. Each is one run of 8 ranks as
+4 machines, on an overloaded computer, where a rank waited in vain in 3 to 9% of its steps.
+
+| | wildcard | waitany | waitsome | coast |
+|---|--:|--:|--:|--:|
+| before | 3.0 | 2.9 | 4.4 | 7.4 |
+| a penalty of 64 choices, under a heavier load | 2.5 | 1.9 | 4.0 | 5.1 |
+| **a penalty of 16** | 1.2 | 1.0 | 1.6 | 1.7 |
+
+Deliveries hardly ever miss. In 24,000 steps of all ranks together the halo programs had 350 at most, as many as in half that number, and
+`coast` and `zipf` had none. What `zipf` pays for is a forecast for every receive, which its next step's sends need.
+
+Waiting also puts off the program's work on the requests that are complete. So one side timed that work, and did not wait if it was over 25 us
+for each request. It was tried on a program made to favour it, with 100 us of work for each of 7 requests and one rank 500 us late in each step.
+Nearly every step then had a miss, and it was slower in seven turns of seven, by 14 to 90%. The computer was overloaded, and
+where daemons have cores of their own the result may differ. It is in commit 3bd8f5c, as `crates/rank/src/hold_out.rs`.
+
 ## How far were the forecasts true?
 
 A restarted rank has forecasts, and no record of how many came true. Anything that fitted them may have left the rank, or may
