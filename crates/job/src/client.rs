@@ -3,7 +3,7 @@
 //! A frame is one encoded [`Request`] or [`Reply`]. After `Output` comes an encoded
 //! [`Message`], and then that message's body. A [`Route`](crate::Route) may come before it all.
 
-use crate::{Costs, Headline, Pauses};
+use crate::{Costs, Headline, Lateness, Pauses};
 use regrow_control::View;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Stop};
@@ -74,6 +74,7 @@ pub struct RankReport {
     /// What this incarnation has sent to ranks, envelopes included.
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    pub lateness: Lateness,
     /// How far it is through the receipts that it inherited. It means nothing once the rank has caught up.
     pub replayed_percent: u8,
     pub stopped: Option<Stop>,

@@ -38,6 +38,7 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             restored_deliveries: rank_process.restored_deliveries,
             payload_bytes: rank_process.payload_bytes,
             pauses: rank_process.pauses,
+            lateness: rank_process.gauges.lateness,
             replayed_percent: rank_process.replayed_percent(),
             stopped: state.stops.stop_of(status.incarnation_id),
             rooted: rank_process.rooted.clone(),

@@ -1,12 +1,13 @@
 //! Reads what a rank has been doing, once a tick, and adds it to its machine's totals.
 //!
-//! The rank times its own waits exactly. Why a message was long in coming it cannot know, so the time
-//! that it has waited for messages in a tick goes to whichever reason holds at the tick's end.
+//! Its waits and its held sends are timed exactly. Only whether a wait for a message was for a recovery
+//! is judged by how things stand at the tick's end.
 
-use regrow_job::{Cause, Waits};
+use crate::rank_process::RankProcess;
+use regrow_job::{Cause, Lateness, Waits};
 use regrow_protocol::Time;
+use regrow_protocol::lateness::{Awaited, Reason};
 use regrow_protocol::machine::RankStatus;
-use regrow_shm::Awaited;
 use std::time::Duration;
 
 /// Over all the ranks that have run under this daemon.
@@ -14,12 +15,47 @@ use std::time::Duration;
 pub struct Totals {
     pub deliveries: u64,
     pub waits: Waits,
+    pub lateness: Lateness,
+}
+
+/// What a rank and its daemon have counted. The program can overwrite its part, so that may be anything.
+#[derive(Default)]
+pub struct Reading {
+    is_running: bool,
+    /// Without the times of its age and its run.
+    lateness: Lateness,
+    /// How long it has waited for messages while its own sends were held.
+    waited_while_held_us: u64,
+}
+
+impl Reading {
+    pub fn of(rank_process: &mut RankProcess) -> Reading {
+        let is_running = rank_process.is_running();
+        let RankProcess { link, held_time, .. } = rank_process;
+        if is_running {
+            held_time.count_until(link.moment());
+        }
+        let (counts, us) = (link.counts(), |time: Duration| time.as_micros() as u64);
+        let mut lateness = Lateness {
+            waited_us: link.waited().map(us),
+            missed: counts.missed.each_ref().map(|count| count.get()),
+            unforecast: counts.unforecast.each_ref().map(|count| count.get()),
+            held_sends: counts.held_sends.each_ref().map(|count| count.get()),
+            held_us: held_time.held.map(us),
+            ..Lateness::default()
+        };
+        lateness.held_sends[Reason::Output as usize] = held_time.sends_behind_output;
+        Reading { is_running, lateness, waited_while_held_us: us(held_time.waited) }
+    }
 }
 
 /// The last readings of one incarnation.
 pub struct Gauges {
     read_at: Time,
-    waited: [Duration; Awaited::ALL.len()],
+    was_running: bool,
+    pub lateness: Lateness,
+    /// How much of its waits for messages has been put down to its own held sends.
+    waited_while_held_us: u64,
     /// `None` until the first reading of a restarted rank, which includes its predecessors'.
     deliveries: Option<u64>,
     checkpoints: u64,
@@ -32,7 +68,9 @@ impl Gauges {
     pub fn new(is_restarted: bool, now: Time) -> Gauges {
         Gauges {
             read_at: now,
-            waited: Default::default(),
+            was_running: true,
+            lateness: Lateness::default(),
+            waited_while_held_us: 0,
             deliveries: (!is_restarted).then_some(0),
             checkpoints: 0,
             captured: now,
@@ -49,11 +87,10 @@ impl Gauges {
         now.saturating_sub(self.durable)
     }
 
-    /// `waited` is `None` once the rank's process has ended.
     pub fn read(
         &mut self,
         status: &RankStatus,
-        waited: Option<[Duration; Awaited::ALL.len()]>,
+        reading: &Reading,
         is_job_recovering: bool,
         now: Time,
         totals: &mut Totals,
@@ -64,20 +101,32 @@ impl Gauges {
             self.durable = self.captured;
         }
 
-        let passed = now.saturating_sub(std::mem::replace(&mut self.read_at, now));
-        let Some(waited) = waited else { return };
-        totals.waits.running_us += passed.as_micros() as u64;
-        for ((awaited, total), counted) in Awaited::ALL.into_iter().zip(waited).zip(&mut self.waited) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.read_at, now)).as_micros() as u64;
+        let ran = if std::mem::replace(&mut self.was_running, reading.is_running) { passed } else { 0 };
+        let mut more = Lateness { age_us: passed, running_us: ran, ..reading.lateness.since(self.lateness) };
+        more.waited_us = more.waited_us.map(|us| us.min(ran));
+        (self.lateness, totals.lateness) = (self.lateness.plus(more), totals.lateness.plus(more));
+
+        totals.waits.running_us += ran;
+        for (awaited, mut us) in Awaited::ALL.into_iter().zip(more.waited_us) {
             let cause = match awaited {
-                Awaited::Message if is_job_recovering => Cause::Recovery,
-                Awaited::Message if !status.holds_sends => Cause::Messages,
-                Awaited::Message | Awaited::Receipts => Cause::Receipts,
+                Awaited::Message | Awaited::Choice if is_job_recovering => Cause::Recovery,
+                Awaited::Message => {
+                    let held = reading.waited_while_held_us.saturating_sub(self.waited_while_held_us).min(us);
+                    (self.waited_while_held_us, us) = (self.waited_while_held_us + held, us - held);
+                    totals.waits.add(Cause::Receipts, held);
+                    Cause::Messages
+                }
+                Awaited::Choice => Cause::Messages,
+                Awaited::Poll => continue,
+                Awaited::Receipts | Awaited::Lease => Cause::Receipts,
                 Awaited::Page => Cause::Log,
                 Awaited::Capture => Cause::Checkpoints,
             };
-            // The program can overwrite its stopwatches, so they may say anything.
-            let more = total.saturating_sub(std::mem::replace(counted, total)).min(passed);
-            totals.waits.add(cause, more.as_micros() as u64);
+            totals.waits.add(cause, us);
+        }
+        if is_job_recovering {
+            self.waited_while_held_us = reading.waited_while_held_us;
         }
     }
 }
@@ -89,29 +138,38 @@ mod tests {
 
     const MS: fn(u64) -> Duration = Duration::from_millis;
 
-    fn status(deliveries: u64, checkpoints: u64, holds_sends: bool) -> RankStatus {
+    fn status(deliveries: u64, checkpoints: u64) -> RankStatus {
         let incarnation_id = IncarnationId { rank: 0, incarnation: 1 };
-        RankStatus { incarnation_id, checkpoints, deliveries, receipts_saved: 0, holds_sends }
+        RankStatus { incarnation_id, checkpoints, deliveries, receipts_saved: 0 }
+    }
+
+    fn reading(is_running: bool, waited_ms: [u64; Awaited::COUNT], while_held_ms: u64) -> Reading {
+        let lateness = Lateness { waited_us: waited_ms.map(|ms| 1000 * ms), ..Lateness::default() };
+        Reading { is_running, lateness, waited_while_held_us: 1000 * while_held_ms }
     }
 
     #[test]
-    fn a_wait_for_messages_goes_to_the_reason_of_the_moment() {
+    fn waits_are_divided_by_cause_and_end_with_the_process() {
         let (mut gauges, mut totals) = (Gauges::new(true, MS(0)), Totals::default());
-        gauges.read(&status(500, 0, false), Some([10, 0, 0, 0].map(MS)), false, MS(25), &mut totals);
-        gauges.read(&status(510, 0, true), Some([15, 1, 2, 3].map(MS)), false, MS(50), &mut totals);
-        gauges.read(&status(511, 0, true), Some([9999, 1, 2, 3].map(MS)), true, MS(75), &mut totals);
-        gauges.read(&status(511, 0, true), None, true, MS(100), &mut totals);
-        assert_eq!(Cause::ALL.map(|cause| totals.waits.of(cause) / 1000), [10, 6, 2, 3, 25]);
+        let mut read = |deliveries, reading, is_recovering, ms| {
+            gauges.read(&status(deliveries, 0), &reading, is_recovering, MS(ms), &mut totals)
+        };
+        read(500, reading(true, [10, 0, 0, 0, 0, 0, 0], 0), false, 25);
+        read(510, reading(true, [15, 7, 0, 0, 1, 2, 3], 4), false, 50);
+        read(511, reading(false, [9999, 7, 0, 0, 1, 2, 3], 4), true, 75);
+        read(511, reading(false, [9999, 7, 0, 0, 1, 2, 3], 4), true, 100);
+        assert_eq!(Cause::ALL.map(|cause| totals.waits.of(cause) / 1000), [11, 5, 2, 3, 25]);
         assert_eq!((totals.waits.running_us, totals.deliveries), (75_000, 11));
+        assert_eq!((gauges.lateness.age_us, gauges.lateness.running_us), (100_000, 75_000));
     }
 
     #[test]
     fn a_checkpoint_is_as_old_as_its_capture_and_counts_once_it_is_durable() {
         let (mut gauges, mut totals) = (Gauges::new(false, MS(100)), Totals::default());
         gauges.note_capture(MS(400));
-        gauges.read(&status(0, 0, false), None, false, MS(500), &mut totals);
+        gauges.read(&status(0, 0), &Reading::default(), false, MS(500), &mut totals);
         assert_eq!(gauges.checkpoint_age(MS(500)), MS(400));
-        gauges.read(&status(0, 1, false), None, false, MS(600), &mut totals);
+        gauges.read(&status(0, 1), &Reading::default(), false, MS(600), &mut totals);
         assert_eq!(gauges.checkpoint_age(MS(600)), MS(200));
     }
 }

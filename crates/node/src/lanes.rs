@@ -466,7 +466,10 @@ impl DaemonIo<'_> {
 
 impl machine::Lanes for DaemonIo<'_> {
     fn clear(&mut self, rank: Rank, cleared: Clearance) {
-        self.rank_process(rank).into_iter().for_each(|process| process.link.clear(cleared));
+        if let Some(process) = self.rank_process(rank) {
+            process.link.clear(cleared);
+            process.held_time.clear(cleared, process.link.moment());
+        }
     }
 
     fn outlet(&mut self, rank: Rank, to: Rank) -> OutletState {

@@ -33,6 +33,7 @@ pub mod fuzz;
 mod gauges;
 #[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
+mod held_time;
 mod lanes;
 mod left_output;
 mod life;

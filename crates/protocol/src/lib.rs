@@ -9,6 +9,7 @@ mod first_placement;
 pub mod forecast;
 mod ids;
 pub mod lane;
+pub mod lateness;
 pub mod machine;
 pub mod message;
 pub mod rank;

@@ -1,5 +1,6 @@
 //! What a rank is connected to: its daemon, or nothing but itself.
 
+use regrow_protocol::lateness::Occasion;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::{Mark, Rank};
 use regrow_shm::{RankEnd, Record};
@@ -109,6 +110,12 @@ impl Port for Link {
     fn missed(&mut self, call: u64) {
         if let Link::Daemon(daemon) = self {
             daemon.missed(call);
+        }
+    }
+
+    fn explain(&mut self, occasion: Occasion) {
+        if let Link::Daemon(daemon) = self {
+            daemon.explain(occasion);
         }
     }
 }

@@ -252,6 +252,7 @@ impl Runtime {
         });
         let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
+        self.link.daemon().into_iter().for_each(|daemon| daemon.note_poll(missed));
         if self.misses_in_a_row > EAGER_POLLS {
             // What it polls for has to come through a daemon, which may need this core.
             rustix::thread::sched_yield();

@@ -1,13 +1,14 @@
 //! The daemon's end of the link to one rank.
 
 use crate::Address;
+use crate::holds::{Counts, Moment};
 use crate::lane::Grant;
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
-use crate::stopwatch::Awaited;
 use crate::tally::{Counted, Follower};
 use regrow_protocol::lane::Clearance;
+use regrow_protocol::lateness::Awaited;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
@@ -281,13 +282,23 @@ impl DaemonEnd {
     }
 
     /// How long the rank has waited for each of [`Awaited::ALL`], up to this moment.
-    pub fn waited(&self) -> [Duration; Awaited::ALL.len()] {
+    pub fn waited(&self) -> [Duration; Awaited::COUNT] {
         Awaited::ALL.map(|awaited| self.header().waits[awaited].read(crate::clock))
     }
 
-    /// Whether the rank is in one of those waits, or was when it died.
+    pub fn counts(&self) -> &Counts {
+        &self.header().counts
+    }
+
+    pub fn moment(&self) -> Moment {
+        self.header().moment()
+    }
+
+    /// Whether the rank is blocked in one of those waits, or was when it died.
     pub fn is_waiting(&self) -> bool {
-        Awaited::ALL.into_iter().any(|awaited| self.header().waits[awaited].is_running())
+        Awaited::ALL
+            .into_iter()
+            .any(|awaited| awaited != Awaited::Poll && self.header().waits[awaited].is_running())
     }
 
     /// Wakes the rank, if it sleeps and there is anything for it.

@@ -9,10 +9,12 @@
 //! append in the outbox, in order with its receipts. The daemon sends straight from the pages.
 
 use crate::doorbell::Doorbell;
+use crate::holds::{Counts, Moment};
 use crate::ring::{Positions, Ring};
 use crate::stopwatch::Stopwatches;
 use crate::sync::{AtomicU32, AtomicU64};
 use crate::tally::Counters;
+use regrow_protocol::lateness::Awaited;
 use regrow_protocol::{Incarnation, Rank};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -35,7 +37,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow14");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow16");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,12 +113,24 @@ pub struct Header {
     pub from_rank: FromRank,
     pub counters: Counters,
     pub waits: Stopwatches,
+    pub counts: Counts,
     pub rank_doorbell: Doorbell,
     pub daemon_doorbell: Doorbell,
     pub rings: [Positions; 3],
 }
 
 const _: () = assert!(size_of::<Header>() <= HEADER);
+
+impl Header {
+    pub fn moment(&self) -> Moment {
+        let mut time = std::time::Duration::ZERO;
+        let waited = self.waits[Awaited::Message].read(|| {
+            time = crate::clock();
+            time
+        });
+        Moment { time, waited }
+    }
+}
 
 pub struct Mapping {
     start: *mut u8,

@@ -11,6 +11,7 @@ mod daemon_end;
 mod doorbell;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod holds;
 #[cfg(all(test, loom))]
 mod interleavings;
 #[expect(unsafe_code, reason = "maps shared memory, and renumbers sockets")]
@@ -32,12 +33,12 @@ mod wake_socket;
 
 pub use board::{Board, CODE_SERVER_AT, Turn};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
+pub use holds::{Counts, Hold, Moment};
 pub use layout::{HUGE_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
-pub use stopwatch::Awaited;
 pub use wake_socket::Address;
 
 use std::os::fd::RawFd;

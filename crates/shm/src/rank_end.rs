@@ -2,15 +2,16 @@
 
 use crate::doorbell::ASLEEP;
 use crate::fd;
+use crate::holds::{Hold, Reasons};
 use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
 use crate::ring::{Reader, Writer, footprint};
 use crate::runs::{Cutter, Run};
-use crate::stopwatch::Awaited;
 use crate::sync;
 use crate::tally::{Adder, Counted};
 use regrow_protocol::lane::{Clearance, Gate};
+use regrow_protocol::lateness::{Awaited, Occasion, Reason};
 use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
 use std::io;
@@ -28,6 +29,9 @@ const FEW_PAGES: u64 = 32;
 
 /// After one in this many parts of its spin, a waiting rank offers its core to others between looks.
 const KEEPS_CORE: u32 = 100;
+
+/// A rank counts as waiting from this many missed polls in a row. One is how a program helps its messages along.
+const POLLS_OF_A_WAIT: u32 = 2;
 
 /// Ends the sleep of this process's rank, from another of its threads.
 pub fn wake_self() {
@@ -59,6 +63,9 @@ pub struct RankEnd {
     /// How many records have been written since it was last woken for that reason.
     unhurried: u32,
     gate: Gate,
+    reasons: Reasons,
+    /// How many polls have missed since it last sent, waited or found something.
+    vain_polls: u32,
     sending: Sending,
     receiving: Receiving,
     lane_changes: u32,
@@ -104,6 +111,8 @@ impl RankEnd {
             is_urgent: false,
             unhurried: 0,
             gate: Gate::new(setup.incarnation),
+            reasons: Reasons::new(),
+            vain_polls: 0,
             sending: Sending::new(setup.ranks, setup.page_size),
             receiving: Receiving::new(setup.ranks),
             lane_changes: 0,
@@ -299,9 +308,38 @@ impl RankEnd {
         });
     }
 
-    /// Waits for the inbox to have something, and says whether it has by `deadline`.
+    /// Holds out for a choice: waits for the inbox to have something, and says whether it has by `deadline`.
     pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
-        self.wait_at_most(deadline, Awaited::Message, RankEnd::has_mail)
+        self.wait_at_most(deadline, Awaited::Choice, RankEnd::has_mail)
+    }
+
+    /// Call after each poll.
+    #[inline]
+    pub fn note_poll(&mut self, has_missed: bool) {
+        if !has_missed {
+            return self.end_polling();
+        }
+        self.vain_polls = self.vain_polls.saturating_add(1);
+        if self.vain_polls == POLLS_OF_A_WAIT {
+            self.header().waits[Awaited::Poll].start(crate::clock());
+        }
+    }
+
+    #[inline]
+    fn end_polling(&mut self) {
+        if std::mem::take(&mut self.vain_polls) >= POLLS_OF_A_WAIT {
+            self.header().waits[Awaited::Poll].stop(crate::clock());
+        }
+    }
+
+    /// Gives the reason, and has the daemon time the hold. That wakes nobody.
+    #[cold]
+    fn note_held(&mut self, needs: Clearance, cleared: Clearance) -> Reason {
+        let (reason, is_first) = self.reasons.explain(needs, cleared);
+        if is_first {
+            self.mention(&Record::Held(Hold { reason, needs, since: self.header().moment() }));
+        }
+        reason
     }
 
     pub fn is_capture_wanted(&self) -> bool {
@@ -312,6 +350,7 @@ impl RankEnd {
     pub fn begin_capture(&mut self, now: Duration) {
         self.ship();
         self.leave();
+        self.end_polling();
         self.header().waits[Awaited::Capture].start(now);
     }
 
@@ -323,6 +362,7 @@ impl RankEnd {
     pub fn pause(&mut self) {
         self.captures += 1;
         self.gate.note_capture();
+        self.explain(Occasion::Other(Reason::Checkpoint));
         // The capture may be for an archive, and a change after it must then wait for all other ranks'.
         self.has_unsaved = true;
         self.tell(&Record::Paused);
@@ -360,7 +400,7 @@ impl RankEnd {
         {
             let permitted = self.header().from_daemon.effects_permitted.load(Acquire);
             self.tell(&Record::Effect);
-            self.wait_until(Awaited::Receipts, |end| {
+            self.wait_until(Awaited::Lease, |end| {
                 end.header().from_daemon.effects_permitted.load(Acquire) != permitted
             });
             self.has_unsaved = false;
@@ -395,7 +435,8 @@ impl RankEnd {
         awaited: Awaited,
         is_ready: impl FnMut(&mut RankEnd) -> bool,
     ) -> bool {
-        let serves_lanes = matches!(awaited, Awaited::Message | Awaited::Page);
+        let serves_lanes = matches!(awaited, Awaited::Message | Awaited::Choice | Awaited::Page);
+        self.end_polling();
         self.set_away(!serves_lanes && self.sending.is_stuck());
         self.wake_daemon();
         let began = crate::clock();
@@ -460,8 +501,9 @@ impl Port for RankEnd {
     }
 
     fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {
-        let mut appended = 0;
+        let (mut appended, mut held_for) = (0, None);
         self.needs_page = false;
+        self.end_polling();
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
             self.change_lanes();
         }
@@ -483,7 +525,12 @@ impl Port for RankEnd {
             };
             let (hold, needs) = self.gate.before_append(to);
             if let Some(hold) = hold.filter(|_| self.setup.protected) {
+                self.reasons.note_hold();
                 self.tell(&Record::Report(hold));
+            }
+            let cleared = self.cleared();
+            if !cleared.covers(needs) {
+                held_for = Some(self.note_held(needs, cleared));
             }
             let start = span.page as usize * page_size + span.offset as usize;
             let (mut at, end) = (start, start + span.len as usize);
@@ -506,6 +553,9 @@ impl Port for RankEnd {
                 self.wake_daemon();
             }
         }
+        if let Some(reason) = held_for.filter(|_| !self.needs_page) {
+            self.header().counts.note_held_send(reason);
+        }
         appended
     }
 
@@ -516,10 +566,11 @@ impl Port for RankEnd {
             }
             self.has_unsaved = true;
         }
-        if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends())
-            && !std::mem::replace(&mut self.has_stamped, true)
-        {
-            self.tell(&Record::Stamp(crate::clock()));
+        if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
+            self.reasons.note_receipt();
+            if !std::mem::replace(&mut self.has_stamped, true) {
+                self.tell(&Record::Stamp(crate::clock()));
+            }
         }
         self.gate.note_report(&report);
         self.receiving.note_report(&report);
@@ -543,6 +594,13 @@ impl Port for RankEnd {
     fn missed(&mut self, call: u64) {
         self.has_unsaved = true;
         self.header().from_rank.missed.store(call, Release);
+    }
+
+    #[inline]
+    fn explain(&mut self, occasion: Occasion) {
+        if self.setup.protected {
+            self.reasons.note(occasion, &self.mapping.header().counts);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What goes through the outbox and the inbox.
 
+use crate::holds::Hold;
 use crate::tally::Reading;
 use regrow_protocol::rank::Report;
 use regrow_protocol::{Mark, Rank};
@@ -61,6 +62,8 @@ pub enum Record {
     },
     /// A counter that has grown. The daemon's end turns it into the record that it stands for.
     Counter(Reading),
+    /// The send that follows is held. This only serves to time it.
+    Held(Hold),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

@@ -7,23 +7,11 @@
 //!
 //! It is one word, so a reading is never torn. Nothing is ordered by it, so loom need not see it.
 
+use regrow_protocol::lateness::Awaited;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const RUNNING: u64 = 1;
-
-/// What a rank knows itself to be waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Awaited {
-    Message,
-    Receipts,
-    Page,
-    Capture,
-}
-
-impl Awaited {
-    pub const ALL: [Awaited; 4] = [Awaited::Message, Awaited::Receipts, Awaited::Page, Awaited::Capture];
-}
 
 #[derive(Default)]
 #[repr(transparent)]
@@ -32,7 +20,7 @@ pub struct Stopwatch(AtomicU64);
 /// One for each [`Awaited`]. The daemon reads them once a tick, so the line stays in the rank's cache.
 #[derive(Default)]
 #[repr(C, align(128))]
-pub struct Stopwatches([Stopwatch; Awaited::ALL.len()]);
+pub struct Stopwatches([Stopwatch; Awaited::COUNT]);
 
 impl std::ops::Index<Awaited> for Stopwatches {
     type Output = Stopwatch;

@@ -2,10 +2,11 @@
 
 use crate::args::Question;
 use crate::contact::survey::Survey;
+use crate::words::lateness;
 use crate::words::{Result, answer, count, say, spans, story, way_on};
 use bytesize::ByteSize;
 use regrow_control::{JobState, What};
-use regrow_job::{Costs, Delays, Description, JobDir, Pauses};
+use regrow_job::{Costs, Delays, Description, JobDir, Lateness, Pauses};
 use regrow_protocol::roster::{Archived, End, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, Rank};
 use serde::Serialize;
@@ -25,6 +26,9 @@ struct Status<'a> {
     stopping: bool,
     resumes: u32,
     time_to_saved: Option<TimeToSaved>,
+    /// The sum over the ranks.
+    #[serde(serialize_with = "lateness::by_name")]
+    lateness: Lateness,
     machines: Vec<MachineStatus<'a>>,
     ranks: Vec<RankStatus<'a>>,
 }
@@ -66,6 +70,8 @@ pub struct RankStatus<'a> {
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    #[serde(serialize_with = "lateness::by_name")]
+    pub lateness: Lateness,
     pub recovering: bool,
     pub replayed_percent: u8,
     pub stopped: Option<Stop>,
@@ -79,6 +85,7 @@ pub fn status(question: &Question) -> Result<i32> {
         say("no machine answers, and none has said how the job ended");
     }
     let machines = machines(job.description(), &survey);
+    let ranks = ranks(&survey);
     let archives = &survey.view.roster.archives;
     let status = Status {
         state: survey.view.state,
@@ -90,11 +97,12 @@ pub fn status(question: &Question) -> Result<i32> {
         stopping: archives.is_stopping && survey.end.is_none(),
         resumes: job.leg(),
         time_to_saved: time_to_saved(&machines),
+        lateness: ranks.iter().fold(Lateness::default(), |sum, rank| sum.plus(rank.lateness)),
         machines,
-        ranks: ranks(&survey),
+        ranks,
     };
     answer(if question.json {
-        serde_json::to_string(&status).expect("it has no maps")
+        serde_json::to_string(&status).expect("every key is a string")
     } else {
         status.tables()
     });
@@ -175,6 +183,7 @@ pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             restored_deliveries: report.restored_deliveries,
             payload_bytes: report.payload_bytes,
             pauses: report.pauses,
+            lateness: report.lateness,
             recovering: placement.recovering,
             replayed_percent: if placement.recovering { report.replayed_percent } else { 100 },
             stopped: report.stopped.filter(|_| survey.end.is_none()),

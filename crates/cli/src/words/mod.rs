@@ -1,6 +1,7 @@
 //! Regrow's own lines. They go to stderr, because stdout belongs to the program.
 
 pub mod chronicle;
+pub mod lateness;
 pub mod story;
 pub mod units;
 pub mod way_on;

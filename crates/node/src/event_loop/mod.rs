@@ -8,6 +8,7 @@ mod notices;
 use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::daemon_state::{DaemonIo, DaemonState};
+use crate::gauges::Reading;
 use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::log::Spiller;
@@ -259,21 +260,26 @@ impl EventLoop {
         let is_recovering = self.view.state == JobState::Recovering || !self.view.suspects.is_empty();
         for status in self.machine.statuses() {
             if let Some(rank_process) = self.state.rank_processes.get_mut(&status.incarnation_id.rank) {
-                let waited = rank_process.is_running().then(|| rank_process.link.waited());
-                rank_process.gauges.read(&status, waited, is_recovering, now, &mut self.state.totals);
+                let reading = Reading::of(rank_process);
+                rank_process.gauges.read(&status, &reading, is_recovering, now, &mut self.state.totals);
             }
         }
     }
 
     fn time_receipts(&mut self, now: Time) {
         let state = &mut self.state;
-        for (&rank, rank_process) in
-            state.rank_processes.iter_mut().filter(|(_, rank_process)| !rank_process.unsaved.is_empty())
+        for (&rank, rank_process) in state
+            .rank_processes
+            .iter_mut()
+            .filter(|(_, it)| !it.unsaved.is_empty() || it.held_time.has_unsaved_output())
         {
             if let Some(unsaved) = self.machine.unsaved(rank) {
                 let now = state.clock.on_machine(now);
                 rank_process.unsaved.settle(unsaved.end, unsaved.start, now, &mut state.time_to_saved);
                 rank_process.link.set_time_to_saved(rank_process.unsaved.usual);
+                rank_process
+                    .held_time
+                    .settle_output(unsaved.end, unsaved.start, || rank_process.link.moment());
             }
         }
     }

@@ -86,6 +86,7 @@ impl RankProcess {
         }
         for (to, bytes) in OUTPUTS.into_iter().zip(output).filter(|(_, bytes)| !bytes.is_empty()) {
             self.log.append_output(to, &bytes);
+            self.held_time.note_output();
             self.push_after_misses(RankEvent::Appended { to, len: bytes.len() as u64 }, missed, news);
         }
         Ok(())
@@ -128,6 +129,7 @@ impl RankProcess {
                 }
                 news.events.push(RankEvent::Report(report));
             }
+            Record::Held(hold) => self.held_time.begin(hold),
             Record::Stamp(written) => self.unsaved.stamp(written),
             Record::Paused => {
                 (self.flaw, self.rooted) = (None, None);
@@ -188,6 +190,9 @@ impl RankProcess {
         self.payload_bytes += u64::from(span.len);
         if !self.lanes.outlets.contains_key(&to) {
             self.lanes.note_append(to);
+            if self.held_time.has_unsaved_output() {
+                self.held_time.note_send_behind_output(self.link.moment());
+            }
         }
         news.events.push(RankEvent::Appended { to: Destination::Rank(to), len: span.len.into() });
         Ok(())

@@ -7,6 +7,7 @@ pub use listening::News;
 use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::gauges::Gauges;
+use crate::held_time::HeldTime;
 use crate::lanes::Ends;
 use crate::left_output::LeftOutput;
 use crate::log::{LargeFile, Log, Spiller};
@@ -67,6 +68,7 @@ pub struct RankProcess {
     pub pauses: Pauses,
     pub gauges: Gauges,
     pub unsaved: Unsaved,
+    pub held_time: HeldTime,
     /// Why its latest capture could not be restored on another machine.
     pub rooted: Option<String>,
     /// Of the latest checkpoint that was pinned.
@@ -196,6 +198,7 @@ impl RankProcess {
             pauses: Pauses::default(),
             gauges: Gauges::new(incarnation_id.incarnation > 0, spawn_config.now),
             unsaved: Unsaved::default(),
+            held_time: HeldTime::default(),
             rooted: None,
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,

@@ -28,7 +28,7 @@ use crate::{Incarnation, Rank};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How much of what a rank has reported is saved, or has to be. Both counts only grow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Clearance {
     /// The number of a [`Report::Hold`].
     pub holds: u64,

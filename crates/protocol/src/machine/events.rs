@@ -61,8 +61,6 @@ pub struct RankStatus {
     pub checkpoints: u64,
     pub deliveries: u64,
     pub receipts_saved: u64,
-    /// Whether a message that it has sent waits for receipts to be saved.
-    pub holds_sends: bool,
 }
 
 /// The reason to halt with, when replay does not repeat the first execution.

@@ -14,6 +14,7 @@ mod requests;
 pub use engine::{Engine, Sending};
 pub use predictor::Timing;
 
+use crate::lateness::Occasion;
 use crate::receipt::{Call, Outcome, Receipt};
 use crate::{Mark, Rank};
 use serde::{Deserialize, Serialize};
@@ -157,6 +158,9 @@ pub trait Port {
     /// Notes a missed poll, overwriting the last note. The program may print something that depends
     /// on it without calling again, so the daemon makes the receipt itself when it reads output.
     fn missed(&mut self, call: Call);
+
+    /// Says what the next receipt or missed poll is for, to a driver that counts them.
+    fn explain(&mut self, _occasion: Occasion) {}
 }
 
 impl Pattern {

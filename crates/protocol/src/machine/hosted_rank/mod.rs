@@ -147,10 +147,6 @@ impl HostedRank {
             checkpoints: self.checkpoint_replicator.count(),
             deliveries: self.deliveries,
             receipts_saved: self.deliveries_saved,
-            holds_sends: self.held.iter().any(|&(needed, held)| {
-                matches!(held, Held::Bytes { to: Destination::Rank(_), .. })
-                    && needed > self.receipt_replicator.saved()
-            }),
         }
     }
 

@@ -10,6 +10,7 @@ use super::mailbox::Mailbox;
 use super::predictor::{Choices, Cycles, Timing};
 use super::replay_log::ReplayLog;
 use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
+use crate::lateness::{Occasion, Reason};
 use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
 use recording::Reliance;
@@ -194,6 +195,7 @@ impl<B: Buffer> Engine<B> {
         }
         if is_due && !self.mailbox.owed.is_empty() {
             // An acknowledgement takes a place among the program's sends, so its moment needs a receipt.
+            port.explain(Occasion::Other(Reason::Synchronous));
             self.record(port, Receipt::Acknowledged { call: self.call });
             self.queue_acknowledgements();
         }

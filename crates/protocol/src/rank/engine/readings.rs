@@ -2,8 +2,9 @@
 
 use super::replay::Recorded;
 use super::{Engine, OTHER_CALLS};
+use crate::lateness::{Occasion, Reason};
 use crate::rank::{Buffer, Port, Recalled, Stall};
-use crate::receipt::{Call, Outcome, Receipt};
+use crate::receipt::{Call, Outcome, Receipt, is_glance};
 
 impl<B: Buffer> Engine<B> {
     /// Records what `read` finds outside the process, or repeats what it found the first time.
@@ -38,6 +39,12 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub fn note(&mut self, port: &mut impl Port, found: Option<Outcome>) {
+        let reason = if is_glance(self.call) { Reason::Clock } else { Reason::File };
+        self.note_for(Occasion::Other(reason), port, found);
+    }
+
+    pub(super) fn note_for(&mut self, occasion: Occasion, port: &mut impl Port, found: Option<Outcome>) {
+        port.explain(occasion);
         match found {
             Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
             None => self.miss(port),

@@ -2,6 +2,7 @@
 
 use super::Engine;
 use crate::forecast::{Forecast, Outcomes};
+use crate::lateness::{Foreseeable, Occasion, Reason};
 use crate::rank::mailbox::Match;
 use crate::rank::predictor::{Serial, Timing};
 use crate::rank::requests::Expected;
@@ -95,7 +96,7 @@ impl<B: Buffer> Engine<B> {
 
     pub(super) fn report_matches(&mut self, port: &mut impl Port) {
         for index in 0..self.mailbox.matches.len() {
-            let Match { receive, source, sequence, context, expected, is_foreseen, is_replayed } =
+            let Match { receive, source, sequence, context, expected, is_foreseen, is_replayed, .. } =
                 self.mailbox.matches[index];
             match expected.filter(|_| is_foreseen) {
                 Some(expected) => {
@@ -103,7 +104,10 @@ impl<B: Buffer> Engine<B> {
                     self.reliance.deliveries += 1;
                 }
                 None if is_replayed => {}
-                None => self.record(port, Receipt::Delivery { source, sequence, receive }),
+                None => {
+                    port.explain(occasion(&self.mailbox.matches[index]));
+                    self.record(port, Receipt::Delivery { source, sequence, receive });
+                }
             }
             if expected.is_some_and(|expected| expected.is_guess) {
                 self.cycles.note_guess(is_foreseen);
@@ -150,6 +154,14 @@ impl<B: Buffer> Engine<B> {
             port.report(Report::Receipt(Receipt::Missed { through }));
         }
     }
+}
+
+fn occasion(unforeseen: &Match) -> Occasion {
+    if unforeseen.is_synchronous {
+        return Occasion::Other(Reason::Synchronous);
+    }
+    let outcome = if unforeseen.is_wildcard { Foreseeable::Wildcard } else { Foreseeable::Named };
+    Occasion::Unforeseen { outcome, was_forecast: unforeseen.expected.is_some() }
 }
 
 #[inline]

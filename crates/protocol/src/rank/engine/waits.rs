@@ -2,12 +2,15 @@
 
 use super::replay::{Missing, Recorded};
 use super::{Engine, OTHER_CALLS, PIECES_PER_POLL};
+use crate::lateness::{Foreseeable, Occasion, Reason};
 use crate::rank::predictor::Timing;
 use crate::rank::{Answer, Buffer, HowMany, Pattern, Port, Query, Request, Stall, Status};
 use crate::receipt::{Outcome, Receipt};
 
 /// The most requests that one answer names, which bounds the size of a receipt.
 const MOST_INDICES: usize = 4096;
+
+const POLL: Occasion = Occasion::Other(Reason::Poll);
 
 impl<B: Buffer> Engine<B> {
     /// Waits for a request, and uses it up.
@@ -95,8 +98,8 @@ impl<B: Buffer> Engine<B> {
             (Recorded::Missed, _) => {}
             (Recorded::Decided(_), Some(_)) => self.pop_and_replay(port)?,
             (Recorded::Decided(_), None) => return Err(OTHER_CALLS),
-            (Recorded::Nothing, Some(_)) => self.note(port, Some(Outcome::Cancelled)),
-            (Recorded::Nothing, None) => self.miss(port),
+            (Recorded::Nothing, Some(_)) => self.note_for(POLL, port, Some(Outcome::Cancelled)),
+            (Recorded::Nothing, None) => self.note_for(POLL, port, None),
         }
         Ok(())
     }
@@ -188,7 +191,7 @@ impl<B: Buffer> Engine<B> {
             {
                 if !may_hold_out {
                     let answer = self.answer(&outcome).expect("it was decided by what is here");
-                    self.note(port, Some(outcome));
+                    self.note_for(occasion(query, forecast.is_some()), port, Some(outcome));
                     return Ok(answer);
                 }
                 self.choices.is_holding_out = true;
@@ -197,7 +200,7 @@ impl<B: Buffer> Engine<B> {
             match self.take_or_stall(port, query.probe) {
                 Ok(()) if query.blocking || pieces < PIECES_PER_POLL => self.progress(port)?,
                 Ok(()) | Err(Stall::Pending) if !query.blocking => {
-                    self.miss(port);
+                    self.note_for(POLL, port, None);
                     return Ok(Answer::Missed);
                 }
                 stall => return stall.map(|()| unreachable!("a blocking query goes on")),
@@ -243,9 +246,15 @@ impl<B: Buffer> Engine<B> {
         if self.is_in_replay() {
             return self.replay_receipts(port).map(drop);
         }
+        port.explain(Occasion::Other(Reason::Synchronous));
         self.record(port, Receipt::Missed { through: self.call });
         Ok(())
     }
+}
+
+fn occasion(query: Query, was_forecast: bool) -> Occasion {
+    let is_choice = query.blocking && query.probe.is_none();
+    if is_choice { Occasion::Unforeseen { outcome: Foreseeable::Choice, was_forecast } } else { POLL }
 }
 
 /// The outcome that names a query's first `count` requests.

@@ -75,6 +75,8 @@ pub struct Match {
     /// Whether that forecast is its receipt.
     pub is_foreseen: bool,
     pub is_replayed: bool,
+    pub is_wildcard: bool,
+    pub is_synchronous: bool,
 }
 
 impl<B: Buffer> Mailbox<B> {
@@ -238,7 +240,7 @@ impl<B: Buffer> Mailbox<B> {
 
     /// The one place where a message and a receive are paired.
     fn bind(&mut self, request: Request, source: Rank, sequence: u64, envelope: Envelope, so_far: &[u8]) {
-        let State::Posted { number, expected, mut buffer, .. } = self.requests.take(request) else {
+        let State::Posted { number, pattern, expected, mut buffer } = self.requests.take(request) else {
             unreachable!()
         };
         buffer.write(0, so_far);
@@ -256,6 +258,8 @@ impl<B: Buffer> Mailbox<B> {
             expected,
             is_foreseen,
             is_replayed,
+            is_wildcard: pattern.source.is_none(),
+            is_synchronous: envelope.synchronous,
         });
         if envelope.synchronous {
             self.owed.push((source, sequence));

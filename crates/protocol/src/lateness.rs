@@ -1,0 +1,90 @@
+//! Names for what can make a rank late. They are only counted, and nothing is decided by them.
+
+/// Defines a list of causes, each with the name under which commands and metrics give it.
+macro_rules! causes {
+    ($(#[$about:meta])* $list:ident { $($(#[$doc:meta])* $cause:ident $name:literal,)* }) => {
+        $(#[$about])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+        pub enum $list { $($(#[$doc])* $cause,)* }
+
+        impl $list {
+            pub const COUNT: usize = [$($name),*].len();
+            pub const ALL: [$list; Self::COUNT] = [$($list::$cause),*];
+
+            pub fn name(self) -> &'static str {
+                match self { $($list::$cause => $name,)* }
+            }
+        }
+    };
+}
+
+causes! {
+    /// What a rank knows itself to be waiting for.
+    Awaited {
+        Message "messages",
+        /// A message, by asking again and again. The program may be working in between.
+        Poll "polls",
+        /// The outcome that was forecast for a choice, when it could have had another.
+        Choice "choice",
+        /// Its loggers, which it is far ahead of.
+        Receipts "receipts",
+        /// Its loggers, before it changes a file.
+        Lease "files",
+        Page "log",
+        Capture "checkpoints",
+    }
+}
+
+causes! {
+    /// The outcomes that can be forecast.
+    Foreseeable {
+        Named "named_receive",
+        Wildcard "wildcard_receive",
+        /// What `Waitany` or `Waitsome` returns.
+        Choice "choice",
+    }
+}
+
+causes! {
+    /// Why a send is held. After several receipts it is the last, which is saved last.
+    Reason {
+        /// A delivery that was not as forecast, or had no forecast.
+        Delivery "delivery",
+        Choice "choice",
+        /// A test, a probe or a cancellation.
+        Poll "poll",
+        /// A synchronous send, at either end.
+        Synchronous "synchronous",
+        Clock "clock",
+        /// Whatever else is read from outside the process.
+        File "file",
+        Output "output",
+        /// A forecast that was right, but is not saved yet.
+        Forecast "forecast",
+        /// A capture, which may be for an archive's cut or a drain.
+        Checkpoint "checkpoint",
+        /// The start of an incarnation.
+        Start "start",
+    }
+}
+
+/// Why a rank makes a receipt that holds sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// An outcome did not fit its forecast, or else had none.
+    Unforeseen {
+        outcome: Foreseeable,
+        was_forecast: bool,
+    },
+    Other(Reason),
+}
+
+impl Occasion {
+    pub fn reason(self) -> Reason {
+        match self {
+            Occasion::Unforeseen { outcome: Foreseeable::Choice, .. } => Reason::Choice,
+            Occasion::Unforeseen { .. } => Reason::Delivery,
+            Occasion::Other(reason) => reason,
+        }
+    }
+}

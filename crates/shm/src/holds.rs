@@ -1,0 +1,93 @@
+//! A rank's counts of the forecasts that missed, and of the sends that were held.
+//!
+//! They change only when a receipt is made or a send is held. Nothing is ordered by them, so loom need not see them.
+
+use regrow_protocol::lane::Clearance;
+use regrow_protocol::lateness::{Foreseeable, Occasion, Reason};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+#[derive(Default)]
+#[repr(C, align(128))]
+pub struct Counts {
+    pub missed: [Count; Foreseeable::COUNT],
+    pub unforecast: [Count; Foreseeable::COUNT],
+    pub held_sends: [Count; Reason::COUNT],
+}
+
+#[derive(Default)]
+#[repr(transparent)]
+pub struct Count(AtomicU64);
+
+/// A moment in the life of a rank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// By [`clock`](crate::clock).
+    pub time: Duration,
+    /// How long the rank had waited for messages by then.
+    pub waited: Duration,
+}
+
+/// The first of the sends that wait for one clearance. The daemon knows when they cease to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub reason: Reason,
+    pub needs: Clearance,
+    pub since: Moment,
+}
+
+/// The rank's side, which knows why each send is held.
+pub struct Reasons {
+    /// That of the latest receipt, until a send follows it.
+    pending: Option<Reason>,
+    of_latest_hold: Reason,
+    /// What the latest send that was held needed.
+    latest: Clearance,
+}
+
+impl Count {
+    fn add_one(&self) {
+        self.0.store(self.get().wrapping_add(1), Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Reasons {
+    pub fn new() -> Reasons {
+        Reasons { pending: Some(Reason::Start), of_latest_hold: Reason::Start, latest: Clearance::default() }
+    }
+
+    #[inline]
+    pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
+        self.pending = Some(occasion.reason());
+        if let Occasion::Unforeseen { outcome, was_forecast } = occasion {
+            (if was_forecast { &counts.missed } else { &counts.unforecast })[outcome as usize].add_one();
+        }
+    }
+
+    /// Only calls on files that [pass](regrow_protocol::rank::Engine::pass) lead to a receipt with no occasion.
+    pub fn note_receipt(&mut self) {
+        self.pending.get_or_insert(Reason::File);
+    }
+
+    /// Call when a send begins a new [`Report::Hold`](regrow_protocol::rank::Report::Hold).
+    pub fn note_hold(&mut self) {
+        self.of_latest_hold = self.pending.take().unwrap_or(Reason::Start);
+    }
+
+    /// Why a send is held that needs more than is cleared, and whether it is the first to need that much.
+    pub fn explain(&mut self, needs: Clearance, cleared: Clearance) -> (Reason, bool) {
+        let reason = if needs.holds > cleared.holds { self.of_latest_hold } else { Reason::Forecast };
+        (reason, std::mem::replace(&mut self.latest, needs) != needs)
+    }
+}
+
+impl Counts {
+    pub fn note_held_send(&self, reason: Reason) {
+        self.held_sends[reason as usize].add_one();
+    }
+}
