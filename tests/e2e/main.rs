@@ -20,6 +20,7 @@ mod forecasts;
 mod install;
 mod kill;
 mod late_names;
+mod lateness;
 mod limits;
 mod locks;
 mod models;

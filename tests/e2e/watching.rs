@@ -45,6 +45,7 @@ fn a_failure_shows_in_the_log_the_summary_the_metrics_top_and_the_report() {
         waited(m0, "messages") > 0.0 && waited(m0, "checkpoints") > 0.0
     });
     assert_eq!((metrics(m0)["regrow_ranks"], metrics(m0)["regrow_job_machines"]), (1.0, 7.0));
+    assert!(metrics(m0).contains_key("regrow_held_seconds_total{cause=\"checkpoint\"}"));
     assert!(!get(m0, "/metrics").contains(&std::fs::read_to_string(job.path("job/key")).unwrap()));
     shown(&job, "targets job", &[&get(m0, "/targets"), "\"machine\":\"m6\""]);
     let frame = shown(&job, "top job", &["6 ranks on 6 machines", "with 1 spare left"]);

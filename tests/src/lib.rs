@@ -43,7 +43,7 @@ pub use outcome::{Outcome, assert_no_orphans};
 pub use program::{Program, shared_library, succeed};
 pub use slurm::Slurm;
 pub use sshd::Sshd;
-pub use status::{Archive, Machine, Rank, Status};
+pub use status::{Archive, Lateness, Machine, Rank, Status};
 pub use usage::Usage;
 pub use user::{User, system_libraries};
 

@@ -1,6 +1,7 @@
 //! The documented fields of `regrow status --json`.
 
 use serde::Deserialize;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
@@ -56,6 +57,7 @@ pub struct Rank {
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
+    pub lateness: Lateness,
     pub stopped: Option<Stop>,
     pub exit: Option<i32>,
 }
@@ -71,6 +73,35 @@ pub struct Pauses {
     pub count: u64,
     pub total_us: u64,
     pub longest_us: u64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Lateness {
+    pub age_us: u64,
+    pub running_us: u64,
+    pub waited_us: ByCause,
+    pub missed: ByCause,
+    pub unforecast: ByCause,
+    pub held_sends: ByCause,
+    pub held_us: ByCause,
+}
+
+/// A cause that is left out counts as 0.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ByCause(BTreeMap<String, u64>);
+
+impl ByCause {
+    pub fn sum(&self) -> u64 {
+        self.0.values().sum()
+    }
+}
+
+impl std::ops::Index<&str> for ByCause {
+    type Output = u64;
+
+    fn index(&self, cause: &str) -> &u64 {
+        self.0.get(cause).unwrap_or(&0)
+    }
 }
 
 impl Status {

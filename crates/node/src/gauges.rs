@@ -1,6 +1,6 @@
 //! Reads what a rank has been doing, once a tick, and adds it to its machine's totals.
 //!
-//! Its waits and its held sends are timed exactly. Only whether a wait for a message was for a recovery
+//! Its waits and its held sends are timed exactly. Only whether they were for a recovery
 //! is judged by how things stand at the tick's end.
 
 use crate::rank_process::RankProcess;
@@ -54,6 +54,8 @@ pub struct Gauges {
     read_at: Time,
     was_running: bool,
     pub lateness: Lateness,
+    /// The times of its holds at the last reading, before any were put down to a recovery.
+    held_us: [u64; Reason::COUNT],
     /// How much of its waits for messages has been put down to its own held sends.
     waited_while_held_us: u64,
     /// `None` until the first reading of a restarted rank, which includes its predecessors'.
@@ -70,6 +72,7 @@ impl Gauges {
             read_at: now,
             was_running: true,
             lateness: Lateness::default(),
+            held_us: Default::default(),
             waited_while_held_us: 0,
             deliveries: (!is_restarted).then_some(0),
             checkpoints: 0,
@@ -103,7 +106,13 @@ impl Gauges {
 
         let passed = now.saturating_sub(std::mem::replace(&mut self.read_at, now)).as_micros() as u64;
         let ran = if std::mem::replace(&mut self.was_running, reading.is_running) { passed } else { 0 };
-        let mut more = Lateness { age_us: passed, running_us: ran, ..reading.lateness.since(self.lateness) };
+        let held_us = std::mem::replace(&mut self.held_us, reading.lateness.held_us);
+        let counted = Lateness { held_us, ..self.lateness };
+        let mut more = Lateness { age_us: passed, running_us: ran, ..reading.lateness.since(counted) };
+        if is_job_recovering {
+            let held_us = std::mem::take(&mut more.held_us).into_iter().fold(0, u64::saturating_add);
+            more.held_us[Reason::Recovery as usize] = held_us;
+        }
         more.waited_us = more.waited_us.map(|us| us.min(ran));
         (self.lateness, totals.lateness) = (self.lateness.plus(more), totals.lateness.plus(more));
 

@@ -65,6 +65,8 @@ causes! {
         Checkpoint "checkpoint",
         /// The start of an incarnation.
         Start "start",
+        /// Any of these, while some machine is suspect or some rank is recovering. It counts only time.
+        Recovery "recovery",
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::args::Question;
 use crate::contact::survey::Survey;
-use crate::words::lateness;
+use crate::words::lateness::{self, Delay};
 use crate::words::{Result, answer, count, say, spans, story, way_on};
 use bytesize::ByteSize;
 use regrow_control::{JobState, What};
@@ -29,6 +29,7 @@ struct Status<'a> {
     /// The sum over the ranks.
     #[serde(serialize_with = "lateness::by_name")]
     lateness: Lateness,
+    delays: Vec<Delay>,
     machines: Vec<MachineStatus<'a>>,
     ranks: Vec<RankStatus<'a>>,
 }
@@ -86,6 +87,7 @@ pub fn status(question: &Question) -> Result<i32> {
     }
     let machines = machines(job.description(), &survey);
     let ranks = ranks(&survey);
+    let late = lateness_of(&ranks);
     let archives = &survey.view.roster.archives;
     let status = Status {
         state: survey.view.state,
@@ -97,7 +99,8 @@ pub fn status(question: &Question) -> Result<i32> {
         stopping: archives.is_stopping && survey.end.is_none(),
         resumes: job.leg(),
         time_to_saved: time_to_saved(&machines),
-        lateness: ranks.iter().fold(Lateness::default(), |sum, rank| sum.plus(rank.lateness)),
+        lateness: lateness::total(&late),
+        delays: lateness::delays(late),
         machines,
         ranks,
     };
@@ -193,6 +196,10 @@ pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
     statuses.collect()
 }
 
+pub fn lateness_of(ranks: &[RankStatus]) -> Vec<(Rank, Lateness)> {
+    ranks.iter().map(|rank| (rank.rank, rank.lateness)).collect()
+}
+
 /// Which of `ranks` are stopped, and what to do.
 pub fn stops(ranks: &[RankStatus]) -> Vec<String> {
     story::stops(ranks.iter().filter_map(|rank| {
@@ -222,7 +229,10 @@ impl Status<'_> {
             format!("\nwriting archive {number}{}", if self.stopping { ", and then stopping" } else { "" })
         });
         let stops = stops(&self.ranks).into_iter().map(|line| format!("\n{line}"));
-        let headline = String::from_iter([headline].into_iter().chain(archive).chain(archiving).chain(stops));
+        let slow = lateness::summary(&self.delays).into_iter().map(|line| format!("\n{line}"));
+        let headline = String::from_iter(
+            [headline].into_iter().chain(archive).chain(archiving).chain(stops).chain(slow),
+        );
         let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
         let mut ranks_on = BTreeMap::<_, Vec<_>>::new();
         self.ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank.rank));
@@ -258,6 +268,14 @@ impl Status<'_> {
                 "RANK MACHINE STATE PID INCARNATION CHECKPOINTS LOG SPILLED DELIVERIES SAVED",
                 ranks,
             ));
+        }
+        if !self.delays.is_empty() {
+            let rows = self.delays.iter().map(|delay| delay.row(&self.lateness));
+            parts.push(table("DELAY SENDS LASTED COST AT-MOST LATE", rows));
+        }
+        let forecasts = lateness::forecasts(&lateness_of(&self.ranks));
+        if !forecasts.is_empty() {
+            parts.push(table("OUTCOME MISSED UNFORECAST MOST", forecasts.into_iter()));
         }
         parts.join("\n\n")
     }

@@ -2,9 +2,10 @@
 
 use super::{Console, Ending};
 use crate::signals::Signals;
-use crate::words::way_on;
+use crate::words::{lateness, way_on};
 use regrow_job::Farewell;
 use regrow_protocol::roster::End;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -69,13 +70,27 @@ impl Console {
         let left = last.map(|last| &last.view).filter(|left| left.roster.version > own.roster.version);
         let unheard = self.verdict.since_quorum(self.now).unwrap_or_default();
         let chronicle = self.annals.close(&self.job, left.unwrap_or(own), end, unheard);
+        let summary = [chronicle.summary(), last.map(slowness).unwrap_or_default()].concat();
         match (chronicle.failures.is_empty(), self.is_terse) {
             (true, true) => Vec::new(),
             (false, false) => {
                 let hint = format!("for a timeline: regrow report {}", self.job.path().display());
-                [chronicle.summary(), vec![hint]].concat()
+                [summary, vec![hint]].concat()
             }
-            _ => chronicle.summary(),
+            _ => summary,
         }
+    }
+}
+
+/// Says nothing unless every rank is accounted for, since the one that is missing may have been the busiest.
+fn slowness(Farewell { view, ranks, .. }: &Farewell) -> Vec<String> {
+    let latest = ranks
+        .iter()
+        .filter(|it| view.roster.placement(it.rank).is_some_and(|now| now.incarnation == it.incarnation));
+    let latest = BTreeMap::from_iter(latest.map(|it| (it.rank, it.lateness)));
+    if latest.len() < view.roster.ranks.len() {
+        Vec::new()
+    } else {
+        lateness::summary(&lateness::delays(latest))
     }
 }

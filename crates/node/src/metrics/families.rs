@@ -4,8 +4,9 @@ use prometheus::core::Collector;
 use prometheus::proto::{Bucket, Histogram, Metric, MetricFamily, MetricType};
 use prometheus::{CounterVec, GaugeVec, Opts, TextEncoder};
 use regrow_control::{JobState, View};
-use regrow_job::{Cause, Costs, Delays, Description, RankReport, Sent};
+use regrow_job::{Cause, Costs, Delays, Description, Lateness, RankReport, Sent};
 use regrow_protocol::MachineId;
+use regrow_protocol::lateness::{Awaited, Foreseeable, Reason};
 
 const STATES: [JobState; 6] = [
     JobState::Starting,
@@ -24,15 +25,19 @@ pub struct Reading {
     pub name: String,
     pub view: View,
     pub costs: Costs,
+    pub lateness: Lateness,
     pub ranks: Vec<RankReport>,
 }
 
 pub fn text(reading: &Reading, job: &Description) -> String {
-    let families = [of_machine(reading, job), of_job(&reading.view)].concat();
+    let families = [of_machine(reading, job), of_lateness(&reading.lateness), of_job(&reading.view)].concat();
     TextEncoder::new().encode_to_string(&families).expect("no family is empty")
 }
 
-fn of_machine(Reading { me, name, view, costs, ranks }: &Reading, job: &Description) -> Vec<MetricFamily> {
+fn of_machine(
+    Reading { me, name, view, costs, ranks, .. }: &Reading,
+    job: &Description,
+) -> Vec<MetricFamily> {
     let sum = |of: fn(&RankReport) -> u64| ranks.iter().map(|rank| of(rank) as f64).sum::<f64>();
     let most = |of: fn(&RankReport) -> u64| ranks.iter().map(of).max().unwrap_or(0) as f64;
     let placed = || view.roster.ranks.on(*me).filter_map(|rank| view.roster.placement(rank));
@@ -90,6 +95,39 @@ fn of_machine(Reading { me, name, view, costs, ranks }: &Reading, job: &Descript
             "receipt_save_seconds",
             "How long receipts that hold sends took to be saved.",
             &costs.time_to_saved,
+        ),
+    ]
+}
+
+fn of_lateness(it: &Lateness) -> Vec<MetricFamily> {
+    let by_outcome = |counts: [u64; Foreseeable::COUNT]| {
+        Foreseeable::ALL.map(|outcome| (outcome.name(), counts[outcome as usize] as f64))
+    };
+    vec![
+        counters(
+            "forecasts_missed_total",
+            "Outcomes that did not fit their forecasts.",
+            "kind",
+            by_outcome(it.missed),
+        ),
+        counters("unforecast_total", "Outcomes that had no forecast.", "kind", by_outcome(it.unforecast)),
+        counters(
+            "held_sends_total",
+            "Sends that could not leave at once.",
+            "cause",
+            Reason::ALL.map(|reason| (reason.name(), it.held_sends[reason as usize] as f64)),
+        ),
+        counters(
+            "held_seconds_total",
+            "Time during which a rank had a send held, summed over ranks.",
+            "cause",
+            Reason::ALL.map(|reason| (reason.name(), seconds(it.held_us[reason as usize]))),
+        ),
+        counters(
+            "rank_awaited_seconds_total",
+            "Ranks' waits, by what they themselves were waiting for.",
+            "what",
+            Awaited::ALL.map(|awaited| (awaited.name(), seconds(it.waited_us[awaited as usize]))),
         ),
     ]
 }

@@ -55,6 +55,7 @@ impl Metrics {
                 // The ledger would have to copy its events to add one, while they are shared.
                 view: View { events: Arc::default(), ..view.clone() },
                 costs: costs(machine, state),
+                lateness: state.totals.lateness,
                 ranks: reports(machine, state),
             });
         }

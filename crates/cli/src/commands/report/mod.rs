@@ -3,6 +3,7 @@
 mod chart;
 mod page;
 
+use crate::commands::status;
 use crate::contact::survey::Survey;
 use crate::words::{Result, answer, refusal, units};
 use page::Page;
@@ -26,6 +27,7 @@ pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
             .chain(survey.left.values().filter(|_| survey.answered.is_empty()))
             .map(|costs| costs.waits)
             .sum(),
+        lateness: &status::lateness_of(&status::ranks(&survey)),
         written_ms: units::now_ms(),
     };
     let output = output.map_or_else(|| path.join("report.html"), Path::to_owned);

@@ -3,10 +3,11 @@
 use super::chart::{self, chart};
 use crate::words::chronicle::{Chronicle, Failure, Outcome};
 use crate::words::units::{date_and_time, duration, local, percent};
-use crate::words::{count, story};
+use crate::words::{count, lateness, story};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use regrow_control::JobState;
-use regrow_job::{Cause, Waits};
+use regrow_job::{Cause, Lateness, Waits};
+use regrow_protocol::Rank;
 use std::collections::BTreeMap;
 
 const MOST_REPEATERS: usize = 8;
@@ -20,6 +21,8 @@ pub struct Page<'a> {
     pub chronicle: &'a Chronicle,
     /// Of the latest leg, on the machines that are left.
     pub waits: Waits,
+    /// Of the latest incarnation of each rank.
+    pub lateness: &'a [(Rank, Lateness)],
     pub written_ms: u64,
 }
 
@@ -54,6 +57,7 @@ impl Page<'_> {
                     h2 { "Timeline" }
                     (chart(chronicle))
                     (self.waits())
+                    (self.delays())
                     (self.failures())
                     (self.others())
                     p.faint {
@@ -112,6 +116,39 @@ impl Page<'_> {
                 p.faint { "In the latest leg, on the machines that were not lost." }
             }
         } }
+    }
+
+    fn delays(&self) -> Markup {
+        let (delays, total) =
+            (lateness::delays(self.lateness.iter().copied()), lateness::total(self.lateness));
+        let forecasts = lateness::forecasts(self.lateness);
+        html! {
+            @if !delays.is_empty() {
+                h2 { "What made ranks late" }
+                @for line in lateness::summary(&delays) { p.notice { "The job was " (line) "." } }
+                p.faint {
+                    "Each delay lasted for this share of the time at the rank that had most of it. It cost no more than "
+                    "the busiest rank waited. The cost is nearer its most if the late ranks took turns."
+                }
+                .wide { table {
+                    tr {
+                        th { "Delay" } @for name in ["Sends", "Lasted", "Cost", "At most"] { th.number { (name) } } th { "Late" }
+                    }
+                    @for [what, numbers @ .., ranks] in delays.iter().map(|delay| delay.row(&total)) {
+                        tr { td { (what) } @for number in numbers { td.number { (number) } } td { (ranks) } }
+                    }
+                } }
+            }
+            @if !forecasts.is_empty() {
+                h2 { "Outcomes that were not foreseen" }
+                table {
+                    tr { th { "Outcome" } th.number { "Missed its forecast" } th.number { "Had none" } th { "Most at" } }
+                    @for [name, missed, unforecast, most] in forecasts {
+                        tr { td { (name) } td.number { (missed) } td.number { (unforecast) } td { (most) } }
+                    }
+                }
+            }
+        }
     }
 
     fn failures(&self) -> Markup {
@@ -199,7 +236,18 @@ mod tests {
             ..Waits::default()
         };
         let chronicle = &Chronicle::of(events, present);
-        Page { name, program: name, ranks: 4096, k: 3, state, chronicle, waits, written_ms: START }.html()
+        Page {
+            name,
+            program: name,
+            ranks: 4096,
+            k: 3,
+            state,
+            chronicle,
+            waits,
+            lateness: &[],
+            written_ms: START,
+        }
+        .html()
     }
 
     /// With `REGROW_REPORT=FILE`, it is kept for a look in a browser.

@@ -29,6 +29,7 @@ pub fn heading(picture: &Picture, look: Look, width: usize) -> Vec<Line<'static>
         ("Recovery", recovery(picture, look, width).filter(|_| is_running)),
         ("Messages", messages(picture)),
         ("Waiting", waiting(picture, width)),
+        ("Late", late(picture)),
         ("Log", log(picture, look).filter(|_| is_guarded)),
         ("Checkpoint", checkpoint(picture).filter(|_| is_guarded)),
         ("Archive", archive(picture)),
@@ -193,6 +194,15 @@ fn waiting(picture: &Picture, width: usize) -> Option<Spans> {
     };
     let all = spans(0.0);
     Some(if fits(&all, width) { all } else { spans(NO_WAIT) })
+}
+
+fn late(picture: &Picture) -> Option<Spans> {
+    let delay = picture.delay.as_ref().filter(|delay| delay.cost >= NO_WAIT)?;
+    let style = if delay.is_costly() { DOUBTFUL } else { Style::new() };
+    let others =
+        if delay.late.len() > 1 { format!(" and {} more", delay.late.len() - 1) } else { String::new() };
+    let cost = Span::styled(format!("{:.0}%: {}", 100.0 * delay.cost, delay.source.what()), style);
+    Some(vec![cost, format!(", rank {}{others}", delay.latest).into()])
 }
 
 fn log(picture: &Picture, look: Look) -> Option<Spans> {

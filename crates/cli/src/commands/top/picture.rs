@@ -3,11 +3,12 @@
 use crate::commands::status::{self, MachineStatus, RankStatus};
 use crate::contact::survey::Survey;
 use crate::words::chronicle::{Chronicle, Outcome};
+use crate::words::lateness::{self, Delay};
 use crate::words::story;
 use regrow_control::JobState;
-use regrow_job::{Costs, Description, Waits};
-use regrow_protocol::Rank;
+use regrow_job::{Costs, Description, Lateness, Waits};
 use regrow_protocol::roster::{Archives, End};
+use regrow_protocol::{Incarnation, Rank};
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub struct Picture {
     pub recovery: Recovery,
     /// What to say of ranks that are stopped.
     pub stops: Vec<String>,
+    /// The costliest since the last survey, or over the whole job once it has ended.
+    pub delay: Option<Delay>,
     pub chronicle: Chronicle,
     /// With their times, oldest first.
     pub events: Vec<(u64, String)>,
@@ -94,8 +97,13 @@ pub struct Recovery {
     pub repairing: usize,
 }
 
-/// Each daemon's costs at the last survey, by its machine's name and its pid.
-pub type Readings = HashMap<(String, Option<u32>), Costs>;
+/// What the last survey found.
+#[derive(Default)]
+pub struct Readings {
+    /// Each daemon's, by its machine's name and its pid.
+    costs: HashMap<(String, Option<u32>), Costs>,
+    lateness: HashMap<(Rank, Incarnation), Lateness>,
+}
 
 impl Picture {
     pub fn of(
@@ -116,7 +124,7 @@ impl Picture {
             let rates = match whole_leg {
                 _ if status.costs.age_ms == 0 => None,
                 Some(leg) => Rates::between(&Costs::default(), &status.costs, leg.ended_ms - leg.began_ms),
-                None => earlier.get(&key).and_then(|earlier| {
+                None => earlier.costs.get(&key).and_then(|earlier| {
                     Rates::between(earlier, &status.costs, status.costs.age_ms.checked_sub(earlier.age_ms)?)
                 }),
             };
@@ -127,7 +135,7 @@ impl Picture {
                 job,
                 survey.end.is_some(),
             );
-            readings.extend((status.costs.age_ms > 0).then_some((key, status.costs)));
+            readings.costs.extend((status.costs.age_ms > 0).then_some((key, status.costs)));
             machine
         };
         let mut machines = Vec::from_iter(status::machines(job, survey).into_iter().map(machine));
@@ -136,6 +144,13 @@ impl Picture {
             racks.entry(machine.rack.clone()).or_insert(place);
         }
         machines.sort_by_key(|machine| racks[&machine.rack]);
+
+        readings.lateness.extend(ranks.iter().map(|it| ((it.rank, it.incarnation), it.lateness)));
+        let recent = |it: &RankStatus| match earlier.lateness.get(&(it.rank, it.incarnation)) {
+            _ if survey.end.is_some() => Some((it.rank, it.lateness)),
+            earlier => Some((it.rank, it.lateness.since(*earlier?))),
+        };
+        let delay = lateness::delays(ranks.iter().filter_map(recent)).into_iter().next();
 
         let latest = &view.events[view.events.len().saturating_sub(LATEST_EVENTS)..];
         Picture {
@@ -154,6 +169,7 @@ impl Picture {
             machines,
             recovery: Recovery::of(survey, &ranks, &chronicle),
             stops: status::stops(&ranks),
+            delay,
             chronicle,
             events: story::condense(latest).into_iter().map(|(event, line)| (event.unix_ms, line)).collect(),
         }

@@ -1,9 +1,30 @@
 //! A rank's counts as JSON. Causes that never arose are left out, which keeps thousands of ranks short.
 
+use super::{Delay, Source};
 use regrow_job::Lateness;
 use regrow_protocol::lateness::{Awaited, Foreseeable, Reason};
 use serde::Serializer;
 use serde::ser::{Serialize, SerializeMap};
+
+/// Lists of ranks are cut short at this many.
+const MOST_RANKS: usize = 16;
+
+impl Serialize for Delay {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        match self.source {
+            Source::Held(reason) => map.serialize_entry("held", reason.name())?,
+            Source::Waited(awaited) => map.serialize_entry("waited", awaited.name())?,
+        }
+        for (name, share) in [("lasted", self.lasted), ("cost", self.cost), ("at_most", self.most)] {
+            map.serialize_entry(name, &((share * 1e4).round() / 1e4))?;
+        }
+        map.serialize_entry("latest_rank", &self.latest)?;
+        map.serialize_entry("late_count", &self.late.len())?;
+        map.serialize_entry("late_ranks", &Vec::from_iter(self.late.iter().take(MOST_RANKS)))?;
+        map.end()
+    }
+}
 
 struct Named<'a>(&'a [&'static str], &'a [u64]);
 
