@@ -4,7 +4,7 @@
 macro_rules! causes {
     ($(#[$about:meta])* $list:ident { $($(#[$doc:meta])* $cause:ident $name:literal,)* }) => {
         $(#[$about])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
         pub enum $list { $($(#[$doc])* $cause,)* }
 
         impl $list {
@@ -46,23 +46,24 @@ causes! {
 }
 
 causes! {
-    /// Why a send is held. After several receipts it is the last, which is saved last.
+    /// Why a send is held. After receipts for several reasons it is the one that comes first here. So a clock is blamed
+    /// only for sends that would have left at once without it.
     Reason {
-        /// A delivery that was not as forecast, or had no forecast.
-        Delivery "delivery",
-        Choice "choice",
-        /// A test, a probe or a cancellation.
-        Poll "poll",
+        /// A capture, which may be for an archive's cut or a drain.
+        Checkpoint "checkpoint",
         /// A synchronous send, at either end.
         Synchronous "synchronous",
-        Clock "clock",
-        /// Whatever else is read from outside the process.
+        /// A test, a probe or a cancellation.
+        Poll "poll",
+        Choice "choice",
+        /// A delivery that was not as forecast, or had no forecast.
+        Delivery "delivery",
+        /// Whatever is read from outside the process, other than a clock.
         File "file",
+        Clock "clock",
         Output "output",
         /// A forecast that was right, but is not saved yet.
         Forecast "forecast",
-        /// A capture, which may be for an archive's cut or a drain.
-        Checkpoint "checkpoint",
         /// The start of an incarnation.
         Start "start",
         /// Any of these, while some machine is suspect or some rank is recovering. It counts only time.

@@ -39,7 +39,7 @@ pub struct Hold {
 
 /// The rank's side, which knows why each send is held.
 pub struct Reasons {
-    /// That of the latest receipt, until a send follows it.
+    /// That of the receipts since the last send.
     pending: Option<Reason>,
     of_latest_hold: Reason,
     /// What the latest send that was held needed.
@@ -63,7 +63,7 @@ impl Reasons {
 
     #[inline]
     pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
-        self.pending = Some(occasion.reason());
+        self.pending = Some(occasion.reason().min(self.pending.unwrap_or(Reason::Start)));
         if let Occasion::Unforeseen { outcome, was_forecast } = occasion {
             (if was_forecast { &counts.missed } else { &counts.unforecast })[outcome as usize].add_one();
         }
