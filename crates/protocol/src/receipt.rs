@@ -113,12 +113,7 @@ pub enum Outcome {
 impl Receipt {
     /// Whether it records an outcome that the program may already have acted on.
     pub fn holds_sends(&self) -> bool {
-        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_)) && !self.travels()
-    }
-
-    /// PROTOTYPE: a reading that holds no send. Nothing carries it, so a failure may lose it.
-    pub fn travels(&self) -> bool {
-        matches!(self, Receipt::Decided { call, outcome: Outcome::Bytes(bytes) } if is_glance(*call) && bytes.starts_with(&[255]))
+        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_))
     }
 
     pub fn encode(&self, log: &mut Vec<u8>) {

@@ -584,10 +584,6 @@ impl Port for RankEnd {
                     self.mention(&Record::Report(report));
                 }
             }
-            Report::Receipt(regrow_protocol::receipt::Receipt::Sent(_)) => {
-                self.mention(&Record::Report(report))
-            }
-            Report::Receipt(ref receipt) if receipt.travels() => self.mention(&Record::Report(report)),
             Report::Needs { source, .. } if self.receiving.has_lane_from(source) => {
                 self.mention(&Record::Report(report))
             }

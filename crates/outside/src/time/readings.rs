@@ -117,13 +117,7 @@ impl Session<'_> {
 
     /// Ends a live glance.
     pub(super) fn note_change(&mut self, change: Option<Change>) {
-        if change.is_none() && race() == Some("travel") {
-            return;
-        }
-        self.recorder.note(change.as_ref().map(|change| match race() {
-            Some("travel") => Outcome::Bytes(postcard::to_stdvec(&(255u8, change)).expect("a Vec has room")),
-            _ => change.encode(),
-        }));
+        self.recorder.note(change.as_ref().map(Change::encode));
         if let Some(change) = change {
             self.outside.clocks.apply(self.recorder.position().0, change);
         }
@@ -150,7 +144,7 @@ impl Session<'_> {
             let look = Look {
                 now,
                 measured: measure(source, now),
-                hold: if race().is_some() { 0 } else { nanoseconds(self.recorder.hold()) },
+                hold: nanoseconds(self.recorder.hold()),
                 zero: nanoseconds(zero),
                 grain: nanoseconds(grain),
             };
@@ -204,13 +198,6 @@ impl Session<'_> {
         let [of_children, system_of_children] = clocks.shown_of_children.max(clocks.reaped).times();
         [user, system, of_children, system_of_children]
     }
-}
-
-/// PROTOTYPE: with `REGROW_CLOCKS=exact` no clock ticks. With `travel` its readings also hold no send and wake no daemon.
-/// That is the best case of readings that travel: no payload carries them, nobody passes them on, and replay fails.
-fn race() -> Option<&'static str> {
-    static RACE: std::sync::OnceLock<Option<String>> = std::sync::OnceLock::new();
-    RACE.get_or_init(|| std::env::var("REGROW_CLOCKS").ok().filter(|it| it != "tick")).as_deref()
 }
 
 fn nanoseconds(time: Duration) -> u64 {
