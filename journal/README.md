@@ -7,7 +7,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Pessimistic or causal](pessimistic-or-causal.md) | pessimistic logging, which holds what a rank emits and never the rank |
 | [When receipts are written](forecasts.md) | ahead, as forecasts, which a restarted rank follows until it is proved that they failed |
 | [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
-| [Clocks that tick](ticking-clocks.md) | each call site is shown its own time once in a tick |
+| [Clocks that tick](ticking-clocks.md) | each call site is shown its own time once in a tick; readings that travel were prototyped, and removed |
 | [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |

@@ -10,6 +10,42 @@ every exchange. Then every exchange waits a round trip, and wakes a daemon that 
 intervals in the wrong steps. The aims were a cost of about 1%, no interval off by more than the reported resolution, each timer's total over 20 s
 within 5%, and no weaker recovery for a program that sends its timings.
 
+## The race with readings that travel
+
+The other design keeps every reading exact, and holds no send for it. Readings go with a machine's payloads, and are passed on until they are saved.
+Commit 603f200 has a prototype of its **best case**, in which a reading is a receipt that holds no send and wakes no daemon. It leaves out
+the bytes on payloads, passing them on, the waits when that goes too far, and all of recovery. It was measured on top of 914593b, with:
+
+    bench/clocks build 'REGROW_CLOCKS=travel build' 'REGROW_CLOCKS=exact build' --seconds 4 --turns 3 --slots 1
+
+That is five machines of one rank. **The computer was heavily loaded** (a load of 50 to 140 on 32 cores), so only differences of a factor mean much.
+
+| Program | Clock | Seconds, in three turns | Receipts that hold sends, a second and rank |
+|---|---|---|--:|
+| `timers.f90` | never read | 7.83, 4.45, 3.75 | 3 to 6 |
+| | ticks | 7.90, 4.12, 3.00 | 370 to 510 |
+| | travels, at best | 8.83, 6.15, 3.60 | 3 to 7 |
+| | exact, and holds sends | 20.6, 18.9, 16.8 | 7,000 to 8,600 |
+| `halo.c` | never read | 3.12, 3.33, 3.11 | 12 to 13 |
+| | ticks | 3.23, 3.40, 3.18 | 89 to 94 |
+| | travels, at best | 4.89, 3.50, 3.71 | 8 to 12 |
+| | exact, and holds sends | 9.26, 8.04, 8.53 | 1,900 to 2,200 |
+
+Longer runs of `timers.f90` were no clearer: 19.8, 7.1 and 19.3 s with no readings, 17.0, 8.2 and 27.6 s with ticks, and 9.5, 20.2 and 23.1 s with readings that travel.
+
+Processor time depends less on the load. This is what one reading added to a rank's own, in three runs of a loop that reads a clock before each small send:
+
+| Call | MPICH | Ticks | Travels, at best |
+|---|--:|--:|--:|
+| `MPI_Wtime` | 0.02 to 0.04 us | 0.26 to 0.52 | 0.25 to 0.27 |
+| `getrusage`, which `CPU_TIME` calls | 0.72 to 0.79 us | 1.6 to 2.2 | 2.4 to 2.6 |
+
+So both designs are much faster than holding every send, and these runs do not show the other's best case to be faster than ticks. Ticks were
+kept, as they need no change to payloads or to recovery. They pay with accuracy: readings that travel would get every interval and every timer right.
+
+The aim of 1% is **not shown**. Ticks added 2 to 4% to these short runs of `halo.c`. In `timers.f90`, twenty readings in a step of 1.1 ms are about 3%
+before any hold (calculated), and plain MPI pays nearly half of that too.
+
 ## Who is shown the time
 
 The obvious clock advances at the first reading after each tick, as a sampling profiler does. That gives a timer with a small share a few
