@@ -27,6 +27,10 @@ static void find_gate(void) {
 }
 
 static void wait_at_gate(int line, int is_last) {
+    /* The process's name tells the test how far the rank has got. */
+    char name[16];
+    sprintf(name, "line %d", line);
+    unrecorded(SYS_prctl, PR_SET_NAME, (long)name, 0);
     for (;;) {
         char text[64] = {0}, held[PATH_MAX + 64];
         int serial, first, exempt;

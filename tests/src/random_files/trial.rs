@@ -231,13 +231,18 @@ impl Trial<'_> {
         let mut command =
             self.workspace.regrow(&format!("run --job job --store store {} --", self.batch.options()));
         let mut console = self.workspace.spawn("console", command.arg(interpreter()).args(["script", OURS]));
-        let mut latest = Instant::now();
+        let (mut latest, mut furthest) = (Instant::now(), vec![0; self.batch.ranks]);
         let end = loop {
             if let Some(exit) = console.try_wait().unwrap() {
                 break exit.code().ok_or_else(|| format!("the console ended with {exit}"));
             } else if striker.poll() {
                 latest = Instant::now();
             } else if latest.elapsed() > crate::job::patience() {
+                if self.has_got_further(&mut furthest) {
+                    *tally.entry("waits for a job that was slow".into()).or_default() += 1;
+                    latest = Instant::now();
+                    continue;
+                }
                 let status = self.workspace.regrow("status job").output().unwrap().stdout;
                 self.record_hang();
                 console.kill().and_then(|()| console.wait()).unwrap();
@@ -250,6 +255,18 @@ impl Trial<'_> {
         striker.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         self.blows = striker.blows;
         if end == Ok(0) && !has_finished { Err("the job ended before its last fault".into()) } else { end }
+    }
+
+    /// Whether a rank is at a later line than it has ever been seen at. Lines are finite, so a job that never ends fails this.
+    fn has_got_further(&self, furthest: &mut [usize]) -> bool {
+        let status = self.workspace.regrow("status job --json").output().unwrap().stdout;
+        let Ok(Status { ranks, .. }) = serde_json::from_slice(&status) else { return false };
+        let line = |pid| Process::find(pid)?.read("comm").trim().strip_prefix("line ")?.parse().ok();
+        let before = furthest.to_vec();
+        for (rank, furthest) in ranks.iter().zip(&mut *furthest) {
+            *furthest = rank.pid.and_then(line).unwrap_or(0).max(*furthest);
+        }
+        before != furthest
     }
 
     /// The status is taken twice, which tells a job that is slow from one that stands still.
