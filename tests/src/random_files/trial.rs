@@ -21,6 +21,9 @@ pub const REFUSED: &str = " (refused)";
 /// Times before this were set by a program.
 const LATEST_STAMP: i64 = 1_000_000;
 
+/// How often a job's progress is looked at within the time for which it may stand still.
+const LOOKS: u32 = 12;
+
 /// The two trees lie deep, so that one path that has gone astray does not lead out of the workspace.
 const OURS: &str = "_/_/_/_/_/_/_/_/out";
 const REFERENCE: &str = "_/_/_/_/_/_/_/_/ref";
@@ -232,17 +235,19 @@ impl Trial<'_> {
             self.workspace.regrow(&format!("run --job job --store store {} --", self.batch.options()));
         let mut console = self.workspace.spawn("console", command.arg(interpreter()).args(["script", OURS]));
         let (mut latest, mut furthest) = (Instant::now(), vec![0; self.batch.ranks]);
+        let (patience, mut looked) = (crate::job::patience(), latest);
         let end = loop {
             if let Some(exit) = console.try_wait().unwrap() {
                 break exit.code().ok_or_else(|| format!("the console ended with {exit}"));
             } else if striker.poll() {
                 latest = Instant::now();
-            } else if latest.elapsed() > crate::job::patience() {
+            } else if latest.elapsed() <= patience && latest.max(looked).elapsed() > patience / LOOKS {
+                // What is seen now may have happened just after the last look, so no more than that is credited.
+                let before = std::mem::replace(&mut looked, Instant::now());
                 if self.has_got_further(&mut furthest) {
-                    *tally.entry("waits for a job that was slow".into()).or_default() += 1;
-                    latest = Instant::now();
-                    continue;
+                    latest = latest.max(before);
                 }
+            } else if latest.elapsed() > patience {
                 let status = self.workspace.regrow("status job").output().unwrap().stdout;
                 self.record_hang();
                 console.kill().and_then(|()| console.wait()).unwrap();
