@@ -142,7 +142,10 @@ const fn kind(number: i64) -> Option<Kind> {
 
 /// `caller` is needed to start a child, and to tell who reads a clock.
 pub fn route(call: Syscall, caller: Caller) -> Routed {
-    let Some(kind) = kind(call.number) else { return Routed::Unwatched };
+    // A capture closes its own files through the C library, and nothing below may run while memory is being copied.
+    let Some(kind) = kind(call.number).filter(|_| !regrow_snapshot::is_copying()) else {
+        return Routed::Unwatched;
+    };
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
     }

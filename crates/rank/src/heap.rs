@@ -75,10 +75,25 @@ pub fn release_unused() {
 impl Heap {
     #[inline]
     fn with_small<T>(&self, action: impl FnOnce(&mut Dlmalloc<Arena>) -> T) -> T {
+        if regrow_snapshot::is_copying() {
+            refuse_during_capture();
+        }
         let _lock = self.lock.take();
         // SAFETY: this thread holds the lock.
         action(unsafe { &mut *self.small.get() })
     }
+}
+
+/// The image would hold a corrupt heap. A panic would allocate.
+#[cold]
+fn refuse_during_capture() -> ! {
+    // SAFETY: at worst the descriptor is closed, and the write fails.
+    let stderr = unsafe { std::os::fd::BorrowedFd::borrow_raw(2) };
+    let _ = rustix::io::write(
+        stderr,
+        b"regrow: internal error: the heap was used while a capture was copying it\n",
+    );
+    std::process::abort()
 }
 
 /// A signal handler that has interrupted the allocator gets no session, so it frees just what it has allocated.

@@ -36,7 +36,7 @@ mod sys;
 mod thread;
 mod timers;
 
-pub use capture::{Captured, Options, capture};
+pub use capture::{Captured, Options, capture, is_copying};
 pub use error::{CaptureError, RestoreError};
 pub use launcher::launcher_gave;
 pub use platform::platform;

@@ -7,6 +7,7 @@ mod pagemap;
 mod writer;
 
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
 use rustix::io::Errno;
@@ -25,7 +26,7 @@ use crate::procfs::{self, Lossy, ProcPath};
 use crate::restore::abandon;
 use crate::scratch::{self, Table};
 use crate::staging::Sink;
-use crate::sys::{SignalsBlocked, syscall};
+use crate::sys::{SignalsBlocked, syscall, thread_pointer};
 use crate::thread::Rseq;
 use crate::{CaptureError, Staging, context};
 
@@ -69,6 +70,17 @@ impl Workspace {
         let identities = Identities::new()?;
         Ok(Self { sink, manifest: Table::new()?, text: Table::new()?, files: Table::new()?, identities })
     }
+}
+
+/// The thread that is writing an image, or zero.
+static COPIER: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether this thread is in the middle of a capture. Memory is copied piece by piece, so whatever changed a heap now
+/// would leave the image with one half of the change.
+#[inline]
+pub fn is_copying() -> bool {
+    let copier = COPIER.load(Relaxed);
+    copier != 0 && copier == thread_pointer()
 }
 
 /// Copies the calling process into `staging`. Returns once here, and once in each process restored
@@ -127,8 +139,10 @@ fn pause(
 
     let mut outcome = Ok(Outcome::Refused);
     let resumed = context::mark(&own.thread.context, &mut || {
+        COPIER.store(thread_pointer(), Relaxed);
         outcome = write_image(workspace, host, options, &parked, &process);
     });
+    COPIER.store(0, Relaxed);
     if let Some(message) = resumed {
         scratch::note_restore();
         parked.resume(message);
