@@ -31,7 +31,18 @@ shell found the file empty, and the job exited with 0. Only the option that was 
 | **Give the script a stand-in, and halt if it uses that** | chosen. It is the rule that a rank follows for its own files. The halt comes only after the program has ended |
 
 The first version crashed restored shells. It allocated memory to examine each `close`, and a capture closes files between copying the heap and
-copying the allocator's state.
+copying the allocator's state. At first only a comment kept that from coming back. Now a capturing thread's calls bypass the router, and
+the allocator ends the process with a message if that thread enters it.
+
+**What has a name.** An image holds paths, and a restored script opened those. With `exec 3>data; ./model; echo c >&3`, where `data` is
+renamed during the run and another file takes its name, the line went into the middle of the other file, and the job exited with 0. Reads and
+the working directory went wrong in the same way. The script's own text was safe only where it is a kept copy, which `bash -o pipefail
+script` does not get. A file that had merely grown or shrunk was right already.
+
+Identities could have been put into images, with a second search in `regrow __finish`. Instead the rank describes the script's files with
+the code that describes its own, opens them with the code that opens its own, and hands over descriptors. A file that is not found gets
+the stand-in, after a search of 10 s. The restore of a script refuses to open any file by its path, apart from devices and `/proc`, which covers a file
+that goes between the script's capture and the rank's look at it.
 
 **A command that cannot be watched.** A static command is refused, but a static interpreter after `#!` was not. Nothing saw its `exec`, so the rank had no
 script as far as anybody knew, and a restart ran it again. Such a command now counts as a script from the start.

@@ -215,6 +215,82 @@ fn what_has_no_name_is_no_obstacle_if_one_process_has_it_or_the_script_leaves_it
     }
 }
 
+/// Moves `name` to `moved`, and gives its name to another file.
+fn supplant(job: &Job, name: &str) {
+    std::fs::rename(job.path(name), job.path("moved")).unwrap();
+    std::fs::write(job.path(name), "echo other >final\n".repeat(3)).unwrap();
+}
+
+#[test]
+fn a_restored_script_reads_the_file_that_it_had_and_not_one_that_has_its_name() {
+    for (how, expected) in [("reads", "2\n"), ("text", "c\n")] {
+        let job = restored_within(how);
+        supplant(&job, "data");
+        assert_eq!(job.stop().read("final"), expected);
+    }
+}
+
+#[test]
+fn a_restored_script_writes_the_file_that_it_had() {
+    let job = restored_within("writes");
+    supplant(&job, "data");
+    let outcome = job.stop();
+    assert_eq!(
+        [outcome.read("moved"), outcome.read("data")],
+        ["a\nb\nc\n", &"echo other >final\n".repeat(3)]
+    );
+}
+
+#[test]
+fn a_restored_script_keeps_its_offset_in_a_file_that_has_grown_or_shrunk() {
+    for (contents, expected) in [("1\n2\n3\n", "2\n3\n"), ("1", "")] {
+        let job = restored_within("reads");
+        std::fs::write(job.path("data"), contents).unwrap();
+        assert_eq!(job.stop().read("final"), expected);
+    }
+}
+
+#[test]
+fn a_restored_script_follows_its_working_directory() {
+    let job = restored_within("inside");
+    std::fs::rename(job.path("inner"), job.path("moved")).unwrap();
+    std::fs::create_dir(job.path("inner")).unwrap();
+    assert_eq!(job.stop().read("moved/final"), "c\n");
+}
+
+#[test]
+fn a_restored_script_halts_if_its_working_directory_has_been_replaced() {
+    let mut job = restored_within("inside");
+    std::fs::remove_dir(job.path("inner")).unwrap();
+    std::fs::create_dir(job.path("inner")).unwrap();
+    job.tell("stop");
+    job.assert_halts(&["inner as its working directory"]);
+}
+
+fn restored_without_its_file(how: &str) -> Job {
+    let job = restored_within(how);
+    supplant(&job, "data");
+    std::fs::remove_file(job.path("moved")).unwrap();
+    job
+}
+
+#[test]
+fn a_restored_script_halts_when_it_uses_a_file_that_has_been_replaced() {
+    let mut job = restored_without_its_file("reads");
+    job.tell("stop");
+    job.assert_halts(&["a file that has been deleted, replaced"]);
+}
+
+#[test]
+fn a_restored_script_goes_on_if_it_leaves_a_replaced_file_alone() {
+    assert_eq!(restored_without_its_file("ignores").stop().read("final"), "c\n");
+}
+
+#[test]
+fn a_restored_script_releases_a_lock_by_closing_its_file() {
+    assert_eq!(restored_within("unlocks").stop().read("final"), "c\n");
+}
+
 /// The job's command is a file whose interpreter is static. That appends to `launches`, and becomes the program.
 fn launched_unwatched(directory: &Path) -> Job {
     let (launcher, path) = (directory.join("launcher"), directory.join("script"));

@@ -11,6 +11,12 @@ deleted) exec 3<>scratch; rm scratch; ("$@" 3>&-; echo c >&3); cat /dev/fd/3 >fi
 lent) exec 3<>scratch; rm scratch; "$@"; stat -Lc %s /dev/fd/3 >final ;;
 piped) { ("$@" </dev/null; read -r); cat >final; } <<<$'1\n2' ;;
 private) exec 3<>scratch; rm scratch; echo c >&3; "$@" 3>&-; cat /dev/fd/3 >final ;;
+reads) echo $'1\n2' >data; exec 3<data; read -r <&3; "$@" 3<&-; cat <&3 >final ;;
+ignores) echo 1 >data; exec 3<data; "$@" 3<&-; echo c >final ;;
+writes) exec 3>data; echo a >&3; ("$@" 3>&-; echo b >&3); echo c >&3 ;;
+inside) mkdir -p inner; cd inner; (cd ..; "$@"); echo c >final ;;
+unlocks) exec 3>data; flock 3; "$@" 3>&-; exec 3>&-; flock -n data echo c >final ;;
+text) printf '"$@"\necho c >final\n' >data; bash -o pipefail data "$@" ;;
 unused) timeout 1h "$@" <<<1; echo c >final ;;
 detached) (setsid sh -c 'until [ -e stop ] || [ ! -e "$PWD" ]; do sleep 0.1; done' &); "$@"; echo end ;;
 locked) "$@"; if mkdir lock; then until [ -e more ]; do sleep 0.1; done; echo done >final; fi ;;

@@ -8,6 +8,7 @@ use super::{claims, own_disk};
 use crate::Session;
 use crate::syscall::borrow;
 use libc::AT_FDCWD;
+use regrow_code::{Client, Name};
 use regrow_shm::clock;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags, RawDir, SeekFrom};
@@ -168,6 +169,19 @@ impl Session<'_> {
         file.inode = examine(opened.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
         (file.state, file.is_reopened_by_script, file.locks.is_lapsed) = (State::Attached, false, true);
         Ok(())
+    }
+
+    /// Live. The error is a reason, for the user.
+    pub(crate) fn open_for_script(&mut self, mut found: Found) -> Result<OwnedFd, String> {
+        // The name of a kept copy, such as the script's own text, says what it holds. Any copy of that name will do.
+        if let Some((name, client)) = Name::in_path(&found.at.path).zip(Client::inherited()) {
+            (found.kind, found.at.path) = (Kind::Generated, client.locate(&name)?);
+        }
+        let file = self.open_again(&found, THOROUGH)?;
+        if found.offset != 0 {
+            rustix::fs::seek(&file, SeekFrom::Start(found.offset)).map_err(|errno| errno.to_string())?;
+        }
+        Ok(file)
     }
 
     /// Opens the file that was `found`, and no other.

@@ -54,6 +54,7 @@ pub use mapping::before_remapping;
 pub use mapping::has_file;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use paths::{Place, on_path, second_place};
+pub use table::Found;
 
 use crate::syscall::Returned;
 use crate::threads::{self, Patience};
@@ -164,7 +165,7 @@ fn sleep(time: Duration) {
     let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
 }
 
-fn show(path: &[u8]) -> std::borrow::Cow<'_, str> {
+pub fn show(path: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(path)
 }
 

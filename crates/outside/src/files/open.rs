@@ -330,6 +330,27 @@ impl Session<'_> {
         files.table.insert(fd, File { attributes, ..File::new(found, state, inode.unwrap_or_default()) });
     }
 
+    /// Describes what a process of the script has open at `link` in `/proc`. It makes no receipt.
+    pub(crate) fn identify_for_script(&mut self, link: &str, flags: i32, offset: u64) -> Option<Found> {
+        let open = |flags| rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok();
+        let (mut found, inode) = self.describe(open(OFlags::PATH)?.as_fd())?;
+        let files = &mut self.outside.files;
+        if files.own_disk.spans_hosts
+            && found.at.host.is_some()
+            && found.kind != Kind::Directory
+            && !is_change(flags)
+        {
+            // To open and close a file that the rank has too would drop its locks.
+            found.digest = match files.table.select(|file| file.inode == inode).first() {
+                Some(&fd) => files.table[fd].found.digest,
+                None => {
+                    open(OFlags::RDONLY).and_then(|file| files.own_disk.digest(found.at.id, file.as_fd()))
+                }
+            };
+        }
+        Some(Found { flags, offset, ..found })
+    }
+
     /// `None` for a pipe, a socket, or a device with a state of its own.
     fn describe(&mut self, file: BorrowedFd) -> Option<(Found, Inode)> {
         let (status, flags) = (examine(file, b"").ok()?, rustix::fs::fcntl_getfl(file).ok()?.bits() as i32);

@@ -2,7 +2,7 @@
 //! memory and so in its checkpoints. A restored rank has no ancestors. As it exits, it hands the images to
 //! `regrow __finish`, which restores each in turn.
 
-use super::sharing::{Shared, argument};
+use super::sharing::{Named, argument};
 use super::waiting::{IMAGE, REFUSAL};
 use super::{board, family, nameless, witness};
 use crate::Session;
@@ -11,7 +11,7 @@ use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Turn, fd};
 use rustix::fs::MemfdFlags;
 use rustix::io::FdFlags;
-use std::os::fd::{IntoRawFd, RawFd};
+use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// An ancestor is given this long to come to its wait. One that reads the rank's output never does.
@@ -31,7 +31,7 @@ pub enum Script {
 pub struct Images {
     /// Innermost first.
     processes: Vec<Vec<u8>>,
-    shared: Vec<Shared>,
+    named: Vec<Named>,
     /// The descriptors that get a stand-in (`nameless`), each after its process's place.
     lost: Vec<(usize, RawFd)>,
 }
@@ -89,10 +89,12 @@ impl Session<'_> {
             true => Err("it has left the rank running in the background".into()),
             false => ancestors.iter().copied().map(image_of).collect(),
         };
-        let images = images.map(|processes| Images {
-            processes,
-            shared: self.find_shared(&ancestors),
-            lost: nameless::find_shared(&ancestors),
+        let images = images.and_then(|processes| {
+            Ok(Images {
+                processes,
+                named: self.find_named(&ancestors)?,
+                lost: nameless::find_shared(&ancestors),
+            })
         });
         if let Err(reason) = &images {
             self.recorder.warn(format!(
@@ -136,16 +138,17 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::Lost(_))
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
         {
-            let shared = images.shared.iter().map(|it| self.argument_for(it)).collect();
+            let _lifted = crate::lift_limits();
+            let opened = images.named.iter().map(|it| self.open_named(it)).collect();
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
-            let Err(errno) = finish(&images, shared);
+            let Err(errno) = finish(&images, opened);
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
     }
 }
 
-fn finish(images: &Images, shared: Vec<Vec<u8>>) -> rustix::io::Result<std::convert::Infallible> {
-    let _lifted = crate::lift_limits();
+/// `opened` has a file for each of the named ones that has been found.
+fn finish(images: &Images, opened: Vec<Option<OwnedFd>>) -> rustix::io::Result<std::convert::Infallible> {
     let mut words = vec![board().regrow(), b"__finish".to_vec()];
     for image in &images.processes {
         let (file, mut rest) = (rustix::fs::memfd_create("script", MemfdFlags::empty())?, &image[..]);
@@ -154,10 +157,14 @@ fn finish(images: &Images, shared: Vec<Vec<u8>>) -> rustix::io::Result<std::conv
         }
         words.push(file.into_raw_fd().to_string().into_bytes());
     }
-    if !images.lost.is_empty() {
-        words.push(argument(libc::O_RDWR as u32, 0, &images.lost, nameless::make_stand_in()?));
+    let holders = images.named.iter().map(|it| &it.holders);
+    for (file, holders) in opened.into_iter().zip(holders).chain([(None, &images.lost)]) {
+        let file = file.map_or_else(nameless::make_stand_in, Ok)?;
+        // `__finish` puts other files at the standard numbers, which the program may have left free.
+        let file = rustix::io::fcntl_dupfd_cloexec(file, 3)?;
+        rustix::io::fcntl_setfd(&file, FdFlags::empty())?;
+        words.push(argument(file.into_raw_fd(), holders));
     }
-    words.extend(shared);
     for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD]) {
         rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty())?;
     }

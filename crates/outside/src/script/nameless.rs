@@ -2,6 +2,7 @@
 //!
 //! Each image has a copy of its own, so after a restore none would see what another does there, or has done since it
 //! was captured. They are given a stand-in instead, and the job halts if the script uses that.
+//! The same stand-in takes the place of a named file that cannot be found again.
 
 use super::changes::cannot_be_watched;
 use super::sharing::{are_distinct, descriptors, flags_and_offset};
@@ -10,9 +11,14 @@ use crate::files::{Place, open_descriptors, path_of};
 use crate::syscall::{Syscall, borrow};
 use libc::*;
 use rustix::fs::{AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags};
-use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 const STAND_IN: &str = "/memfd:regrow-lost";
+
+/// NFS keeps a deleted file under a hidden name while it is open.
+pub fn is_deleted(status: &rustix::fs::Stat, path: &[u8]) -> bool {
+    status.st_nlink == 0 || path.rsplit(|&byte| byte == b'/').next().is_some_and(|it| it.starts_with(b".nfs"))
+}
 
 /// One descriptor of something that has no name.
 struct Held {
@@ -27,8 +33,7 @@ impl Held {
     fn at(place: usize, (pid, fd): (u32, RawFd)) -> Option<Held> {
         let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
         let (kind, path) = (FileType::from_raw_mode(status.st_mode), family::link(pid, &format!("fd/{fd}")));
-        let is_hidden_by_nfs = path.rsplit(|&byte| byte == b'/').next()?.starts_with(b".nfs");
-        (status.st_nlink == 0 || is_hidden_by_nfs || !path.starts_with(b"/")).then_some(())?;
+        (is_deleted(&status, &path) || !path.starts_with(b"/")).then_some(())?;
         let access = OFlags::from_bits_retain(flags_and_offset((pid, fd))?.0) & OFlags::ACCMODE;
         Some(Held { place, by: (pid, fd), inode: (status.st_dev, status.st_ino), kind, access })
     }
@@ -62,10 +67,8 @@ pub fn find_shared(ancestors: &[u32]) -> Vec<(usize, RawFd)> {
     lost.map(|it| (it.place, it.by.1)).collect()
 }
 
-/// The path at which `regrow __finish` can open it.
-pub fn make_stand_in() -> rustix::io::Result<Vec<u8>> {
-    let file = rustix::fs::memfd_create(&STAND_IN["/memfd:".len()..], MemfdFlags::empty())?;
-    Ok(format!("/proc/self/fd/{}", file.into_raw_fd()).into_bytes())
+pub fn make_stand_in() -> rustix::io::Result<OwnedFd> {
+    rustix::fs::memfd_create(&STAND_IN["/memfd:".len()..], MemfdFlags::empty())
 }
 
 fn is_stand_in(fd: RawFd) -> bool {
@@ -91,9 +94,7 @@ pub fn check(call: Syscall, place: Option<Place>) {
     let is_at = |argument| is_stand_in(call.int(argument));
     let is_used = match (call.number, place) {
         (_, Some(place)) => leads_to_stand_in(call, place),
-        // A capture closes files while it copies the heap, so this must not allocate.
-        (SYS_close, _) => false,
-        (SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_getcwd, _) => false,
+        (SYS_close | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_getcwd, _) => false,
         (SYS_mmap, _) => call.int(3) & MAP_ANONYMOUS == 0 && is_at(4),
         (SYS_sendfile | SYS_tee, _) => is_at(0) || is_at(1),
         (SYS_splice | SYS_copy_file_range, _) => is_at(0) || is_at(2),
@@ -106,7 +107,8 @@ pub fn check(call: Syscall, place: Option<Place>) {
     if is_used {
         halt(&format!(
             "the script that started it cannot be brought back: `{}` was about to use a deleted file or a pipe \
-             that several processes had open. Use a file that has a name",
+             that several processes had open, or a file that has been deleted, replaced or left on a lost \
+             machine. Use a file that keeps its name",
             rustix::thread::name().unwrap_or_default().to_string_lossy()
         ));
     }

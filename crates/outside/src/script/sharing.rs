@@ -1,26 +1,28 @@
-//! Open files that the rank and the processes of its script share, and with them one offset: `exec >log`.
+//! The named files and working directories of a script's processes.
 //!
-//! Each process has an image of its own, from which it would get a description of its own, at a stale offset.
-//! So `regrow __finish` opens each shared one once, where the rank left it, and gives that to all who had it.
+//! An image has only their paths, which may lead elsewhere by the time it is restored. It would also get a description of
+//! its own, at a stale offset, where several processes shared one: `exec >log`. So the rank notes each as it does its own,
+//! opens it again once, where it was left, and `regrow __finish` gives that to all who had it.
 
 use super::family;
 use crate::Session;
+use crate::files::{Found, show};
 use crate::syscall::{Syscall, borrow};
+use libc::AT_FDCWD;
 use regrow_shm::fd;
 use rustix::fs::{FileType, OFlags};
-use std::os::fd::RawFd;
+use std::os::fd::{OwnedFd, RawFd};
 
 const KCMP_FILE: usize = 0;
 
-pub struct Shared {
-    /// The file, and its `flags` and `offset`, when the script was captured.
-    path: Vec<u8>,
-    flags: u32,
-    offset: u64,
+/// An open file description, or a working directory.
+pub struct Named {
+    /// As it was when the script was captured.
+    found: Found,
     /// The rank's number for the description, if it has it too.
     own: Option<u64>,
-    /// Places in the line of ancestors, each with a descriptor.
-    holders: Vec<(usize, RawFd)>,
+    /// Places in the line of ancestors, each with a descriptor or `AT_FDCWD`.
+    pub holders: Vec<(usize, RawFd)>,
 }
 
 pub fn descriptors(pid: u32) -> impl Iterator<Item = RawFd> {
@@ -37,12 +39,12 @@ pub fn flags_and_offset((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
     Some((flags, field("pos:")?.parse().ok()?))
 }
 
-/// The path, flags and offset of a regular file that has a name.
-fn describe((pid, fd): (u32, RawFd)) -> Option<(Vec<u8>, u32, u64)> {
+/// The flags and offset of a directory, or of a regular file that has a name.
+fn describe((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
     let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
-    (FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0).then_some(())?;
-    let (flags, offset) = flags_and_offset((pid, fd))?;
-    Some((family::link(pid, &format!("fd/{fd}")), flags, offset))
+    let kind = FileType::from_raw_mode(status.st_mode);
+    let has_name = !super::nameless::is_deleted(&status, &family::link(pid, &format!("fd/{fd}")));
+    ((kind.is_file() || kind.is_dir()) && has_name).then(|| flags_and_offset((pid, fd)))?
 }
 
 /// A flag that means nothing to a regular file shows through every descriptor of its description.
@@ -62,37 +64,59 @@ pub fn are_distinct(one: (u32, RawFd), other: (u32, RawFd)) -> bool {
 
 impl Session<'_> {
     /// The ancestors must be waiting.
-    pub(super) fn find_shared(&mut self, ancestors: &[u32]) -> Vec<Shared> {
-        let (own, mut all) = (self.outside.placeholders(), Vec::<Shared>::new());
+    pub(super) fn find_named(&mut self, ancestors: &[u32]) -> Result<Vec<Named>, String> {
+        let (own, mut all) = (self.outside.placeholders(), Vec::<Named>::new());
         for (place, &pid) in ancestors.iter().enumerate() {
+            let unknown = |what| format!("{what} of `{}` cannot be identified", family::name(pid));
+            let found = self.identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
+            let found = found.ok_or_else(|| unknown("the working directory"))?;
+            all.push(Named { found, own: None, holders: vec![(place, AT_FDCWD)] });
             for fd in descriptors(pid) {
-                let Some((path, flags, offset)) = describe((pid, fd)) else { continue };
+                let Some((flags, offset)) = describe((pid, fd)) else { continue };
+                let found = self.identify_for_script(&format!("/proc/{pid}/fd/{fd}"), flags as i32, offset);
+                let found = found.ok_or_else(|| unknown("an open file"))?;
                 let own = own.iter().find(|&&own| is_shared_with_rank(own, (pid, fd)));
                 let own = own.map(|&own| self.watch_description(own));
-                let same = all.iter_mut().find(|it| {
-                    let first = (ancestors[it.holders[0].0], it.holders[0].1);
-                    (&it.path, it.flags, it.offset, it.own) == (&path, flags, offset, own)
+                let same = all.iter_mut().find(|Named { found: other, own: others_own, holders }| {
+                    let first = (ancestors[holders[0].0], holders[0].1);
+                    first.1 != AT_FDCWD
+                        && (&other.at.path, other.flags, other.offset, *others_own)
+                            == (&found.at.path, found.flags, offset, own)
                         && !are_distinct(first, (pid, fd))
                 });
                 match same {
                     Some(same) => same.holders.push((place, fd)),
-                    None => all.push(Shared { path, flags, offset, own, holders: vec![(place, fd)] }),
+                    None => all.push(Named { found, own, holders: vec![(place, fd)] }),
                 }
             }
         }
-        all.retain(|it| it.own.is_some() || it.holders.iter().any(|holder| holder.0 != it.holders[0].0));
-        all
+        // An image knows best what its process has open in its own directory in `/proc`.
+        all.retain(|Named { found, own, holders }| {
+            let is_private = own.is_none() && holders.iter().all(|holder| holder.0 == holders[0].0);
+            !(is_private && holders[0].1 != AT_FDCWD && found.at.path.starts_with(b"/proc/"))
+        });
+        Ok(all)
     }
 
-    pub(super) fn argument_for(&mut self, shared: &Shared) -> Vec<u8> {
-        let now = shared.own.map(|own| self.last_known(own));
-        let (path, offset) = now.unwrap_or_else(|| (shared.path.clone(), shared.offset));
-        argument(shared.flags, offset, &shared.holders, path)
+    /// `None` if the file is gone. Nothing can stand in for a working directory, so without that the job halts.
+    pub(super) fn open_named(&mut self, named: &Named) -> Option<OwnedFd> {
+        let mut found = named.found.clone();
+        if let Some(own) = named.own {
+            (found.at.path, found.offset) = self.last_known(own);
+        }
+        let name = show(&found.at.path).into_owned();
+        match self.open_for_script(found) {
+            Err(reason) if named.holders[0].1 == AT_FDCWD => self.recorder.halt(format!(
+                "the script that started it had {name} as its working directory, and that cannot be opened \
+                 again: {reason}"
+            )),
+            opened => opened.ok(),
+        }
     }
 }
 
-/// An argument of `regrow __finish`: `FLAGS OFFSET PLACE FD PLACE FD ...:PATH`.
-pub fn argument(flags: u32, offset: u64, holders: &[(usize, RawFd)], path: Vec<u8>) -> Vec<u8> {
-    let holders = String::from_iter(holders.iter().map(|(place, fd)| format!(" {place} {fd}")));
-    [format!("{flags} {offset}{holders}:").into_bytes(), path].concat()
+/// An argument of `regrow __finish`: `FILE:PLACE FD PLACE FD ...`.
+pub fn argument(file: RawFd, holders: &[(usize, RawFd)]) -> Vec<u8> {
+    let holders = Vec::from_iter(holders.iter().map(|(place, fd)| format!("{place} {fd}")));
+    format!("{file}:{}", holders.join(" ")).into_bytes()
 }

@@ -66,6 +66,15 @@ impl<'a> Descriptors<'a> {
         given: &[(RawFd, RawFd)],
     ) -> Result<Self, RestoreError> {
         let mut this = Self { image, opened: BTreeMap::new(), leftovers: Vec::new() };
+        let trusts_paths = given.iter().all(|(fd, _)| *fd != libc::AT_FDCWD);
+        let locate = &|path: &[u8]| {
+            let is_device =
+                fs::stat(path).is_ok_and(|it| fs::FileType::from_raw_mode(it.st_mode).is_char_device());
+            match trusts_paths || is_device || path.starts_with(b"/proc/") {
+                true => locate(path),
+                false => Err(format!("{} has been deleted or replaced", as_path(path).display())),
+            }
+        };
         for descriptor in &image.descriptors {
             if let Some(&(fd, ours)) = given.iter().find(|(fd, _)| *fd == descriptor.fd) {
                 this.opened.insert(fd, numbers.copy_aside(sys::borrow(ours))?);

@@ -46,6 +46,8 @@ pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
 }
 
 /// The same, where each of `given` is a descriptor of the image's, and one of the caller's that takes its place.
+///
+/// `AT_FDCWD` stands for the working directory. A caller that gives that vouches for every file, so none is opened by its path.
 pub fn restore_sharing(image: File, offset: u64, locate: Locate, given: &[(i32, i32)]) -> RestoreError {
     let Err(error) = try_restore(image, offset, locate, given);
     error
@@ -73,9 +75,11 @@ fn try_restore(
 
     let numbers = Numbers::needed_by(&image);
     let file = File::from(numbers.move_aside(file.into())?);
-    let directory =
-        rustix::fs::open(image.process.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())
-            .map_err(file_error("enter the working directory", image.process.directory))?;
+    let directory = match given.iter().find(|(fd, _)| *fd == libc::AT_FDCWD) {
+        Some(&(_, ours)) => rustix::io::dup(sys::borrow(ours)),
+        None => rustix::fs::open(image.process.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty()),
+    };
+    let directory = directory.map_err(file_error("enter the working directory", image.process.directory))?;
     let directory = numbers.move_aside(directory)?;
     let mut space = AddressSpace::prepare(&image, host, &numbers, locate)?;
     let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate, given)?;
