@@ -73,3 +73,20 @@ size, and the halt in the table came first.
 Two mistakes of our own showed there. A rank that was waiting to be killed at its fourth change could finish the job first, so it now
 waits at its last line. And a program whose `chdir` had wrongly failed went on to climb out of its directory by `..`, and made files
 beside it. A rank now gives a program up when a call fails that it relies on, and the trees lie eight directories deep.
+
+## When a job is given up
+
+A job used to be given up 120 s after its last fault. That measured the disk: under heavy load, seed 1258 took 460 s and was right. Now the
+120 s begin again whenever a rank is seen at a later line than ever before. Lines are finite, so every job that never ends is still given up.
+
+The first version looked only when the time had run out, which let a job stand still for up to twice the limit. An independent review
+provoked these with seed 40, no other faults, and `REGROW_TEST_PATIENCE=12`, once each on a loaded machine:
+
+| Provoked | One look for each limit | Twelve looks (chosen) |
+|---|---|---|
+| One rank is stopped for good, and the others are left to run | given up after 24 s | after 14 s |
+| One rank is stopped for 18 s (`--batch 25`) | **passes** | given up after 12 s |
+| One rank is killed soon after each restart | Regrow ended the job itself | given up after 23 s and 293 kills |
+| One rank runs for 10 ms in each second, for 30 s (`--batch 25`) | not tried | passes |
+
+One rank's passing stall is counted only from when the others have stopped too, since a rank that waits for another looks the same.
