@@ -130,8 +130,15 @@ Afterwards three jobs of `lanes.c burst` ran for 120 s each, with logs of 4 MiB,
 moment or with the lock, and their lanes reset or damaged, 595 times in all. Every message was right, and only the 120 killed ranks restarted.
 On 8442ca5, `tests/chaos --faults 250 --jobs 5 --seed 1` made 494 faults in 9 jobs, with no violation.
 
+Two more delays showed when a rank sent a long message and then computed for 11.5 ms, over and over. The figures are medians of the time to its arrival.
+
+- The first write of a long message made the send before it look as if it had been followed at once, so each message's end waited for the next.
+  Between machines, 100 kB took 11.7 ms. It now takes 0.15 ms.
+- A rank woke its daemon only when it first became stuck for credit, and not for each further message. Within a machine, 400 kB took 21 ms. It now takes 0.15 ms.
+
 What remains:
 
+- In that test, messages of 400 kB and 2 MB between machines still took 4 to 10 ms, against 0.2 to 3.4 ms at 7d0a127. The cause is not known.
 - A rank can write over the rings and marks of the neighbours with which it shares a lane. The daemon survives that, but cannot tell.
 - A grant takes the two lowest free descriptors for a moment. Another thread that opens a file just then gets a higher number.
 - `poll` refuses more descriptors than `ulimit -n`. A rank that lowers that below the number of its lanes, which is at most 27 with its own

@@ -504,6 +504,8 @@ impl Port for RankEnd {
         let (mut appended, mut held_for) = (0, None);
         self.needs_page = false;
         self.end_polling();
+        // These bytes may be stuck too, and then `leave` would find nothing new to say.
+        self.is_urgent |= self.is_away;
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
             self.change_lanes();
         }

@@ -50,6 +50,13 @@ impl Batching {
         streak >= needed && now < *self.put_off_since.get_or_insert(now) + OLDEST
     }
 
+    /// Call for each part of a send but its last. The send before is judged now, since a write of this part is not its own.
+    pub fn note_part(&mut self, now: impl FnOnce() -> Duration) {
+        if self.latest.is_some() {
+            self.judge_latest(now(), true);
+        }
+    }
+
     pub fn note_written(&mut self, now: Duration) {
         self.put_off_since = None;
         self.latest.iter_mut().for_each(|(_, returned)| *returned = now);
@@ -107,5 +114,17 @@ mod tests {
         // The second send finds that its batch has waited long enough.
         assert_eq!(step(&mut batching, &mut now, &[5000, 1, 500, 1, 1]), [true, false, false, true, false]);
         assert!((0..50).all(|_| !step(&mut batching, &mut now, &[1, 1, 500, 1, 1])[0]));
+    }
+
+    #[test]
+    fn the_end_of_a_long_send_does_not_wait_for_one_that_comes_much_later() {
+        let (mut batching, mut now) = (Batching::new(), Duration::ZERO);
+        for _ in 0..200 {
+            batching.note_part(|| now);
+            batching.note_written(now);
+            assert!(!batching.should_wait(1, now));
+            batching.note_written(now);
+            now += Duration::from_millis(10);
+        }
     }
 }

@@ -189,6 +189,9 @@ impl Sending {
         let Some((lane, _)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
         if let Way::Socket(it) = &mut lane.way {
+            if !is_whole {
+                it.batching.note_part(crate::clock);
+            }
             let may_wait = !is_whole || it.batching.should_wait(to, crate::clock());
             if may_wait && it.batched < FULL_BATCH {
                 return;
