@@ -42,7 +42,7 @@ A rank here seldom waits for its loggers. Its *sends* are held, and someone else
 Sampling a flag from the daemon would have cost the rank least. But where cores are short a daemon runs mostly while its ranks
 yield, and would find them waiting too often. That was reasoned, not measured. So each rank keeps four stopwatches in shared memory,
 one word each, which can be read in the middle of a wait (`shm/src/stopwatch.rs`). A wait read the clock at its start already. It now
-reads it at its end too, and makes two stores. Only the division of waits for messages into three causes is sampled, once a tick.
+reads it at its end too, and makes two stores. At first the division of waits for messages into three causes was sampled, once a tick. [The next section](#what-made-a-rank-late) replaced that.
 
 Microseconds for the median step, against the same build without the stopwatches and their reading, in alternating order:
 
@@ -58,6 +58,48 @@ stopwatches took 10.9 s, where all others took 1.3 to 3.0 s. Nothing like it cam
 The stopwatch for captures first showed 0.2 ms where the rank's own count of its pauses had 34 ms: it was started in a hook that
 runs after the copy. The two now agree to 0.2%. With `--log-memory 1MiB` and messages of 60 kB, *log* is 52% of the time. With
 `--receipts after`, *receipts* is 18%. That understates, since a rank whose own sends have left goes on waiting for its peers'.
+
+## What made a rank late
+
+Sampling stopped working when ranks began to ship on lanes, since a calm daemon looks only every 100 ms and a hold lasts for one round trip.
+It also blamed the rank that waited, and not the one that was late.
+
+Neither end can time a hold alone. The rank may be computing when the hold ends, and the daemon may hear late that it began. So the rank
+stamps the first send that needs each clearance, and the daemon subtracts that from the moment at which it gave the clearance. The
+stamp wakes nobody. A send that is not held pays one comparison, and one test for whether the rank was polling.
+
+The harder question is what a hold cost.
+
+| Option | For and against |
+|---|---|
+| The mean over ranks | one late rank among 4,096 shows as 0.02% |
+| The sum over ranks | ranks that are all held for the same 2% of the time show as 8,000% |
+| The time for which a rank waits while its own sends are held | misses a rank that computes during the hold, and waits for the answer later |
+| Carry each rank's delay in its messages, as profilers do to discount their own overhead | follows the critical path, but adds bytes and work to every message, on three paths |
+| The longest at any rank, but no more than the busiest rank waited | needs nothing on the way. It is wrong when ranks are late by turns, so the sum is given beside it |
+
+Only the last was built, and the others were reasoned about. Single runs on five simulated machines follow, from a shared computer with a load
+average of 14 to 110. The true cost is the part of the run that `--protection off` saves, and includes whatever the daemons took from the ranks' cores.
+
+| Program | Seconds, on and off | True cost | Largest cause | Its cost, and at most |
+|---|---|---|---|---|
+| a master with four workers | 1.5, 0.5 | 67% | unforeseen receives at the master | 46%, 46% |
+| the same, longer | 3.0, 1.7 | 43% | the same, which lasted for 69% | 21%, 21% |
+| `zipf -a` | 2.1, 0.5 | 76% | unforeseen receives at all ranks | 32%, 86% |
+| `zipf` | 1.1, 0.6 | 45% | unsaved forecasts at all ranks | 31%, 71% |
+| `estuary`, 10 ranks | 6.8, 3.4 | 50% | waits for a forecast choice, which lasted for 49% | 9.5%, 66% |
+| a collector | 0.9, 0.6 | 13% of its loop | a clock | 1.4%, 2.0% |
+
+So the estimate was low every time, and for the master so was its upper bound. That bound assumes that work takes as long as it would without
+protection, which is untrue where daemons and ranks share cores. Before holding out for a choice was mended, the collector
+got "waits for a forecast choice, at rank 0: about 4.2 s (67%)" for a run of 6.3 s.
+
+Two guesses were wrong. A send was at first put down to the last receipt before it. `zipf -a` reads a clock after each step's wildcard receives, so 39,863 sends
+were blamed on the clock, and turning it off would have freed none. Reasons now have an order, with the clock last. And all holding out
+for a choice was at first taken for a cost, which gave `estuary` 42%, though a halo exchange needs those messages anyway. Now only what is given up is blamed.
+
+A ping-pong of 8 bytes took a median of 846 ns one way with the counters, and 765 ns with an earlier build that lacks them and some other changes. The nine runs of each
+ranged from 488 to 4,435 and from 546 to 17,851, so that shows no difference and rules out no small one. The counts add about 240 bytes a rank to `status --json`.
 
 ## `top` repeats the survey of `status`
 

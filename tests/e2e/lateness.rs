@@ -59,6 +59,7 @@ fn synchronous_sends_are_counted_at_their_receivers_too() {
 #[test]
 fn a_rank_times_its_waits_for_a_choice_and_for_files() {
     run(OPTIONS, "hold_out", |it| it.waited_us["choice"] > 0);
+    run(OPTIONS, "give_up", |it| it.in_vain_us > 0);
     run(OPTIONS, "write", |it| it.waited_us["files"] > 0);
 }
 

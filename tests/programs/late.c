@@ -13,6 +13,8 @@
 enum { LATE = 1, STEPS_PER_LOOK = 256 };
 
 static const char *cause;
+/* As "hold_out", but now and then the message that is held out for comes far too late. */
+static int gives_up;
 
 static void work(long rounds) {
     static volatile unsigned long state = 1;
@@ -62,6 +64,7 @@ static void step(int rank, int file) {
     } else {
         if (IS("delivery")) work(rand() % 100000);
         if (IS("hold_out") && rank == 0) work(100000);
+        if (gives_up && rank == 0 && rand() % 100 == 0) usleep(50000);
         MPI_Send(&word, 1, MPI_INT, LATE, 0, WORLD);
         MPI_Recv(&word, 1, MPI_INT, LATE, 0, WORLD, MPI_STATUS_IGNORE);
     }
@@ -71,7 +74,8 @@ int main(int argc, char **argv) {
     int rank, file = -1, is_over = 0;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(WORLD, &rank);
-    cause = argv[1];
+    gives_up = strcmp(argv[1], "give_up") == 0;
+    cause = gives_up ? "hold_out" : argv[1];
     srand(rank + 1);
     if (rank == LATE && ((file = open("data", O_RDWR | O_CREAT, 0600)) < 0 || write(file, "x", 1) != 1)) abort();
     while (!is_over) {

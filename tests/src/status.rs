@@ -80,6 +80,8 @@ pub struct Lateness {
     pub age_us: u64,
     pub running_us: u64,
     pub waited_us: ByCause,
+    #[serde(default)]
+    pub in_vain_us: u64,
     pub missed: ByCause,
     pub unforecast: ByCause,
     pub held_sends: ByCause,

@@ -10,6 +10,8 @@ pub struct Lateness {
     pub age_us: u64,
     pub running_us: u64,
     pub waited_us: [u64; Awaited::COUNT],
+    /// The part of its waits for choices after which it gave up, and took another outcome.
+    pub in_vain_us: u64,
     /// Outcomes that did not fit their forecasts, and those that had none.
     pub missed: [u64; Foreseeable::COUNT],
     pub unforecast: [u64; Foreseeable::COUNT],
@@ -35,6 +37,7 @@ impl Lateness {
             age_us: operation(self.age_us, other.age_us),
             running_us: operation(self.running_us, other.running_us),
             waited_us: each(self.waited_us, other.waited_us, operation),
+            in_vain_us: operation(self.in_vain_us, other.in_vain_us),
             missed: each(self.missed, other.missed, operation),
             unforecast: each(self.unforecast, other.unforecast, operation),
             held_sends: each(self.held_sends, other.held_sends, operation),

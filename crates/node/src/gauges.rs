@@ -38,6 +38,7 @@ impl Reading {
         let (counts, us) = (link.counts(), |time: Duration| time.as_micros() as u64);
         let mut lateness = Lateness {
             waited_us: link.waited().map(us),
+            in_vain_us: counts.in_vain.get() / 1000,
             missed: counts.missed.each_ref().map(|count| count.get()),
             unforecast: counts.unforecast.each_ref().map(|count| count.get()),
             held_sends: counts.held_sends.each_ref().map(|count| count.get()),

@@ -14,6 +14,8 @@ pub struct Counts {
     pub missed: [Count; Foreseeable::COUNT],
     pub unforecast: [Count; Foreseeable::COUNT],
     pub held_sends: [Count; Reason::COUNT],
+    /// The nanoseconds for which it held out for choices that it then had to give up.
+    pub in_vain: Count,
 }
 
 #[derive(Default)]
@@ -47,8 +49,8 @@ pub struct Reasons {
 }
 
 impl Count {
-    fn add_one(&self) {
-        self.0.store(self.get().wrapping_add(1), Relaxed);
+    pub(crate) fn add(&self, amount: u64) {
+        self.0.store(self.get().wrapping_add(amount), Relaxed);
     }
 
     pub fn get(&self) -> u64 {
@@ -65,7 +67,7 @@ impl Reasons {
     pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
         self.pending = Some(occasion.reason().min(self.pending.unwrap_or(Reason::Start)));
         if let Occasion::Unforeseen { outcome, was_forecast } = occasion {
-            (if was_forecast { &counts.missed } else { &counts.unforecast })[outcome as usize].add_one();
+            (if was_forecast { &counts.missed } else { &counts.unforecast })[outcome as usize].add(1);
         }
     }
 
@@ -88,6 +90,6 @@ impl Reasons {
 
 impl Counts {
     pub fn note_held_send(&self, reason: Reason) {
-        self.held_sends[reason as usize].add_one();
+        self.held_sends[reason as usize].add(1);
     }
 }

@@ -66,6 +66,8 @@ pub struct RankEnd {
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
     vain_polls: u32,
+    /// The deadline of the latest choice that it held out for, and when it began to.
+    held_out: (Duration, Duration),
     sending: Sending,
     receiving: Receiving,
     lane_changes: u32,
@@ -113,6 +115,7 @@ impl RankEnd {
             gate: Gate::new(setup.incarnation),
             reasons: Reasons::new(),
             vain_polls: 0,
+            held_out: Default::default(),
             sending: Sending::new(setup.ranks, setup.page_size),
             receiving: Receiving::new(setup.ranks),
             lane_changes: 0,
@@ -310,7 +313,16 @@ impl RankEnd {
 
     /// Holds out for a choice: waits for the inbox to have something, and says whether it has by `deadline`.
     pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
-        self.wait_at_most(deadline, Awaited::Choice, RankEnd::has_mail)
+        if self.held_out.0 != deadline {
+            self.held_out = (deadline, crate::clock());
+        }
+        let has_mail = self.wait_at_most(deadline, Awaited::Choice, RankEnd::has_mail);
+        if !has_mail {
+            let now = crate::clock();
+            let began = std::mem::replace(&mut self.held_out.1, now);
+            self.header().counts.in_vain.add(now.saturating_sub(began).as_nanos() as u64);
+        }
+        has_mail
     }
 
     /// Call after each poll.

@@ -35,12 +35,16 @@ impl Serialize for Named<'_> {
 }
 
 pub fn by_name<S: Serializer>(lateness: &Lateness, serializer: S) -> Result<S::Ok, S::Error> {
-    let Lateness { age_us, running_us, waited_us, missed, unforecast, held_sends, held_us } = lateness;
+    let Lateness { age_us, running_us, waited_us, in_vain_us, missed, unforecast, held_sends, held_us } =
+        lateness;
     let (outcomes, reasons) = (Foreseeable::ALL.map(Foreseeable::name), Reason::ALL.map(Reason::name));
     let mut map = serializer.serialize_map(None)?;
     map.serialize_entry("age_us", age_us)?;
     map.serialize_entry("running_us", running_us)?;
     map.serialize_entry("waited_us", &Named(&Awaited::ALL.map(Awaited::name), waited_us))?;
+    if *in_vain_us > 0 {
+        map.serialize_entry("in_vain_us", in_vain_us)?;
+    }
     map.serialize_entry("missed", &Named(&outcomes, missed))?;
     map.serialize_entry("unforecast", &Named(&outcomes, unforecast))?;
     map.serialize_entry("held_sends", &Named(&reasons, held_sends))?;

@@ -79,12 +79,19 @@ pub fn delays(ranks: impl IntoIterator<Item = (Rank, Lateness)>) -> Vec<Delay> {
         let shares = || ranks.iter().map(|(rank, it)| (*rank, share(source.us(it), it)));
         let (latest, lasted) = shares().max_by(|a, b| a.1.total_cmp(&b.1))?;
         let most = shares().map(|(_, share)| share).sum::<f64>().min(slack);
+        // A rank that gets the outcome that it held out for would mostly have waited for that message anyway.
+        let blamed = match source {
+            Source::Waited(Awaited::Choice) => {
+                ranks.iter().map(|(_, it)| share(it.in_vain_us, it)).fold(0.0, f64::max)
+            }
+            _ => lasted,
+        };
         (lasted >= NEGLIGIBLE || most > NOTABLE).then(|| Delay {
             source,
             latest,
             lasted,
             late: shares().filter(|&(_, share)| share >= lasted / 2.0).map(|(rank, _)| rank).collect(),
-            cost: lasted.min(slack),
+            cost: blamed.min(lasted).min(slack),
             most,
             span_us,
         })
@@ -186,6 +193,17 @@ mod tests {
     fn holds_cost_no_more_than_the_busiest_rank_waited() {
         assert_eq!(summary_of(|it| if it == 9 { rank(2, 0) } else { rank(90, 80) }), "");
         assert!(summary_of(|it| if it == 9 { rank(8, 0) } else { rank(90, 80) }).contains("(8.0%)"));
+    }
+
+    #[test]
+    fn holding_out_is_blamed_only_where_it_was_in_vain() {
+        let holding_out = |in_vain_s: u64| {
+            let mut it = Lateness { in_vain_us: in_vain_s * 1_000_000, ..rank(0, 0) };
+            it.waited_us[Awaited::Choice as usize] = 50_000_000;
+            summary_of(|_| it)
+        };
+        assert_eq!(holding_out(1), "");
+        assert!(holding_out(20).contains("(20%)"));
     }
 
     #[test]
