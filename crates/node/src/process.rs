@@ -51,6 +51,7 @@ pub struct Process {
     doorbell: OwnedFd,
     /// Stdout and stderr.
     pipes: [File; 2],
+    is_muted: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -174,8 +175,14 @@ impl Launcher {
 
         let pipes: [OwnedFd; 2] = [stdout.into(), stderr.into()];
         let pidfd = rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let process =
-            Process { child: Some(child), pidfd, inner: None, doorbell, pipes: pipes.map(File::from) };
+        let process = Process {
+            child: Some(child),
+            pidfd,
+            inner: None,
+            doorbell,
+            pipes: pipes.map(File::from),
+            is_muted: false,
+        };
         for pipe in &process.pipes {
             rustix::io::ioctl_fionbio(pipe, true)?;
         }
@@ -251,6 +258,18 @@ impl Process {
     pub fn read_output(&mut self, pipe: usize, output: &mut Vec<u8>) -> bool {
         const LIMIT: u64 = 1 << 20;
         matches!((&self.pipes[pipe]).take(LIMIT).read_to_end(output), Ok(read) if read as u64 == LIMIT)
+    }
+
+    /// Stops output from waking the event loop, or lets it again. What came meanwhile then makes an event.
+    pub fn mute_pipes(&mut self, is_muted: bool, registry: &Registry, token: Token) {
+        if std::mem::replace(&mut self.is_muted, is_muted) != is_muted {
+            // These ends never become writable. Unlike a new registration, a change of interest needs no memory.
+            let interest = if is_muted { Interest::WRITABLE } else { Interest::READABLE };
+            for pipe in &self.pipes {
+                let changed = registry.reregister(&mut SourceFd(&pipe.as_raw_fd()), token, interest);
+                changed.expect("it was registered when the process started");
+            }
+        }
     }
 
     /// Says once how the process ended, and ends whatever it left running.

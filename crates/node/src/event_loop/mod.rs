@@ -96,7 +96,7 @@ impl EventLoop {
         let interval = self.state.job.description().checkpoint_every;
         let patience = crate::watchdog::patience(self.state.job.description().failure_timeout);
         for rank_process in self.state.rank_processes.values_mut() {
-            rank_process.tick();
+            rank_process.pacing.end_rest();
             rank_process
                 .check_log(now, patience)
                 .into_iter()
@@ -197,6 +197,8 @@ impl EventLoop {
             processes.values().for_each(|rank_process| rank_process.link.doze());
             if !processes.iter().any(|(&rank, it)| it.has_news() && !self.machine.is_congested(rank)) {
                 timeout = if self.machine.is_waiting() { most.min(DOZE) } else { most };
+                let rests = processes.values().filter_map(|it| it.pacing.rests_until());
+                timeout = rests.fold(timeout, |timeout, end| timeout.min(end.saturating_sub(now)));
             }
         } else if !has_backlog && !has_worked {
             std::thread::yield_now();
@@ -242,11 +244,14 @@ impl EventLoop {
                 rank_process.finish_starting(&self.state.job, &mut self.news);
                 self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
             }
+            if rank_process.pacing.rests_until().is_some_and(|end| end <= now) {
+                rank_process.pacing.end_rest();
+            }
             if (is_tick || rank_process.has_news() || rank_process.stirred)
                 && !self.machine.is_congested(rank)
             {
                 has_worked = true;
-                rank_process.attend(&mut self.news, &self.state.registry);
+                rank_process.attend(now, &mut self.news, &self.state.registry);
                 if self.state.cores == Cores::ToSpare {
                     rank_process.log.prepare();
                 }

@@ -8,14 +8,10 @@ use regrow_protocol::machine::{Exit, RankEvent, diverged};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::roster::{Circumstance, Proposal};
-use regrow_protocol::{Destination, Rank};
+use regrow_protocol::{Destination, Rank, Time};
 use regrow_shm::{Corrupt, Record, Span, Turn};
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
-
-/// Up to this much output in two ticks is read only once a tick. Its receipt holds the rank's next send,
-/// so a rank that prints in every step would otherwise wait for its loggers in each.
-const TRICKLE: usize = 32 << 10;
 
 /// What a rank has done since the last look.
 #[derive(Default)]
@@ -31,7 +27,7 @@ impl RankProcess {
             || self.link.inbox_has_emptied()
     }
 
-    pub fn attend(&mut self, news: &mut News, registry: &Registry) {
+    pub fn attend(&mut self, now: Time, news: &mut News, registry: &Registry) {
         if self.link.inbox_has_emptied() {
             self.link.forget_inbox_was_full();
             news.events.push(RankEvent::InboxHasRoom);
@@ -43,7 +39,7 @@ impl RankProcess {
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
         let with_output = death.is_some() || self.may_read();
-        if let Err(Corrupt) = self.listen(with_output, news, registry) {
+        if let Err(Corrupt) = self.listen(with_output, now, news, registry) {
             tracing::warn!(
                 "rank {} has overwritten the memory that it shares with its daemon",
                 self.incarnation_id.rank
@@ -59,17 +55,29 @@ impl RankProcess {
     }
 
     fn may_read(&self) -> bool {
-        let has_trickled = self.printed[0] > 0 && self.printed[0] + self.printed[1] < TRICKLE;
-        self.has_unread && !has_trickled && !self.is_capturing && !self.log.is_output_full()
+        let is_resting = self.pacing.rests_until().is_some();
+        self.has_unread && !is_resting && !self.is_capturing && !self.log.is_output_full()
     }
 
     /// Output may depend on any receipt made before it was written. So the pipes are read first,
     /// then the outbox, and the output takes its place behind all that the outbox held.
-    fn listen(&mut self, with_output: bool, news: &mut News, registry: &Registry) -> Result<(), Corrupt> {
+    fn listen(
+        &mut self,
+        with_output: bool,
+        now: Time,
+        news: &mut News,
+        registry: &Registry,
+    ) -> Result<(), Corrupt> {
         let mut output = [Vec::new(), Vec::new()];
         if with_output {
             self.has_unread = self.read_pipes(&mut output);
-            self.printed[0] += output[0].len() + output[1].len();
+            self.pacing.note_read(output[0].len() + output[1].len(), now);
+            // Pipes that wake nobody are read when their rest ends, whether or not they hold anything.
+            let is_resting = self.pacing.rests_until().is_some();
+            self.has_unread |= is_resting;
+            if let Some(process) = &mut self.process {
+                process.mute_pipes(is_resting, registry, tokens::of_rank(self.incarnation_id.rank));
+            }
         }
         let missed = if with_output { self.link.missed() } else { 0 };
         let mut is_paused = false;

@@ -1,6 +1,7 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
 mod listening;
+mod pacing;
 
 pub use listening::News;
 
@@ -88,8 +89,7 @@ pub struct RankProcess {
     inherited_len: u64,
     /// Its pipes may hold something.
     has_unread: bool,
-    /// How much they gave in this tick, and in the last.
-    printed: [usize; 2],
+    pub pacing: pacing::Pacing,
     process: Option<Process>,
     /// The process, until it has been started. That waits for the file systems that hold the program and its directory.
     starting: Option<Pending<Process>>,
@@ -208,7 +208,7 @@ impl RankProcess {
             left: BTreeMap::new(),
             stirred: false,
             has_unread: false,
-            printed: [0; 2],
+            pacing: Default::default(),
             pid: 0,
             board,
             inherited: Some(receipts_file),
@@ -292,10 +292,6 @@ impl RankProcess {
 
     pub fn kill(&self) {
         self.process.iter().for_each(Process::kill);
-    }
-
-    pub fn tick(&mut self) {
-        self.printed = [0, self.printed[0]];
     }
 
     pub fn is_running(&self) -> bool {
