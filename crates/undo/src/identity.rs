@@ -51,7 +51,12 @@ pub fn system_of(file: BorrowedFd) -> Result<i64> {
 /// The length of a regular file, as its server has it. GlusterFS answers from its cache until the file has been synced,
 /// even if it is opened anew or told to ask.
 pub fn true_size(file: BorrowedFd) -> Result<u64> {
-    if !is_on_own_disk(file) {
+    true_size_where(file, !is_on_own_disk(file))
+}
+
+/// The same for a caller that knows whether the file is on a file server, which takes a round trip to find out.
+pub fn true_size_where(file: BorrowedFd, is_remote: bool) -> Result<u64> {
+    if is_remote {
         // A descriptor that was opened with `O_PATH` cannot be synced.
         fs::fsync(file).or_else(|errno| if errno == Errno::BADF { Ok(()) } else { Err(errno) })?;
     }

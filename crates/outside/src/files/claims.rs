@@ -14,7 +14,7 @@
 use super::{join, sleep};
 use crate::Session;
 use regrow_shm::clock;
-use regrow_undo::identity::true_size;
+use regrow_undo::identity::true_size_where;
 use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use serde::de::DeserializeOwned;
@@ -157,6 +157,12 @@ impl Log {
         Ok(file)
     }
 
+    /// The same for a file that is nearly always there. Whoever cannot read it mends its mode.
+    fn open_again(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+        rustix::fs::open(self.path(name), flags | OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())
+            .or_else(|_| self.open(name, flags))
+    }
+
     /// What any rank has just made here has the mode that its program's umask left, until somebody mends that.
     fn open_despite_umask(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
         let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
@@ -213,8 +219,8 @@ impl Log {
     }
 
     fn tick(&mut self, advances: bool) -> Result<Tick> {
-        let file = self.open(b"clock", OFlags::empty())?;
-        self.latest = true_size(file.as_fd())?;
+        let file = self.open_again(b"clock", OFlags::empty())?;
+        self.latest = true_size_where(file.as_fd(), self.is_remote)?;
         if advances {
             rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(self.latest))?;
             self.write(&file, &[0])?;
@@ -229,9 +235,9 @@ impl Log {
     fn append(&mut self, entry: &mut Entry) -> Result<()> {
         let is_news = entry.stage == Stage::Ended && !entry.claims.is_empty();
         entry.tick = if is_news || self.latest == 0 { self.tick(is_news)? } else { self.latest };
-        let file = self.open(self.own_part(self.part).as_bytes(), OFlags::APPEND)?;
+        let file = self.open_again(self.own_part(self.part).as_bytes(), OFlags::APPEND)?;
         self.write(&file, &frame(entry))?;
-        if rustix::fs::tell(&file)? >= FULL.0 && clock() >= self.part_began + FULL.1 {
+        if clock() >= self.part_began + FULL.1 && rustix::fs::tell(&file)? >= FULL.0 {
             let _ = self
                 .part
                 .checked_sub(1)
