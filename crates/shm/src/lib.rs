@@ -80,6 +80,8 @@ pub mod fd {
     pub const CHECKPOINT: RawFd = 1007;
     /// Where a process of the script that started the rank leaves its own image.
     pub const IMAGE: RawFd = 1008;
+    /// A rank that has called `MPI_Init` has no other use for those two, and keeps there the files in which it claims changes.
+    pub const CLAIMS: [RawFd; 2] = [CHECKPOINT, IMAGE];
     /// The board again, as a rank's children have it once the job has passed a cut.
     pub const LENT_BOARD: RawFd = 1009;
     /// The kept dynamic loader, and the directory of a kept program. They are open only while that is being started.

@@ -11,6 +11,7 @@ use super::write::write_with;
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, borrow};
+use regrow_undo::identity::true_size_where;
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Result;
 use std::collections::BTreeMap;
@@ -32,9 +33,8 @@ struct Copy {
 impl Session<'_> {
     pub(super) fn append(&mut self, fd: RawFd, bytes: &[u8], moves_offset: bool) -> Returned {
         let asked = Asked::of(Question::new(libc::SYS_write, bytes), fd);
-        let Intent { before: (since, size), in_doubt } = self.announce(asked, |session| {
-            session.persist("find the end of a file", |_| regrow_undo::identity::true_size(borrow(fd)))
-        });
+        let Intent { before: (since, size), in_doubt } =
+            self.announce(asked, |session| session.end_of_file(fd));
         let found = &self.outside.files.table[fd].found;
         let action =
             |bytes: &[u8]| Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
@@ -63,7 +63,7 @@ impl Session<'_> {
             // A file server's client does not learn where its bytes landed, so then only their bounds are claimed.
             let range = match session.outside.files.table[fd].found.at.host {
                 Some(_) => end.saturating_sub(result.max(0) as u64)..end,
-                None => size..session.persist("find the end of a file", |_| regrow_undo::identity::true_size(borrow(fd))),
+                None => size..session.end_of_file(fd),
             };
             let landed = &bytes[..result.max(0) as usize];
             let action = if landed.len() == bytes.len() { claim.action } else { action(landed) };
@@ -80,6 +80,11 @@ impl Session<'_> {
         }
         let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(found.offset));
         result
+    }
+
+    fn end_of_file(&mut self, fd: RawFd) -> u64 {
+        let is_remote = self.outside.files.table[fd].found.at.host.is_none();
+        self.persist("find the end of a file", |_| true_size_where(borrow(fd), is_remote))
     }
 
     /// What an earlier incarnation appended of `bytes`.

@@ -13,7 +13,8 @@
 
 use super::{join, sleep};
 use crate::Session;
-use regrow_shm::clock;
+use crate::syscall::{Syscall, borrow};
+use regrow_shm::{clock, fd};
 use regrow_undo::identity::true_size_where;
 use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -21,7 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 /// A part makes way for a new one when it is both this long and this old. The one before it is then dropped.
@@ -125,6 +126,15 @@ pub struct Log {
     is_remote: bool,
     /// Entries are in the order of their ticks.
     latest: Tick,
+    /// Whether each [`Kept`] file is at its descriptor. `None` while those are not this log's to use.
+    is_open: Option<[bool; 2]>,
+}
+
+/// The files that every claim uses. On a file server, opening and closing one are round trips.
+#[derive(Clone, Copy)]
+enum Kept {
+    Clock,
+    Part,
 }
 
 /// Each rank's incarnations and parts, in order.
@@ -157,12 +167,6 @@ impl Log {
         Ok(file)
     }
 
-    /// The same for a file that is nearly always there. Whoever cannot read it mends its mode.
-    fn open_again(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
-        rustix::fs::open(self.path(name), flags | OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())
-            .or_else(|_| self.open(name, flags))
-    }
-
     /// What any rank has just made here has the mode that its program's umask left, until somebody mends that.
     fn open_despite_umask(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
         let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
@@ -185,8 +189,8 @@ impl Log {
         })
     }
 
-    pub fn write(&self, file: &OwnedFd, bytes: &[u8]) -> Result<()> {
-        if rustix::io::write(file, bytes)? != bytes.len() {
+    pub fn write(&self, file: impl AsFd, bytes: &[u8]) -> Result<()> {
+        if rustix::io::write(&file, bytes)? != bytes.len() {
             return Err(Errno::NOSPC);
         }
         if self.is_remote { rustix::fs::fdatasync(file) } else { Ok(()) }
@@ -218,26 +222,67 @@ impl Log {
         format!("{}.{}.{part}", self.rank, self.incarnation)
     }
 
-    fn tick(&mut self, advances: bool) -> Result<Tick> {
-        let file = self.open_again(b"clock", OFlags::empty())?;
-        self.latest = true_size_where(file.as_fd(), self.is_remote)?;
-        if advances {
-            rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(self.latest))?;
-            self.write(&file, &[0])?;
-            if self.latest % FULL.0 == FULL.0 - 1 {
-                let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                let _ = rustix::fs::fallocate(&file, hole, 0, self.latest);
+    /// From now on the clock and the rank's own part stay open, at [`fd::CLAIMS`].
+    pub fn keep_files_open(&mut self) {
+        self.is_open = Some([false; 2]);
+    }
+
+    /// Both have to be opened again.
+    pub fn note_closed(&mut self) {
+        self.is_open = self.is_open.map(|_| [false; 2]);
+    }
+
+    /// This process has just been restored, perhaps on another machine.
+    pub fn forget_machine(&mut self) {
+        (self.is_open, self.is_remote) = (None, true);
+    }
+
+    /// A descriptor that has failed may be stale, so only the error of a new one counts. `action` may thus run twice.
+    fn with_file<T>(&mut self, kept: Kept, action: impl Fn(&Log, BorrowedFd) -> Result<T>) -> Result<T> {
+        let number = fd::CLAIMS[kept as usize];
+        if self.is_open.is_some_and(|is_open| is_open[kept as usize]) {
+            match action(self, borrow(number)) {
+                Ok(result) => return Ok(result),
+                Err(_) => self.note_closed(),
             }
         }
+        let file = match kept {
+            Kept::Clock => self.open(b"clock", OFlags::empty())?,
+            Kept::Part => self.open(self.own_part(self.part).as_bytes(), OFlags::APPEND)?,
+        };
+        let result = action(self, file.as_fd())?;
+        if let Some(is_open) = &mut self.is_open {
+            let args = [file.as_raw_fd(), number, libc::O_CLOEXEC, 0, 0, 0].map(|it| it as usize);
+            is_open[kept as usize] = Syscall { number: libc::SYS_dup3, args }.execute_for_regrow() >= 0;
+        }
+        Ok(result)
+    }
+
+    fn tick(&mut self, advances: bool) -> Result<Tick> {
+        self.latest = self.with_file(Kept::Clock, |log, file| {
+            let tick = true_size_where(file, log.is_remote)?;
+            if advances {
+                rustix::fs::seek(file, rustix::fs::SeekFrom::Start(tick))?;
+                log.write(file, &[0])?;
+                if tick % FULL.0 == FULL.0 - 1 {
+                    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                    let _ = rustix::fs::fallocate(file, hole, 0, tick);
+                }
+            }
+            Ok(tick)
+        })?;
         Ok(self.latest)
     }
 
     fn append(&mut self, entry: &mut Entry) -> Result<()> {
         let is_news = entry.stage == Stage::Ended && !entry.claims.is_empty();
         entry.tick = if is_news || self.latest == 0 { self.tick(is_news)? } else { self.latest };
-        let file = self.open_again(self.own_part(self.part).as_bytes(), OFlags::APPEND)?;
-        self.write(&file, &frame(entry))?;
-        if clock() >= self.part_began + FULL.1 && rustix::fs::tell(&file)? >= FULL.0 {
+        let len = self.with_file(Kept::Part, |log, file| {
+            log.write(file, &frame(entry))?;
+            rustix::fs::tell(file)
+        })?;
+        if len >= FULL.0 && clock() >= self.part_began + FULL.1 {
+            self.note_closed();
             let _ = self
                 .part
                 .checked_sub(1)
@@ -424,7 +469,7 @@ impl Session<'_> {
     pub(super) fn claim_for_good(&mut self, file: Key) {
         self.in_job_directory(|log| {
             log.write(
-                &log.open(format!("mapped-{file:x}").as_bytes(), OFlags::APPEND)?,
+                log.open(format!("mapped-{file:x}").as_bytes(), OFlags::APPEND)?,
                 &log.rank.to_le_bytes(),
             )
         });
@@ -560,8 +605,30 @@ mod tests {
         let (mut old, mut new) = (log(&home, 0), log(&home, 1));
         add(&mut new, Stage::Doubted, 1);
         add(&mut old, Stage::Begun, 2);
-        new.write(&new.open(b"1.1.0", OFlags::APPEND).unwrap(), &[0, 9, 9]).unwrap();
+        new.write(new.open(b"1.1.0", OFlags::APPEND).unwrap(), &[0, 9, 9]).unwrap();
         assert_eq!(keys_since(&new, 0), Some(vec![1]));
+    }
+
+    #[test]
+    fn no_entry_is_lost_to_a_kept_descriptor_that_fails_or_has_become_another_files() {
+        let home = tempfile::tempdir().unwrap();
+        let mut log = log(&home, 0);
+        let replace = |with: OwnedFd| {
+            fd::CLAIMS.into_iter().for_each(|fd| super::super::replace_descriptor(with.as_raw_fd(), fd))
+        };
+        let other = || OwnedFd::from(tempfile::tempfile().unwrap());
+        log.keep_files_open();
+        add(&mut log, Stage::Ended, 1);
+        add(&mut log, Stage::Ended, 2);
+        replace(std::fs::File::open(home.path()).unwrap().into());
+        add(&mut log, Stage::Ended, 3);
+        replace(other());
+        log.note_closed();
+        add(&mut log, Stage::Ended, 4);
+        replace(other());
+        log.forget_machine();
+        add(&mut log, Stage::Ended, 5);
+        assert_eq!((keys_since(&log, 0), log.tick(false)), (Some(vec![5, 4, 3, 2, 1]), Ok(5)));
     }
 
     #[test]

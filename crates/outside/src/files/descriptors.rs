@@ -260,6 +260,7 @@ impl Session<'_> {
         let result = close_range_but(call, fd::ALL[0]..=fd::ALL[fd::ALL.len() - 1]);
         let closed = fd::RESERVED.into_iter().filter(|&fd| (first..=last).contains(&(fd as u32)));
         closed.for_each(crate::undoing::others::reserve_number);
+        self.outside.files.claims.note_closed();
         result
     }
 

@@ -64,7 +64,7 @@ impl Log {
         };
         let draft = format!("locks/draft-{}", self.rank).into_bytes();
         self.write(
-            &self.open(&draft, OFlags::TRUNC)?,
+            self.open(&draft, OFlags::TRUNC)?,
             &postcard::to_stdvec(&record).expect("a Vec has room"),
         )?;
         rustix::fs::rename(self.path(&draft), path)

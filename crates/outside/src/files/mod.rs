@@ -120,6 +120,11 @@ impl Files {
         self.table.contains(libc::AT_FDCWD)
     }
 
+    /// This process is the rank for good.
+    pub fn join(&mut self) {
+        self.claims.keep_files_open();
+    }
+
     /// Replay has left something out, which has to be looked at when it ends.
     pub fn expect_attaching(&mut self) {
         self.is_detached = true;

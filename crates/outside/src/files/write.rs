@@ -21,7 +21,7 @@ use crate::session::Question;
 use crate::syscall::{Returned, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock, fd};
-use regrow_undo::identity::true_size;
+use regrow_undo::identity::{true_size, true_size_where};
 use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -244,8 +244,9 @@ impl Session<'_> {
                 self.attach();
                 self.require(fd);
                 // A size that is too small can only make a successor halt, so the file server is asked once in a run.
-                let size =
-                    extension.map_or_else(|| true_size(borrow(fd)).unwrap_or(0), |extension| extension.end);
+                let is_remote = self.outside.files.table[fd].found.at.host.is_none();
+                let size = extension
+                    .map_or_else(|| true_size_where(borrow(fd), is_remote).unwrap_or(0), |it| it.end);
                 self.recorder.note(Some(question.encode(&(digest, size), &[])));
                 size
             }

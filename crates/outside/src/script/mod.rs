@@ -118,6 +118,7 @@ impl Outside {
         IS_WATCHED.store(false, Relaxed);
         let Some(board) = Board::inherited() else { return };
         board.set_rank_process(crate::threads::real_pid() as u32);
+        self.files.join();
         self.has_had_helpers |= is_in_script || board.has_changed_files();
         if board.has_changed_files() {
             crate::files::sync_working_directory();
