@@ -45,6 +45,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
 | [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
+| [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
 | [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
