@@ -46,7 +46,7 @@ mod tests {
     fn rest_after(reads: &[(u64, usize)]) -> Option<Duration> {
         let (mut pacing, mut now) = (Pacing::default(), Time::ZERO + TICK);
         for &(micros, len) in reads {
-            now = now + Duration::from_micros(micros);
+            now += Duration::from_micros(micros);
             pacing.note_read(len, now);
         }
         pacing.rests_until().map(|end| end - now)
