@@ -43,9 +43,13 @@ impl Share {
     pub fn join(self: &Arc<Self>) {
         let _ = SHARE.with(|share| share.set(Arc::clone(self)));
         // On Linux both calls affect this thread alone. A batch thread that wakes takes nobody's core.
+        if crate::races('n') {
+            return;
+        }
         let _ = rustix::process::nice(NICENESS);
+        let policy = if crate::races('i') { libc::SCHED_IDLE } else { libc::SCHED_BATCH };
         // SAFETY: the kernel only reads the parameter.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
+        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
     }
 
     /// Books `work`, and says how long it is until that may start.
@@ -78,6 +82,11 @@ impl Courtesy {
     /// Call between blocks, with no lock held.
     pub fn give_way(&mut self, bytes_done: u64) {
         let Some(share) = &self.share else { return };
+        if crate::races('w') {
+            return thread::yield_now();
+        } else if !crate::races('s') {
+            return;
+        }
         let used = cpu_time() - self.turn_began;
         if used >= TURN {
             self.turn_began += used;

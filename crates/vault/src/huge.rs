@@ -9,10 +9,16 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::time::Duration;
 
 pub const HUGE: u64 = 2 << 20;
+
+/// How much is asked for at once. Each call interrupts every core that has lately been given a page, and waits for it.
+pub fn batch() -> u64 {
+    if crate::races('b') { HUGE } else { 16 * HUGE }
+}
 
 /// What the same memory costs in small pages. A huge one costs many times that if memory has to be
 /// compacted for it, or if a virtual machine has given its free huge pages back to its host.
@@ -48,13 +54,15 @@ impl<'a> Mapped<'a> {
         Ok(mapped)
     }
 
-    /// Backs the page at `offset` with a huge one if it can, and changes no byte that the file has.
-    pub fn make_huge(&mut self, offset: u64) -> bool {
-        let Some(allowance) = self.allowance.filter(|_| offset < self.len) else { return false };
-        let since = cpu_time();
-        let is_huge = self.reach_past(offset) && self.advise(offset, libc::MADV_COLLAPSE);
-        self.allowance =
-            (allowance + FAIR_COST).min(ALLOWANCE).checked_sub(cpu_time() - since).filter(|_| is_huge);
+    /// Backs `range` with huge pages if it can, and changes no byte that the file has.
+    pub fn make_huge(&mut self, range: Range<u64>) -> bool {
+        let range = range.start..range.end.min(self.len);
+        let Some(allowance) = self.allowance.filter(|_| !range.is_empty()) else { return false };
+        let (since, mut pages) = (cpu_time(), range.clone().step_by(HUGE as usize));
+        let fair_cost = FAIR_COST * ((range.end - range.start) / HUGE) as u32;
+        let is_huge = pages.all(|page| self.reach_past(page)) && self.advise(range, libc::MADV_COLLAPSE);
+        let left = (allowance + fair_cost).checked_sub(cpu_time() - since);
+        self.allowance = left.map(|left| left.min(ALLOWANCE)).filter(|_| is_huge);
         is_huge
     }
 
@@ -66,8 +74,8 @@ impl<'a> Mapped<'a> {
     /// Makes sure that the page at `offset` exists, whole or in small ones, so that writing cannot fault.
     pub fn prepare(&mut self, offset: u64) {
         // Read faults map many pages at a time, and map those of such a file writable.
-        self.prepared =
-            (offset < self.len && self.advise(offset, libc::MADV_POPULATE_READ)).then_some(offset);
+        self.prepared = (offset < self.len && self.advise(offset..offset + HUGE, libc::MADV_POPULATE_READ))
+            .then_some(offset);
     }
 
     /// Writes past the caches, which the ranks need more. Refuses what is not within the prepared page.
@@ -93,9 +101,11 @@ impl<'a> Mapped<'a> {
         self.reservation.map_addr(|start| start.next_multiple_of(HUGE as usize) + offset as usize)
     }
 
-    fn advise(&self, offset: u64, advice: libc::c_int) -> bool {
-        // SAFETY: the page is within the mapping, and neither advice changes its contents.
-        unsafe { libc::madvise(self.address(offset).cast(), HUGE as usize, advice) == 0 }
+    fn advise(&self, range: Range<u64>, advice: libc::c_int) -> bool {
+        // SAFETY: the range is within the mapping, and neither advice changes its contents.
+        unsafe {
+            libc::madvise(self.address(range.start).cast(), (range.end - range.start) as usize, advice) == 0
+        }
     }
 }
 

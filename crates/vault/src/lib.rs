@@ -4,6 +4,7 @@
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 #![deny(unsafe_code)]
 
+mod beat;
 mod blanks;
 mod block;
 mod calls;
@@ -28,7 +29,15 @@ mod throttle;
 mod transfer;
 mod vault;
 
+pub use beat::sleep_until_beat;
 pub use vault::Vault;
+
+/// Whether the variable `RACE` names this variant, for as long as the race lasts.
+pub fn races(variant: char) -> bool {
+    static RACE: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("RACE").unwrap_or_default());
+    RACE.contains(variant)
+}
 
 use regrow_protocol::{CheckpointId, Destination, MachineId};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! Writes blocks into a file, in the way that is cheapest where the file lives.
 
 use crate::block::Block;
-use crate::huge::{HUGE, Mapped};
+use crate::huge::{HUGE, Mapped, batch};
 use crate::room::is_in_memory;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -19,7 +19,7 @@ pub struct Pen<'a> {
     file: &'a File,
     /// Only for a file in memory. On a disk, a mapping would turn errors into signals.
     mapped: Option<Mapped<'a>>,
-    /// Below this the file had pages already.
+    /// Below this the file has pages already.
     backed: u64,
 }
 
@@ -36,8 +36,13 @@ impl Pen<'_> {
             return self.write_back(offset + bytes.len() as u64);
         };
         // New small pages are better made by a plain write, which need not zero them first.
-        if offset.is_multiple_of(HUGE) && (offset + HUGE <= self.backed || mapped.make_huge(offset)) {
-            mapped.prepare(offset);
+        if offset.is_multiple_of(HUGE) {
+            if offset + HUGE > self.backed && mapped.make_huge(offset..offset + batch()) {
+                self.backed = offset + batch();
+            }
+            if offset + HUGE <= self.backed {
+                mapped.prepare(offset);
+            }
         }
         if mapped.write(offset, bytes) { Ok(()) } else { self.file.write_all_at(bytes, offset) }
     }

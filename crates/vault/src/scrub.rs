@@ -1,22 +1,21 @@
 //! Checks the stored copies in the background, so that damage is found while there are others to repair it from.
 //!
-//! A pass reads every copy from the disk, at [`RATE`] or less, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
+//! A pass reads every copy from the disk, [`BURST`] bytes at each beat, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
 //! length of every copy are checked each [`CHECK_NAMES_EVERY`], which needs no reading.
 //!
 //! Only a copy that is proved wrong is given up. One that the disk will not deliver may be the last, and the disk may
 //! recover, so it is kept and merely not counted.
 
 use crate::Failure;
+use crate::beat::{BEAT, sleep_until_beat};
 use crate::block::BLOCK;
 use crate::shelf::Synced;
 use crate::transfer::Store;
 use regrow_protocol::CheckpointId;
 use std::sync::Mutex;
-use std::thread;
 use std::time::{Duration, Instant};
 
-/// In bytes a second.
-const RATE: f64 = (16 << 20) as f64;
+const BURST: u64 = 16 << 20;
 const LEAST_PASS: Duration = Duration::from_secs(5);
 const CHECK_NAMES_EVERY: Duration = Duration::from_secs(2);
 /// What is read at once. No copy is kept open in between, so its file can be used again as soon as it is superseded.
@@ -42,12 +41,14 @@ impl Waiting {
 struct Scrubber<'a> {
     store: &'a Store,
     names_checked: Instant,
+    /// The bytes read since the last beat.
+    read: u64,
     buffer: Vec<u8>,
 }
 
 /// Returns once the vault has closed.
 pub fn scrub(store: &Store) {
-    let mut scrubber = Scrubber { store, names_checked: Instant::now(), buffer: Vec::new() };
+    let mut scrubber = Scrubber { store, names_checked: Instant::now(), read: 0, buffer: Vec::new() };
     let mut began = Instant::now();
     while scrubber.rest_until(began + LEAST_PASS) {
         began = Instant::now();
@@ -66,7 +67,7 @@ impl Scrubber<'_> {
     fn read_through(&mut self, id: CheckpointId) {
         let (mut file, mut offset) = (0, 0);
         loop {
-            let (began, buffer) = (Instant::now(), &mut self.buffer);
+            let buffer = &mut self.buffer;
             let checked = attempt(self.store, id, |copy| {
                 let checked = copy.with_file(file, |file| file.check_on_disk(offset..offset + SLICE, buffer));
                 if checked.is_none() {
@@ -76,7 +77,7 @@ impl Scrubber<'_> {
             });
             let Some(Some(len)) = checked else { return };
             (file, offset) = if len < SLICE { (file + 1, 0) } else { (file, offset + len) };
-            if !self.rest_until(began + Duration::from_secs_f64(len as f64 / RATE)) {
+            if !self.rest_after(len) {
                 return;
             }
         }
@@ -89,7 +90,7 @@ impl Scrubber<'_> {
         let count = store.latest_with_tails(replaced).map_or(0, |(_, copy)| copy.tails.segments().count());
         for file in 1..=count {
             for offset in (0..).step_by(SLICE as usize) {
-                let (began, buffer) = (Instant::now(), &mut self.buffer);
+                let buffer = &mut self.buffer;
                 let Some((id, _)) = store.latest_with_tails(replaced) else { return };
                 let check = |segment: &Synced| segment.check_on_disk(offset..offset + SLICE, buffer);
                 let Some(Some(len @ 1..)) =
@@ -97,24 +98,40 @@ impl Scrubber<'_> {
                 else {
                     break;
                 };
-                if !self.rest_until(began + Duration::from_secs_f64(len as f64 / RATE)) {
+                if !self.rest_after(len) {
                     return;
                 }
             }
         }
     }
 
+    /// Counts `len` bytes as read. Says whether the vault is still open.
+    fn rest_after(&mut self, len: u64) -> bool {
+        self.read += len;
+        if crate::races('c') {
+            std::thread::sleep(Duration::from_millis(62));
+        } else if self.read >= BURST {
+            self.rest();
+        }
+        !self.store.shelf.is_closed()
+    }
+
     /// Says whether the vault is still open.
     fn rest_until(&mut self, end: Instant) -> bool {
-        while !self.store.shelf.is_closed() {
-            if self.names_checked.elapsed() >= CHECK_NAMES_EVERY {
-                self.store.held_ids().into_iter().for_each(|id| _ = attempt(self.store, id, check_names));
-                self.names_checked = Instant::now();
-            }
-            let Some(left) = end.checked_duration_since(Instant::now()) else { return true };
-            thread::sleep(left.min(CHECK_NAMES_EVERY.saturating_sub(self.names_checked.elapsed())));
+        while !self.store.shelf.is_closed() && Instant::now() < end {
+            self.rest();
         }
-        false
+        !self.store.shelf.is_closed()
+    }
+
+    fn rest(&mut self) {
+        sleep_until_beat();
+        self.read = 0;
+        // The slack keeps a beat that comes a little early from putting the check off until the next.
+        if self.names_checked.elapsed() + BEAT / 2 >= CHECK_NAMES_EVERY && !self.store.shelf.is_closed() {
+            self.names_checked = Instant::now();
+            self.store.held_ids().into_iter().for_each(|id| _ = attempt(self.store, id, check_names));
+        }
     }
 }
 

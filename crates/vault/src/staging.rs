@@ -1,7 +1,7 @@
 //! Gives a rank's staging file its pages before the first capture, which would otherwise stop for them.
 
 use crate::courtesy::Courtesy;
-use crate::huge::{HUGE, Mapped};
+use crate::huge::{HUGE, Mapped, batch};
 use std::fs::File;
 use std::io;
 
@@ -9,12 +9,17 @@ use std::io;
 /// changed, and the rest is then left to the rank.
 pub fn warm(file: &File, len: u64, is_wanted: impl Fn() -> bool) -> io::Result<()> {
     let (mut mapped, mut courtesy) = (Mapped::new(file, len + HUGE)?, Courtesy::new());
-    for offset in (file.metadata()?.len() / HUGE * HUGE..len).step_by(HUGE as usize) {
+    for offset in (file.metadata()?.len() / HUGE * HUGE..len).step_by(batch() as usize) {
         if file.metadata()?.len() != offset || !is_wanted() {
             break;
         }
-        if !mapped.make_huge(offset) && mapped.reach_past(offset) {
-            mapped.prepare(offset);
+        let range = offset..len.next_multiple_of(HUGE).min(offset + batch());
+        if !mapped.make_huge(range.clone()) {
+            for page in range.step_by(HUGE as usize) {
+                if mapped.reach_past(page) {
+                    mapped.prepare(page);
+                }
+            }
         }
         courtesy.give_way(offset);
     }
