@@ -15,7 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
-| [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, and giving way on cores and links |
+| [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
 | [Disks and the event loop](blocking.md) | whatever may wait needs a token that the loop never has, and the protocol asks again later |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |

@@ -66,19 +66,15 @@ impl Pages {
     /// Backs a range of the log with memory, in huge pages where the kernel has them. Its bytes stay as they are.
     pub fn prepare(&self, range: Range<u64>) {
         let end = self.mapping.log_len().min(range.end as usize);
-        let advise = |offset, len, advice| {
-            // SAFETY: `log` checks the bounds, and no advice here changes a byte. Any may be refused.
-            unsafe { libc::madvise(self.mapping.log(offset, len).cast(), len, advice) };
-        };
-        // Each collapse interrupts other cores, so it takes many pages. It also holds up the daemon's own mapping of memory.
-        for start in (range.start as usize..end).step_by(16 * HUGE_PAGE) {
-            let len = (16 * HUGE_PAGE).min(end - start);
+        for offset in (range.start as usize..end).step_by(HUGE_PAGE) {
+            let len = HUGE_PAGE.min(end - offset);
             // Collapsing needs a page to start from, and works even where shared memory gets no huge pages unasked.
-            (start..start + len)
-                .step_by(HUGE_PAGE)
-                .for_each(|page| advise(page, 1, libc::MADV_POPULATE_WRITE));
-            advise(start, len, libc::MADV_COLLAPSE);
-            advise(start, len, libc::MADV_POPULATE_WRITE);
+            for (advice, len) in
+                [(libc::MADV_POPULATE_WRITE, 1), (libc::MADV_COLLAPSE, len), (libc::MADV_POPULATE_WRITE, len)]
+            {
+                // SAFETY: `log` checks the bounds, and no advice here changes a byte. Any may be refused.
+                unsafe { libc::madvise(self.mapping.log(offset, len).cast(), len, advice) };
+            }
         }
     }
 }

@@ -29,7 +29,7 @@ pub struct Route {
 impl Connection {
     /// `None` within one computer, where there is no link to queue at.
     pub fn route(&self) -> Option<Route> {
-        if self.stream.peer_addr().ok()?.ip().is_loopback() {
+        if self.is_within_computer() {
             return None;
         }
         let (mut info, mut len) = ([0u8; INFO_LEN], INFO_LEN as libc::socklen_t);
@@ -44,6 +44,18 @@ impl Connection {
             round_trip: micros(ROUND_TRIP)?,
             least_round_trip: micros(LEAST_ROUND_TRIP)?,
         })
+    }
+
+    /// BBR spaces packets out with timers, to spare a link's queue. Within one computer that only costs CPU time.
+    /// Every kernel has Reno, and lets any user choose it unless told otherwise. A refusal harms nothing.
+    pub fn stop_pacing_within_computer(&self) {
+        if self.is_within_computer() {
+            let _ = SockRef::from(&self.stream).set_tcp_congestion(b"reno");
+        }
+    }
+
+    fn is_within_computer(&self) -> bool {
+        self.stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback())
     }
 
     /// Has the kernel space this connection's packets out. It is only a hint.

@@ -4,11 +4,10 @@
 //! block, and is checked on every arrival and every read from disk.
 
 use crate::Failure;
-use crate::courtesy::Courtesy;
 use crate::message::Channel;
 use regrow_transport::Bare;
 
-/// Small enough to stay in a core's cache between its copies, and for a rank to wait for.
+/// Small enough to stay in a core's cache between its copies.
 pub const BLOCK: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
@@ -51,9 +50,7 @@ pub fn each_block(
     length: u64,
     mut work: impl FnMut(u64, usize) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
-    let mut courtesy = Courtesy::new();
-    (0..length).step_by(BLOCK).try_for_each(|offset| {
-        courtesy.give_way(offset);
-        work(offset, (length - offset).min(BLOCK as u64) as usize)
-    })
+    (0..length)
+        .step_by(BLOCK)
+        .try_for_each(|offset| work(offset, (length - offset).min(BLOCK as u64) as usize))
 }

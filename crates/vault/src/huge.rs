@@ -3,9 +3,9 @@
 //! With small pages, most of the cost of such a file is the kernel's bookkeeping for each. Few machines
 //! give tmpfs huge pages unasked, but since Linux 6.1 a process may ask, with `MADV_COLLAPSE`.
 
-use crate::courtesy::cpu_time;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
+use rustix::time::{ClockId, clock_gettime};
 use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 use std::fs::File;
 use std::io;
@@ -16,9 +16,7 @@ use std::time::Duration;
 pub const HUGE: u64 = 2 << 20;
 
 /// How much is asked for at once. Each call interrupts every core that has lately been given a page, and waits for it.
-pub fn batch() -> u64 {
-    if crate::races('b') { HUGE } else { 16 * HUGE }
-}
+pub const BATCH: u64 = 16 * HUGE;
 
 /// What the same memory costs in small pages. A huge one costs many times that if memory has to be
 /// compacted for it, or if a virtual machine has given its free huge pages back to its host.
@@ -107,6 +105,11 @@ impl<'a> Mapped<'a> {
             libc::madvise(self.address(range.start).cast(), (range.end - range.start) as usize, advice) == 0
         }
     }
+}
+
+/// Of the calling thread.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it starts at zero")
 }
 
 impl Drop for Mapped<'_> {

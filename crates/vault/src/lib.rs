@@ -8,8 +8,6 @@ mod beat;
 mod blanks;
 mod block;
 mod calls;
-#[expect(unsafe_code, reason = "sets the scheduling policy")]
-mod courtesy;
 mod crew;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -29,15 +27,7 @@ mod throttle;
 mod transfer;
 mod vault;
 
-pub use beat::sleep_until_beat;
 pub use vault::Vault;
-
-/// Whether the variable `RACE` names this variant, for as long as the race lasts.
-pub fn races(variant: char) -> bool {
-    static RACE: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("RACE").unwrap_or_default());
-    RACE.contains(variant)
-}
 
 use regrow_protocol::{CheckpointId, Destination, MachineId};
 use serde::{Deserialize, Serialize};

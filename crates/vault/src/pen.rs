@@ -1,7 +1,7 @@
 //! Writes blocks into a file, in the way that is cheapest where the file lives.
 
 use crate::block::Block;
-use crate::huge::{HUGE, Mapped, batch};
+use crate::huge::{BATCH, HUGE, Mapped};
 use crate::room::is_in_memory;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -37,8 +37,8 @@ impl Pen<'_> {
         };
         // New small pages are better made by a plain write, which need not zero them first.
         if offset.is_multiple_of(HUGE) {
-            if offset + HUGE > self.backed && mapped.make_huge(offset..offset + batch()) {
-                self.backed = offset + batch();
+            if offset + HUGE > self.backed && mapped.make_huge(offset..offset + BATCH) {
+                self.backed = offset + BATCH;
             }
             if offset + HUGE <= self.backed {
                 mapped.prepare(offset);

@@ -7,12 +7,13 @@
 //! recover, so it is kept and merely not counted.
 
 use crate::Failure;
-use crate::beat::{BEAT, sleep_until_beat};
+use crate::beat::{BEAT, next_beat};
 use crate::block::BLOCK;
 use crate::shelf::Synced;
 use crate::transfer::Store;
 use regrow_protocol::CheckpointId;
 use std::sync::Mutex;
+use std::thread;
 use std::time::{Duration, Instant};
 
 const BURST: u64 = 16 << 20;
@@ -43,12 +44,19 @@ struct Scrubber<'a> {
     names_checked: Instant,
     /// The bytes read since the last beat.
     read: u64,
+    next_beat: Instant,
     buffer: Vec<u8>,
 }
 
 /// Returns once the vault has closed.
 pub fn scrub(store: &Store) {
-    let mut scrubber = Scrubber { store, names_checked: Instant::now(), read: 0, buffer: Vec::new() };
+    let mut scrubber = Scrubber {
+        store,
+        names_checked: Instant::now(),
+        read: 0,
+        next_beat: next_beat(),
+        buffer: Vec::new(),
+    };
     let mut began = Instant::now();
     while scrubber.rest_until(began + LEAST_PASS) {
         began = Instant::now();
@@ -108,30 +116,38 @@ impl Scrubber<'_> {
     /// Counts `len` bytes as read. Says whether the vault is still open.
     fn rest_after(&mut self, len: u64) -> bool {
         self.read += len;
-        if crate::races('c') {
-            std::thread::sleep(Duration::from_millis(62));
-        } else if self.read >= BURST {
+        if self.read >= BURST {
             self.rest();
         }
-        !self.store.shelf.is_closed()
+        self.check_names_if_due()
+    }
+
+    /// Rests until the beat that is nearest to `end`. Says whether the vault is still open.
+    fn rest_until(&mut self, end: Instant) -> bool {
+        while self.check_names_if_due() {
+            if Instant::now() + BEAT / 2 >= end {
+                return true;
+            }
+            self.rest();
+        }
+        false
+    }
+
+    /// A disk that has needed more than a beat for its burst gets no rest.
+    fn rest(&mut self) {
+        thread::sleep(self.next_beat.saturating_duration_since(Instant::now()));
+        (self.read, self.next_beat) = (0, next_beat());
     }
 
     /// Says whether the vault is still open.
-    fn rest_until(&mut self, end: Instant) -> bool {
-        while !self.store.shelf.is_closed() && Instant::now() < end {
-            self.rest();
-        }
-        !self.store.shelf.is_closed()
-    }
-
-    fn rest(&mut self) {
-        sleep_until_beat();
-        self.read = 0;
+    fn check_names_if_due(&mut self) -> bool {
+        let is_open = !self.store.shelf.is_closed();
         // The slack keeps a beat that comes a little early from putting the check off until the next.
-        if self.names_checked.elapsed() + BEAT / 2 >= CHECK_NAMES_EVERY && !self.store.shelf.is_closed() {
+        if is_open && self.names_checked.elapsed() + BEAT / 2 >= CHECK_NAMES_EVERY {
             self.names_checked = Instant::now();
             self.store.held_ids().into_iter().for_each(|id| _ = attempt(self.store, id, check_names));
         }
+        is_open
     }
 }
 

@@ -74,7 +74,7 @@ impl Store {
         let Message::Ready { missing } = channel.receive()? else { return Err(Failure::Unexpected) };
         let mut missing = gather(missing)?;
         self.tails_sent.fetch_add(missing.length() + loan.unshared, Relaxed);
-        channel.throttle = (!crate::races('t')).then(|| self.throttles.join(machine));
+        channel.throttle = Some(self.throttles.join(machine));
         self.send_blocks(&mut missing, &mut channel)?;
         self.send_blocks(&mut blocks, &mut channel)?;
         // Its source need not wait for the other machine's disk, which has many blocks to go.
@@ -213,9 +213,7 @@ impl Store {
             Some(machine),
             patience.min(ANSWER),
         )?;
-        if crate::races('r') {
-            let _ = rustix::net::sockopt::set_tcp_congestion(&connection, "reno");
-        }
+        connection.stop_pacing_within_computer();
         Ok(Channel::new(connection, patience, &self.calls))
     }
 

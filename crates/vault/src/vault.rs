@@ -1,8 +1,7 @@
 //! The vault as its daemon sees it: each request goes to a crew, and each outcome becomes an event.
 
 use crate::calls::Calls;
-use crate::courtesy::Share;
-use crate::crew::{Crew, Priority};
+use crate::crew::Crew;
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::scrub::{Waiting, scrub};
@@ -76,8 +75,6 @@ impl Vault {
             let advice = "Give a directory on this machine's own disk with --store.";
             io::Error::new(error.kind(), format!("cannot use the store {}: {error}. {advice}", dir.display()))
         })?;
-        let share = Share::new();
-        let background = || Priority::Background(Arc::clone(&share));
         let inner = Arc::new(Inner {
             store: Store {
                 shelf,
@@ -92,19 +89,16 @@ impl Vault {
                 on_event: Box::new(on_event),
             },
             outgoing: Mutex::default(),
-            depositors: Crew::new("vault-deposit", background(), STREAMS),
-            fetchers: Crew::new("vault-fetch", Priority::Normal, STREAMS),
-            answerers: Crew::new("vault-answer", Priority::Normal, 2 * STREAMS),
-            receivers: Crew::new("vault-receive", background(), 2 * STREAMS),
-            deleters: Crew::new("vault-delete", background(), 1),
-            warmers: Crew::new("vault-warm", background(), 1),
-            releasers: Crew::new("vault-release", Priority::Normal, 1),
+            depositors: Crew::new("vault-deposit", STREAMS),
+            fetchers: Crew::new("vault-fetch", STREAMS),
+            answerers: Crew::new("vault-answer", 2 * STREAMS),
+            receivers: Crew::new("vault-receive", 2 * STREAMS),
+            deleters: Crew::new("vault-delete", 1),
+            warmers: Crew::new("vault-warm", 1),
+            releasers: Crew::new("vault-release", 1),
         });
         let scrubbed = Arc::clone(&inner);
-        std::thread::Builder::new().name("vault-scrub".into()).spawn(move || {
-            share.join();
-            scrub(&scrubbed.store);
-        })?;
+        std::thread::Builder::new().name("vault-scrub".into()).spawn(move || scrub(&scrubbed.store))?;
         Ok(Vault(inner))
     }
 

@@ -6,6 +6,7 @@
 mod notices;
 
 use crate::clients::Clients;
+use crate::cores::Cores;
 use crate::daemon_state::{DaemonIo, DaemonState};
 use crate::gauges::Reading;
 use crate::lanes::Lanes;
@@ -251,6 +252,9 @@ impl EventLoop {
             {
                 has_worked = true;
                 rank_process.attend(now, &mut self.news, &self.state.registry);
+                if self.state.cores == Cores::ToSpare {
+                    rank_process.log.prepare();
+                }
                 self.pass_on_news(rank, now);
             }
         }

@@ -170,8 +170,7 @@ impl Log {
         let stream = self.streams.entry(Destination::Rank(to)).or_insert_with(Stream::new);
         let empty_page = || {
             let index = self.ready.pop_front()?;
-            let end = (u64::from(index) + 1) * u64::from(self.page_size);
-            self.frontier.reach(end, self.backlog, &self.pool.pages);
+            self.frontier.reach((u64::from(index) + 1) * u64::from(self.page_size));
             let page = Page::new(Place::Shared(Arc::new(Borrowed { pool: self.pool.clone(), index })));
             self.filling.insert(index, (page, 0));
             Some(index)
@@ -196,6 +195,11 @@ impl Log {
         self.streams.values_mut().for_each(|stream| stream.run = Run::default());
         let closed = std::mem::take(&mut self.filling).into_values();
         self.spillable.extend(closed.map(|(page, _)| Arc::downgrade(&page)));
+    }
+
+    /// Has memory made ready for the pages that the rank will need next, if they have never been used.
+    pub fn prepare(&mut self) {
+        self.frontier.prepare(&self.pool.pages, self.backlog);
     }
 
     pub fn append_output(&mut self, to: Destination, mut bytes: &[u8]) {

@@ -1,38 +1,41 @@
-//! Gives a growing log its memory before the rank gets there, in huge pages.
+//! Gives a growing log its memory before the rank gets there, on a thread of its own.
 //!
-//! Until its first trim a log writes only pages that have never been touched. Left to fault them in, the rank would
-//! stop for every 4 KiB, in the middle of an exchange. Huge pages cost a fraction of that, but making them takes a
-//! rank's core for longer at a time. So all logs of the job do it at the same moments, each on a thread of its own.
+//! Until its first trim a log writes only pages that have never been touched. Left to fault them in, the rank
+//! and then the event loop would each stop for every 4 KiB, in the middle of an exchange. This is only for
+//! computers with cores to spare: on a rank's core, one long stop costs the job more than many short ones.
 
 use regrow_shm::{HUGE_PAGE, Pages};
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, mpsc};
 
-/// The most that is prepared beyond what the rank has begun. A log that grows by more in a beat faults the rest in.
-const LEAD: u64 = 64 * HUGE_PAGE as u64;
+/// The most that is prepared beyond what the rank has begun.
+const LEAD: u64 = 4 * HUGE_PAGE as u64;
+
+static PREPARER: LazyLock<mpsc::Sender<(Pages, Range<u64>)>> = LazyLock::new(|| {
+    let (sender, jobs) = mpsc::channel::<(Pages, Range<u64>)>();
+    let work = move || jobs.into_iter().for_each(|(pages, range)| pages.prepare(range));
+    // If no thread can be had, pages are faulted in.
+    let _ = std::thread::Builder::new().name("preparer".into()).spawn(work);
+    sender
+});
 
 /// How far into its memory a log has come. Pages that have never been used are handed out in order.
 #[derive(Default)]
 pub struct Frontier {
     begun: u64,
     prepared: u64,
-    /// Where the range ends that a thread will prepare at the next beat, or zero if none is waiting.
-    wanted: Arc<AtomicU64>,
 }
 
 impl Frontier {
-    /// The rank has begun the page that ends at `end`, and the log holds `backlog` bytes.
-    pub fn reach(&mut self, end: u64, backlog: u64, pages: &Pages) {
+    /// The rank has begun the page that ends at `end`.
+    pub fn reach(&mut self, end: u64) {
         self.begun = self.begun.max(end);
-        let Some(range) = self.due(backlog).filter(|_| !regrow_vault::races('l')) else { return };
-        if self.wanted.swap(range.end, Relaxed) == 0 {
-            let (pages, wanted) = (pages.clone(), Arc::clone(&self.wanted));
-            // If no thread can be had, pages are faulted in from now on.
-            let _ = std::thread::Builder::new().name("preparer".into()).spawn(move || {
-                regrow_vault::sleep_until_beat();
-                pages.prepare(range.start..wanted.swap(0, Relaxed));
-            });
+    }
+
+    /// `backlog` is what the log holds.
+    pub fn prepare(&mut self, pages: &Pages, backlog: u64) {
+        if let Some(range) = self.due(backlog) {
+            let _ = PREPARER.send((pages.clone(), range));
         }
     }
 
@@ -58,7 +61,7 @@ mod tests {
     fn prepared(pages: u64, filled: u64) -> Vec<Range<u64>> {
         let mut frontier = Frontier::default();
         let begin = |count| {
-            frontier.begun = count * PAGE;
+            frontier.reach(count * PAGE);
             frontier.due(count * filled)
         };
         (1..=pages).filter_map(begin).collect()
@@ -66,9 +69,9 @@ mod tests {
 
     #[test]
     fn a_growing_log_is_prepared_once_and_a_bounded_way_ahead() {
-        let ranges = prepared(4096, PAGE);
+        let ranges = prepared(1024, PAGE);
         assert!(ranges.windows(2).all(|pair| pair[0].end == pair[1].start));
-        assert_eq!(ranges.last().unwrap().end, 4096 * PAGE + LEAD);
+        assert_eq!(ranges.last().unwrap().end, 1024 * PAGE + LEAD);
     }
 
     #[test]
