@@ -3,6 +3,7 @@
 In [the first figures](first-figures.md) each generation of checkpoints all but stopped the job for 2.5 s, and the vaults' threads
 used 70 CPU seconds on it. Now five vaults alone store one in 12 to 18 CPU seconds, and it **costs the job 0.8 to 1.7 s. The aim was 0.3 s, and is not met.**
 Part of the gain is that checkpoints have lost their log tails, which were 40% of the bytes.
+With a rank on every core, [a later race](#full-cores) replaced the rules under "Cores", and a generation costs about 1.2 s.
 
 ## Less work
 
@@ -67,6 +68,49 @@ meanwhile, which speaks against memory as the cause. So the cause is not known, 
 
 With the store on the EPYC machine's one disk, a generation took 10.8 s, and steps went on at about three quarters of their rate, with a
 p99 of 828 us. But the job then took 13 s to end, presumably while its stores were deleted.
+
+## Full cores
+
+Once ranks talked without their daemon, the aim became a core for each rank and none to spare. The question was whether to ship
+checkpoints all at once, or in the time that ranks spend waiting. **All at once, at normal priority, won.** Every side is in commit
+RACE_COMMIT, where the letters below choose it:
+
+    make && race/run.py $PWD/build 75000 5s O sbcl wr wir x r nr rb rc
+
+That is the halo benchmark, less its reading of the clock, with 20 ranks of 256 MiB as five machines on 20 cores, k = 3, the store on tmpfs,
+and a checkpoint every 5 s. The computer was an otherwise idle 32-core EPYC virtual machine. A run has three checkpoints, and a
+slow one has begun or finished a fourth, which exaggerates its loss. The cost of the second generation is estimated from the steps in each second.
+Each figure is one run.
+
+| Shipping | Letters | Whole run, s | Second generation, s | p99 us |
+|---|---|---|---|---|
+| none: protection off | `O` | 16.0 | | 460 |
+| as before: a share of the cores, offered back after each block | `sbcl` | 23.7, 22.7, 23.0 | 1.4, 1.5, 1.4 | 1,262, 1,175, 1,222 |
+| the same, with Reno | `sbclr` | 22.1, 22.4 | 1.3, 1.4 | 1,149, 1,149 |
+| in waiting time: no share, low priority, the core offered back after each block | `wr` | 20.6, 21.2 | 1.4, 1.5 | 1,363, 1,403 |
+| only in waiting time: the same with `SCHED_IDLE` | `wir` | 19.6 | never durable | 1,068 |
+| all at once, low priority, BBR | `x` | 20.5, 20.8 | 1.5, 1.6 | 2,083, 2,257 |
+| all at once, low priority | `r` | 20.5, 19.3 | 1.4, 1.4 | 1,671, 2,030 |
+| the same, with huge pages made one at a time | `rb` | 23.8 | 2.4 | 3,021 |
+| the same, with scrubbing spread out | `rc` | 21.6, 21.5 | 1.4, 1.5 | 2,499, 2,633 |
+| **all at once, normal priority** | `nr` | **19.8, 19.5** | **1.2, 1.2** | **907, 867** |
+
+- **There is too little waiting time to hide in.** A generation takes about 10 CPU seconds. The side that used only idle time did not
+  finish one checkpoint in 19 s, and slowed the job throughout. Other ways of giving way stretch the work, and every step meanwhile is a slow one.
+  A program whose ranks wait for much longer was not tried.
+- **Huge pages are made 32 MiB at a time.** One at a time, the first generation took 3.0 s from the job in place of 1.4 to 1.6. The likely reason is
+  that each `MADV_COLLAPSE` has other cores drain their lists of pages, and waits until they have.
+- **Within one computer, deposits use Reno.** BBR's pacing only costs CPU time there. The gain is small, and near the noise. Other connections keep the system's choice.
+- **All vaults scrub at the same moments,** 16 MiB at each whole second, where each used to read 1 MiB sixteen times a second. The rate is the
+  same. The runs with spread scrubbing had a fourth checkpoint, so they show the direction at most.
+- **Preparing sender logs did not pay.** Giving every log huge pages at those same moments, with no checkpoint due, took 12.2 and 11.8 s
+  for 50,000 steps against 12.1 and 12.0 s, and protection off took 10.4 and 11.0 s. The steps were slower and the job's end quicker. So logs are still
+  prepared only where cores are to spare.
+
+The cost is still over twice what 10 CPU seconds on 20 cores would suggest, and includes the capture. In a profile of three generations, receivers used 21 s and
+senders 10 s. Of that, copies took 8 s, checksums 2.6 s, and zeroing new pages 2.8 s. Another 6.8 s was in the kernel with interrupts off, which was not traced further.
+
+One wrong turn: the first race left the benchmark's `MPI_Wtime` in each step. Waiting for those receipts made steps three to four times as long, and hid most differences.
 
 ## Links
 
