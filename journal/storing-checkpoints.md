@@ -72,8 +72,9 @@ p99 of 828 us. But the job then took 13 s to end, presumably while its stores we
 ## Full cores
 
 Once ranks talked without their daemon, the aim became a core for each rank and none to spare. The question was whether to ship
-checkpoints all at once, or in the time that ranks spend waiting. **All at once, at normal priority, won.** Every side is in commit
-RACE_COMMIT, where the letters below choose it:
+checkpoints all at once, or in the time that ranks spend waiting. **All at once won, in threads that have a rank's weight but do not take
+its core when they wake.** The sides are in commit
+70672f8, where the letters below choose it:
 
     make && race/run.py $PWD/build 75000 5s O sbcl wr wir x r nr rb rc
 
@@ -93,7 +94,20 @@ Each figure is one run.
 | all at once, low priority | `r` | 20.5, 19.3 | 1.4, 1.4 | 1,671, 2,030 |
 | the same, with huge pages made one at a time | `rb` | 23.8 | 2.4 | 3,021 |
 | the same, with scrubbing spread out | `rc` | 21.6, 21.5 | 1.4, 1.5 | 2,499, 2,633 |
-| **all at once, normal priority** | `nr` | **19.8, 19.5** | **1.2, 1.2** | **907, 867** |
+| all at once, normal priority | `nr` | 19.8, 19.5 | 1.2, 1.2 | 907, 867 |
+| the same on another such computer, with logs not prepared | `nrl` | 19.7, 18.9 | 1.1, 1.2 | 921, 855 |
+| **that with `SCHED_BATCH`** | `rl`, less the call of `nice` | **19.7, 19.6** | **1.2, 1.1** | **954, 901** |
+
+Normal priority looked the simplest, until it was tried behind slow links. There a thread wakes for every few packets, and each time takes a rank's core.
+This is `taskset -c 0-4 bench/slow-links`, again without the reading of the clock, so the links are simulated:
+
+| Shipping | 20,000 steps, s | p99 us |
+|---|---|---|
+| as before | 15.3, 15.7 | 1,631, 1,551 |
+| all at once, normal priority | 18.1, 18.0 | 3,169, 3,048 |
+| **all at once, `SCHED_BATCH`** | 15.8, 15.8 | 2,807, 2,512 |
+
+So behind slow links the job takes about as long as before, but **its slowest steps are worse**. Which change did that was not found. Real machines and disks were not tried.
 
 - **There is too little waiting time to hide in.** A generation takes about 10 CPU seconds. The side that used only idle time did not
   finish one checkpoint in 19 s, and slowed the job throughout. Other ways of giving way stretch the work, and every step meanwhile is a slow one.

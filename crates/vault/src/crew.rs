@@ -2,11 +2,8 @@
 //!
 //! Jobs queue by the machine that they depend on, and each machine's may occupy only a few threads.
 //! So one that hangs holds up nobody else's.
-//!
-//! They run at normal priority, and never give way. A step ends only when every rank has done its part, so work that
-//! takes one rank's core stops the job. All machines ship a round's checkpoints together, and the job loses least if
-//! they use every core and are soon done.
 
+use crate::priority::Priority;
 use regrow_protocol::MachineId;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -26,6 +23,7 @@ struct Job {
 
 pub struct Crew {
     name: &'static str,
+    priority: Priority,
     threads_per_party: usize,
     state: Mutex<State>,
 }
@@ -38,8 +36,8 @@ struct State {
 }
 
 impl Crew {
-    pub fn new(name: &'static str, threads_per_party: usize) -> Arc<Crew> {
-        Arc::new(Crew { name, threads_per_party, state: Mutex::default() })
+    pub fn new(name: &'static str, priority: Priority, threads_per_party: usize) -> Arc<Crew> {
+        Arc::new(Crew { name, priority, threads_per_party, state: Mutex::default() })
     }
 
     pub fn submit(self: &Arc<Self>, party: Party, job: impl FnOnce(io::Result<()>) + Send + 'static) {
@@ -74,6 +72,7 @@ impl Crew {
     }
 
     fn work(&self) {
+        self.priority.apply();
         let mut finished = None;
         while let Some(Job { party, run, .. }) = self.next(finished) {
             run(Ok(()));
@@ -105,7 +104,7 @@ mod tests {
 
     #[test]
     fn jobs_that_are_no_longer_wanted_do_not_pile_up_behind_one_that_hangs() {
-        let (crew, (started, has_started)) = (Crew::new("test", 1), channel());
+        let (crew, (started, has_started)) = (Crew::new("test", Priority::Normal, 1), channel());
         let (release, released) = channel::<()>();
         let (ran, has_run) = channel();
         crew.submit(None, move |_| {

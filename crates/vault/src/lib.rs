@@ -17,6 +17,8 @@ mod loan;
 mod message;
 #[expect(unsafe_code, reason = "calls sync_file_range")]
 mod pen;
+#[expect(unsafe_code, reason = "sets the scheduling policy")]
+mod priority;
 mod room;
 mod scratch;
 mod scrub;

@@ -4,6 +4,7 @@ use crate::calls::Calls;
 use crate::crew::Crew;
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
+use crate::priority::Priority;
 use crate::scrub::{Waiting, scrub};
 use crate::shelf::Shelf;
 use crate::staging::warm;
@@ -89,16 +90,19 @@ impl Vault {
                 on_event: Box::new(on_event),
             },
             outgoing: Mutex::default(),
-            depositors: Crew::new("vault-deposit", STREAMS),
-            fetchers: Crew::new("vault-fetch", STREAMS),
-            answerers: Crew::new("vault-answer", 2 * STREAMS),
-            receivers: Crew::new("vault-receive", 2 * STREAMS),
-            deleters: Crew::new("vault-delete", 1),
-            warmers: Crew::new("vault-warm", 1),
-            releasers: Crew::new("vault-release", 1),
+            depositors: Crew::new("vault-deposit", Priority::Background, STREAMS),
+            fetchers: Crew::new("vault-fetch", Priority::Normal, STREAMS),
+            answerers: Crew::new("vault-answer", Priority::Normal, 2 * STREAMS),
+            receivers: Crew::new("vault-receive", Priority::Background, 2 * STREAMS),
+            deleters: Crew::new("vault-delete", Priority::Background, 1),
+            warmers: Crew::new("vault-warm", Priority::Background, 1),
+            releasers: Crew::new("vault-release", Priority::Normal, 1),
         });
         let scrubbed = Arc::clone(&inner);
-        std::thread::Builder::new().name("vault-scrub".into()).spawn(move || scrub(&scrubbed.store))?;
+        std::thread::Builder::new().name("vault-scrub".into()).spawn(move || {
+            Priority::Background.apply();
+            scrub(&scrubbed.store);
+        })?;
         Ok(Vault(inner))
     }
 
