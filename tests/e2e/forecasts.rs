@@ -2,15 +2,33 @@
 
 use regrow_tests::{Job, Program, assert_no_orphans};
 
-#[test]
-fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
+fn lose_neighbours_and_make_a_zombie(program: &str, arguments: &str) {
     let options = "-n 5 --machines 7 --spares 2 --checkpoint-every 1s";
-    let mut job = Job::run(options, &Program::new("foreseen.c", ""));
+    let mut job = Job::run(options, &Program::new(program, arguments));
     job.wait_for_checkpoints(1).wait_for_progress().kill_machines(&["m1", "m2"]).wait_for_recovery();
     job.wait_until("redundancy to return", |status| status.can_lose > 0);
     job.wait_for_progress().pause_machine("m3").wait_for_recovery();
     job.resume_machines().wait_for_progress().tell("enough");
     assert_no_orphans(&job.finish());
+}
+
+#[test]
+fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
+    lose_neighbours_and_make_a_zombie("foreseen.c", "");
+}
+
+#[test]
+fn traffic_that_never_repeats_is_retraced_by_its_rule() {
+    lose_neighbours_and_make_a_zombie("irregular.c", "");
+}
+
+#[test]
+fn named_receives_never_lack_a_forecast_however_irregular() {
+    let mut job = Job::run("-n 4 --machines 4", &Program::new("irregular.c", ""));
+    job.wait_for_line("step 2000").tell("enough");
+    let outcome = job.finish();
+    assert_no_orphans(&outcome);
+    assert!(outcome.status.ranks.iter().all(|rank| rank.lateness.unforecast["named_receive"] == 0));
 }
 
 #[test]

@@ -138,7 +138,7 @@ pub fn samples() -> Vec<Vec<u8>> {
     };
     let forecasts = |deliveries| {
         encode(&[
-            Step::Report(Report::Receipt(Receipt::Forecast(Forecast::delivery(ORIGIN, 1, ORIGIN)))),
+            Step::Report(Report::Receipt(Receipt::Forecast(Forecast::wildcard(ORIGIN, 1)))),
             Step::Report(Report::Foreseen { forecasts: 1, deliveries }),
             Step::Appended { to_itself: true, len: 5 },
             Step::Captured {

@@ -1,7 +1,7 @@
 //! A live [`Engine`] that is given arbitrary receipts and forecasts to replay, and arbitrary streams of envelopes.
 
 use crate::{decode_all, encode};
-use regrow_protocol::forecast::{Forecast, Outcomes, Turn};
+use regrow_protocol::forecast::{Forecast, Outcomes};
 use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall, Timing};
 use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::{Mark, ORIGIN, Rank};
@@ -151,9 +151,9 @@ pub fn samples() -> Vec<Vec<u8>> {
 /// Follows forecasts of each kind until a verdict comes, and then goes on long enough to make its own.
 fn forecast_sample(time: u64, bytes: Vec<u8>) -> Vec<u8> {
     let forecast = |outcomes| Receipt::Forecast(Forecast { first: ORIGIN, outcomes });
-    let cycle = [1, 2].map(|source| Turn { source, sequence: ORIGIN, stride: 1 }).into();
     let receipts = encode(&[
-        forecast(Outcomes::Deliveries { count: 9, lead: 0, cycle }),
+        forecast(Outcomes::Named { count: 3 }),
+        forecast(Outcomes::Wildcards { count: 9, lead: 0, cycle: vec![1, 2] }),
         forecast(Outcomes::Choices { count: 2 }),
         Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Number(time) },
     ]);

@@ -65,6 +65,22 @@ catalogue! {
     FORECAST_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..FORECAST_LOST }.calm(1);
     /// Both replay at once, and their forecasts may wait for each other.
     FORECAST_CYCLE = Scenario::new(BOTH_FORETELL, &[Crash(0), Crash(1)]).calm(1).replicas(1, 2).brisk();
+    /// The first rank's message to itself sets them going, but it may forecast the one that the second sends last.
+    FORECAST_FALSE_CYCLE = Scenario {
+        programs: &[
+            &[Foretell, SendTo(0), Post(None), Wait, SendTo(1), Post(Some(1)), Wait, Finish],
+            &[Foretell, Post(Some(0)), Wait, SendTo(0), Finish],
+        ],
+        ..FORECAST_CYCLE
+    };
+    /// Tags are out of order, and what the last receive gets depends on a wildcard that is waited for later.
+    FORECAST_OVERTAKEN = Scenario {
+        programs: &[
+            &[Foretell, PostTagged(1), Post(None), Post(Some(1)), Wait, SendTo(1), Wait, Wait, SendTo(1), Finish],
+            &[SendTo(0), SendTagged(0), SendTo(0), Finish],
+        ],
+        ..FORECAST_LOST
+    }.calm_by_rank(0, 1);
 
     /// With no fault, a lane is closed and opened, loses pieces, and is overtaken by the daemons.
     LANE = Scenario::new(&[&[Send, Send, Send], &[Receive, Receive, Receive]], &[])
@@ -126,6 +142,7 @@ catalogue! {
     LARGE_FORECAST_UNHURRIED = Scenario::new(&[ANSWERER, ASKER], &[Die(HomeOf(0))]).replicas(2, 3);
     LARGE_FORECAST_TWICE = Scenario { faults: &[Move(0), Crash(0)], ..FORECAST_ZOMBIE };
     LARGE_FORECAST_CYCLE = FORECAST_CYCLE.replicas(2, 2);
+    LARGE_FORECAST_FALSE_CYCLE = FORECAST_FALSE_CYCLE.replicas(2, 2);
     LARGE_FORECAST_BOTH_LOST = Scenario { faults: &[Die(HomeOf(0)), Crash(1)], ..FORECAST_CYCLE }.replicas(2, 3);
     LARGE_FORECAST_TWO_ZOMBIES = Scenario { faults: &[Move(0), Move(1)], ..FORECAST_CYCLE }.replicas(2, 2);
     LARGE_FORECAST_CHECKPOINT = Scenario {
@@ -147,9 +164,9 @@ catalogue! {
     /// A question goes round three ranks. The first has a zombie, of which the second may not have heard.
     LARGE_FORECAST_CIRCLE = Scenario::new(
         &[
-            &[Foretell, Post(Some(1)), Wait, SendTo(1), SendTo(2), Finish],
-            &[Foretell, Post(Some(2)), Wait, SendTo(0), Finish],
-            &[Foretell, SendTo(1), Post(Some(0)), Wait, Finish],
+            &[Foretell, SendTo(1), Post(Some(1)), Wait, SendTo(1), SendTo(2), Finish],
+            &[Foretell, Post(None), Wait, SendTo(0), Finish],
+            &[Foretell, Post(Some(0)), Wait, Finish],
         ],
         &[Crash(1), Crash(2), Move(0)],
     ).calm(1).replicas(1, 4).laggard(1);

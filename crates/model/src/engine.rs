@@ -62,6 +62,10 @@ impl Driver {
             Step::Post(source) => {
                 self.open.push(self.engine.receive(link, Pattern { source, context: 0, tag: None }, Byte(0)));
             }
+            Step::PostTagged(source) => {
+                let pattern = Pattern { source: Some(source), context: 0, tag: Some(1) };
+                self.open.push(self.engine.receive(link, pattern, Byte(0)));
+            }
             Step::Wait => {
                 self.wait(*self.open.last().expect("a receive is open"), link)?;
                 self.open.pop();
@@ -75,9 +79,12 @@ impl Driver {
                 self.chosen = None;
             }
             Step::Poll => drop(self.ask(false, link)?),
-            Step::SendTo(to) => {
-                let mut sending = self.engine.start_send(Address { to, context: 0, tag: 0 }, 1, false);
+            Step::SendTo(to) | Step::SendTagged(to) => {
+                let tag = i32::from(step == Step::SendTagged(to));
+                let mut sending = self.engine.start_send(Address { to, context: 0, tag }, 1, false);
                 self.engine.poll_send(link, &mut sending, &[self.state])?;
+                // So no two of its messages are alike.
+                self.notice(0);
             }
             Step::Finish => self.call(|engine| engine.poll_finish(link))?,
             Step::Checkpoint => {

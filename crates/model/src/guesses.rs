@@ -1,7 +1,7 @@
 //! Every forecast that the ranks of a scenario could write, right or wrong, numbered.
 
 use crate::{Scenario, Step};
-use regrow_protocol::forecast::{Forecast, Outcomes, Turn};
+use regrow_protocol::forecast::{Forecast, Outcomes};
 use regrow_protocol::{ORIGIN, Rank};
 
 impl Scenario {
@@ -23,38 +23,42 @@ impl Scenario {
             return vec![Vec::new()];
         };
         let (before, program) = program.split_at(foretell);
-        let posted = before.iter().filter(|step| matches!(step, Step::Post(_))).count() as u64;
-        let mut cycles = vec![Vec::new()];
-        for step in program {
-            let &Step::Post(source) = step else { continue };
-            let turns = self.turns(rank as Rank, source);
-            let longer = |cycle: Vec<Turn>| turns.iter().map(move |&turn| [&cycle[..], &[turn]].concat());
-            cycles = cycles.into_iter().flat_map(longer).collect();
+        let first = |is_named: bool| ORIGIN + posts(before, is_named) as u64;
+        let forecast = |first, outcomes| vec![Forecast { first, outcomes }];
+        // Each wildcard gets a message from any rank, whether or not that sends one, or else has no forecast.
+        let ranks = 0..self.programs.len() as Rank;
+        let sources: Vec<Vec<Rank>> = ranks.chain([Rank::MAX]).map(|source| vec![source]).collect();
+        let cycles =
+            (0..posts(program, false)).fold(vec![Vec::new()], |cycles, _| product(&cycles, &sources));
+        let wildcards = |cycle: Vec<Rank>| match cycle.len() as u32 {
+            0 => Vec::new(),
+            count => forecast(first(false), Outcomes::Wildcards { count, lead: 0, cycle }),
+        };
+        let mut options: Vec<_> = cycles.into_iter().map(wildcards).collect();
+        if let named @ 1.. = posts(program, true) as u32 {
+            options = product(
+                &options,
+                &Vec::from_iter((0..=named).map(|count| forecast(first(true), Outcomes::Named { count }))),
+            );
         }
-        let forecast = |first, outcomes| Forecast { first, outcomes };
-        let mut options = Vec::new();
-        for cycle in cycles {
-            let deliveries =
-                forecast(ORIGIN + posted, Outcomes::Deliveries { count: cycle.len() as u32, lead: 0, cycle });
-            if program.contains(&Step::WaitAny) {
-                options
-                    .push(vec![deliveries.clone(), forecast(ORIGIN, Outcomes::Choices { count: u32::MAX })]);
-            }
-            options.push(vec![deliveries]);
+        if program.contains(&Step::WaitAny) {
+            options =
+                product(&options, &[forecast(ORIGIN, Outcomes::Choices { count: u32::MAX }), Vec::new()]);
         }
         options
     }
+}
 
-    /// No message, or any that a source which the receive accepts sends to the rank, or one more than that.
-    /// A source that it does not accept counts as none.
-    fn turns(&self, rank: Rank, named: Option<Rank>) -> Vec<Turn> {
-        let mut turns = vec![Turn { source: Rank::MAX, sequence: 0, stride: 0 }];
-        for (source, program) in (0..).zip(self.programs) {
-            if named.map_or(source != rank, |named| source == named) {
-                let sends = program.iter().filter(|&&step| step == Step::SendTo(rank)).count() as u64;
-                turns.extend((ORIGIN..=ORIGIN + sends).map(|sequence| Turn { source, sequence, stride: 0 }));
-            }
-        }
-        turns
-    }
+fn posts(steps: &[Step], is_named: bool) -> usize {
+    let names_source = |step: &Step| match step {
+        Step::Post(source) => Some(source.is_some()),
+        Step::PostTagged(_) => Some(true),
+        _ => None,
+    };
+    steps.iter().filter(|step| names_source(step) == Some(is_named)).count()
+}
+
+/// Each of `heads`, followed by each of `tails`.
+fn product<T: Clone>(heads: &[Vec<T>], tails: &[Vec<T>]) -> Vec<Vec<T>> {
+    heads.iter().flat_map(|head| tails.iter().map(move |tail| [&head[..], tail].concat())).collect()
 }

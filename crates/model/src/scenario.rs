@@ -21,6 +21,8 @@ pub enum Step {
     Foretell,
     /// Posts a receive from this source, or from any.
     Post(Option<Rank>),
+    /// Posts a receive that accepts only a `SendTagged` of this source.
+    PostTagged(Rank),
     /// Waits for the latest receive.
     Wait,
     WaitAny,
@@ -28,6 +30,7 @@ pub enum Step {
     Poll,
     /// Sends a byte that depends on all that timing has decided.
     SendTo(Rank),
+    SendTagged(Rank),
     Finish,
 }
 

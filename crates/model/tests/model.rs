@@ -44,6 +44,8 @@ holds! {
     any_forecast_may_be_lost_or_lose_its_correction: FORECAST_LOST;
     a_zombie_ships_nothing_by_forecast_that_its_successor_does_not_retrace: FORECAST_ZOMBIE;
     forecasts_never_wait_for_each_other_for_ever: FORECAST_CYCLE;
+    a_false_forecast_may_close_a_cycle_of_waits: FORECAST_FALSE_CYCLE;
+    a_named_receive_gets_the_same_message_whatever_came_before_it: FORECAST_OVERTAKEN;
     a_lane_may_be_closed_or_lose_pieces_at_any_moment: LANE;
     a_zombies_lane_brings_nothing_that_its_successor_is_not_told_of: LANE_SENDER_LOST;
     a_lost_receiver_finds_what_came_on_a_lane: LANE_RECEIVER_LOST;
@@ -76,7 +78,7 @@ caught! {
     sending_before_a_forecast_is_saved_is_caught: FORECAST_LOST.may_halt(), IgnoreForeseen breaks NewGroundIsNew;
     a_verdict_on_what_has_been_sent_is_caught: FORECAST_LOST.may_halt(), OverlookSent breaks NewGroundIsNew;
     a_verdict_from_a_retracing_source_is_caught: FORECAST_CYCLE.may_halt(), AnswerDuringReplay breaks NewGroundIsNew;
-    a_cycle_that_is_never_found_is_caught: FORECAST_CYCLE, NeverPassOn breaks RecoveryIsPossible;
+    a_cycle_that_is_never_found_is_caught: FORECAST_FALSE_CYCLE, NeverPassOn breaks RecoveryIsPossible;
     sending_before_saving_is_caught: SENDER_LOST.may_halt(), SendUnsaved breaks StreamsAgree;
     shipping_without_clearance_is_caught: LANE_SENDER_LOST.may_halt(), ShipUncleared breaks StreamsAgree;
     shipping_on_a_lane_before_a_forecast_is_saved_is_caught: LANE_FORECAST.may_halt(), ShipBeforeForecastIsSaved breaks NewGroundIsNew;
@@ -90,7 +92,7 @@ caught! {
 #[test]
 #[ignore = "it takes half a minute"]
 fn passing_a_question_on_without_a_fence_is_caught() {
-    // The first and third ranks forecast rightly, and the second a message that is never sent.
-    let circle = LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence).guess(16);
+    // The first and third ranks forecast rightly, and the second a message that the third never sends.
+    let circle = LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence).guess(13);
     assert_eq!(circle.search().expect_err("the bug went unnoticed").broken, Property::NewGroundIsNew);
 }

@@ -31,7 +31,7 @@ fn one_hold_covers_the_appends_up_to_the_next_outcome_or_capture() {
     assert_eq!(gate.before_append(1), (Some(Report::Hold(1)), clearance(1, 0)));
     assert_eq!(gate.before_append(2), (None, clearance(1, 0)));
     gate.note_report(&Report::Receipt(Receipt::Missed { through: 7 }));
-    gate.note_report(&Report::Receipt(Receipt::Forecast(Forecast::delivery(ORIGIN, 1, ORIGIN))));
+    gate.note_report(&Report::Receipt(Receipt::Forecast(Forecast::wildcard(ORIGIN, 1))));
     assert_eq!(gate.before_append(1), (Some(Report::Hold(2)), clearance(2, 0)));
     gate.note_capture();
     assert_eq!(gate.before_append(1), (Some(Report::Hold(3)), clearance(3, 0)));
@@ -42,7 +42,7 @@ fn one_hold_covers_the_appends_up_to_the_next_outcome_or_capture() {
 fn a_forecast_is_waited_for_only_once_it_has_been_relied_on_and_needs_no_hold() {
     let mut gate = Gate::new(0);
     gate.before_append(1);
-    gate.note_report(&Report::Receipt(Receipt::Forecast(Forecast::delivery(ORIGIN, 1, ORIGIN))));
+    gate.note_report(&Report::Receipt(Receipt::Forecast(Forecast::wildcard(ORIGIN, 1))));
     assert_eq!(gate.before_append(1), (None, clearance(1, 0)));
     gate.note_report(&Report::Foreseen { forecasts: 1, deliveries: 1 });
     assert_eq!(gate.before_append(1), (None, clearance(1, 1)));

@@ -3,7 +3,7 @@
 use regrow_protocol::Rank;
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
-use regrow_protocol::rank::{HowMany, Pattern};
+use regrow_protocol::rank::{Address, HowMany, Pattern};
 use regrow_sim::workload::{Op, Prediction, Workload};
 use regrow_sim::{Bug, Cut, Scenario, Story};
 use std::time::Duration;
@@ -81,7 +81,7 @@ fn a_rank_may_be_captured_and_lost_again_while_it_retraces() {
 
 #[test]
 fn a_forecast_whose_correction_was_lost_is_given_up() {
-    let waiter = [&[Op::Expect(2, 0)][..], &receive(None), &[Op::send(2, 0, 8)]].concat();
+    let waiter = [&[Op::Expect(2)][..], &receive(None), &[Op::send(2, 0, 8)]].concat();
     let sender = vec![Op::Compute(SECOND), Op::send(0, 0, 8)];
     let mut job = Story::new(sensitive([waiter, sender, receive(Some(0)).into()]));
     let home = Peer::Machine(job.machine_of(0));
@@ -95,7 +95,7 @@ fn a_forecast_whose_correction_was_lost_is_given_up() {
 fn a_wildcard_gets_what_was_just_probed_whatever_was_forecast() {
     let probe = Op::Probe { pattern: Pattern { source: None, context: 0, tag: None }, blocking: true };
     // At an odd place in a program, the receive that follows a probe has the same wildcards.
-    let prober = [&[Op::Expect(2, 0), probe, Op::Compute(2 * SECOND), Op::Wait][..], &receive(None)].concat();
+    let prober = [&[Op::Expect(2), probe, Op::Compute(2 * SECOND), Op::Wait][..], &receive(None)].concat();
     let forecast = vec![Op::Compute(SECOND / 2), Op::send(0, 0, 8)];
     let mut job = Story::new(sensitive([prober, vec![Op::send(0, 0, 8)], forecast]));
     job.run_for(SECOND).crash(0).finish().assert_same_as_failure_free();
@@ -104,7 +104,7 @@ fn a_wildcard_gets_what_was_just_probed_whatever_was_forecast() {
 /// Each of three ranks forecasts a message from the next. It is a fourth that at last sets rank 1 going.
 fn circle(bug: Option<Bug>) -> Story {
     let passer = |rank: Rank| {
-        let expect = Op::Expect((rank + 1) % 3, 0);
+        let expect = Op::Expect((rank + 1) % 3);
         [&[expect][..], &receive(None), &[Op::send((rank + 2) % 3, 0, 8)]].concat()
     };
     let first = [&passer(1)[..], &receive(None)].concat();
@@ -147,7 +147,7 @@ fn a_verdict_without_a_fence_is_caught() {
 #[test]
 fn a_replay_that_diverges_among_forecasts_halts_rather_than_hangs() {
     let pause = [Op::Fold, Op::Compute(SECOND)];
-    let ask = [&[Op::Expect(1, 0), Op::Diverge, Op::send(1, 0, 8)][..], &pause, &[Op::send(1, 0, 8)]];
+    let ask = [&[Op::ExpectNamed, Op::Diverge, Op::send(1, 0, 8)][..], &pause, &[Op::send(1, 0, 8)]];
     let asker = [&ask.concat()[..], &receive(Some(1)), &[Op::Compute(9 * SECOND)]].concat();
     let answerer = [&receive(Some(0))[..], &[Op::Fold], &receive(Some(0)), &[Op::send(0, 0, 8)]].concat();
     let answerer = [&answerer[..], &[Op::Compute(9 * SECOND)]].concat();
@@ -157,4 +157,20 @@ fn a_replay_that_diverges_among_forecasts_halts_rather_than_hangs() {
         job.run_until(|job| job.steps_of(1) == 1).checkpoint(1).run_for(2 * SECOND);
         job.crash(0).crash(1).finish().assert_reported(70, "diverged");
     }
+}
+
+/// The second message overtakes the first, and the third receive's message depends on the wildcard before it.
+#[test]
+fn receives_by_tag_are_retraced_from_forecasts_that_give_no_sequence_numbers() {
+    let post = |source, tag| Op::Post(Pattern { source, context: 0, tag });
+    let send = |tag| Op::Send { address: Address { to: 0, context: 0, tag }, len: 8, synchronous: false };
+    let posts = [Op::Expect(1), post(Some(1), Some(1)), post(None, None), post(Some(1), None)];
+    let answer = [Op::Wait, Op::send(1, 0, 8)].repeat(3);
+    let receiver = [&posts[..], &answer, &[Op::Compute(9 * SECOND)]].concat();
+    let sender = [&[send(0), send(1), send(2)][..], &receive(Some(0)).repeat(3), &[Op::Fold]].concat();
+    let mut scenario = sensitive([receiver, sender]);
+    scenario.workload.prediction = Prediction::USUAL;
+    let mut job = Story::new(scenario);
+    job.run_until(|job| job.steps_of(1) > 0).lose_machines_of([0]).finish().assert_same_as_failure_free();
+    assert_eq!(job.count("verdicts"), 0);
 }

@@ -141,7 +141,7 @@ fn an_inlet_that_is_left_open_for_a_zombie_is_caught() {
 fn probe_ahead_of_the_daemon(bug: Option<Bug>) {
     let sender = vec![Op::send(1, 0, 8), Op::Compute(SECOND), Op::send(1, 0, 8), Op::Compute(9 * SECOND)];
     let then = [Op::send(2, 0, 8), Op::Compute(9 * SECOND)];
-    let passer = [&receive(0)[..], &[Op::Expect(0, 1)], &receive(0), &then].concat();
+    let passer = [&receive(0)[..], &[Op::ExpectNamed], &receive(0), &then].concat();
     let last = receive(1).into();
     let mut job = Story::new(Scenario { bug, ..with_lanes(Workload::of([sender, passer, last])) });
     job.run_for(SECOND / 2).neglect(0).run_until(|job| job.steps_of(2) > 0);

@@ -87,9 +87,11 @@ fn every_promise_holds_whatever_is_forecast() {
     let summary =
         run(0..400, |seed| Scenario::draw_with(seed, Focus { forecasts: true, ..Focus::default() }));
     for what in [
-        "foreseen deliveries",
+        "foreseen named receives",
+        "foreseen wildcards",
         "foreseen choices",
-        "corrected deliveries",
+        "corrected named receives",
+        "corrected wildcards",
         "corrected choices",
         "choices that held out in vain",
         "captures while following forecasts",

@@ -3,15 +3,13 @@
 use super::predictor::Serial;
 use super::{Pattern, Request, Status};
 use crate::Rank;
+use crate::forecast::{Forecast, Outcomes};
 
-/// The message that a forecast gives to a receive.
+/// The source that a forecast gives to a receive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Expected {
     pub source: Rank,
-    pub sequence: u64,
     pub serial: Serial,
-    /// It was forecast for this receive alone.
-    pub is_guess: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -19,6 +17,8 @@ pub enum State<B> {
     /// A receive with no message yet. Receives are numbered in the order of posting.
     Posted {
         number: u64,
+        /// Its number among the named receives, or among the wildcards, by which it is forecast.
+        index: u64,
         pattern: Pattern,
         expected: Option<Expected>,
         buffer: B,
@@ -108,13 +108,16 @@ impl<B> Requests<B> {
         if let State::Posted { expected, .. } = *self.get(request) { expected } else { None }
     }
 
-    /// Gives each receive from number `first` on that has no message yet a new forecast.
-    pub fn expect_from(&mut self, first: u64, forecast: impl Fn(u64) -> Option<Expected>) {
+    /// Gives a forecast to the receives of its kind that have no message yet, from its first on.
+    pub fn expect(&mut self, serial: Serial, forecast: &Forecast) {
+        let is_for_named = matches!(forecast.outcomes, Outcomes::Named { .. });
         for slot in &mut self.slots {
-            if let State::Posted { number, expected, .. } = &mut slot.state
-                && *number >= first
+            if let State::Posted { index, pattern, expected, .. } = &mut slot.state
+                && pattern.source.is_some() == is_for_named
+                && *index >= forecast.first
             {
-                *expected = forecast(*number);
+                *expected =
+                    forecast.source_for(*index, pattern.source).map(|source| Expected { source, serial });
             }
         }
     }

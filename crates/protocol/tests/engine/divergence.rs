@@ -152,7 +152,7 @@ fn it_tests_fewer_requests_than_the_answer_needs() {
 fn it_leaves_out_a_receive_that_a_foreseen_choice_acknowledged() {
     let mut first = Solo::plain();
     first.forecast(ORIGIN, Outcomes::Choices { count: 1 });
-    first.foresee(1, ORIGIN);
+    first.forecast(ORIGIN, Outcomes::Named { count: 1 });
     let requests = [1, 2].map(|source| first.post(from(source)));
     first.hear(2, &synchronous_message());
     first.hear_from([1]);

@@ -119,34 +119,58 @@ fn a_foreseen_wait_for_some_needs_no_receipt_unless_it_is_for_very_many() {
 
 #[test]
 fn a_steady_loop_has_few_forecasts_and_none_reaches_beyond_25_000_receives() {
+    for is_named in [true, false] {
+        let mut rank = Solo::new(Timing::Ahead);
+        let mut forecasts = 0;
+        for source in [1, 2, 3].into_iter().cycle().take(70_000) {
+            rank.hear_from([source]);
+            rank.receive(if is_named { from(source) } else { ANY });
+            let next = rank.engine.next_numbers()[usize::from(!is_named)];
+            assert!(rank.forecasts().all(|forecast| forecast.end() <= next + 25_000));
+            forecasts += rank.forecasts().count();
+            rank.link.reports.clear();
+        }
+        assert!(forecasts < 100, "{forecasts} forecasts");
+    }
+}
+
+#[test]
+fn named_receives_that_never_repeat_need_no_receipts_and_few_forecasts() {
     let mut rank = Solo::new(Timing::Ahead);
-    let mut forecasts = 0;
-    for source in [1, 2, 3].into_iter().cycle().take(70_000) {
+    for turn in 0..20_000u64 {
+        let source = ((turn * turn).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % 3 + 1;
         rank.hear_from([source]);
         rank.receive(from(source));
-        let [next, ..] = rank.engine.next_numbers();
-        assert!(rank.forecasts().all(|forecast| forecast.end() <= next + 25_000));
-        forecasts += rank.forecasts().count();
-        rank.link.reports.clear();
     }
-    assert!(forecasts < 100, "{forecasts} forecasts");
+    assert!(rank.receipts().all(|receipt| matches!(receipt, Receipt::Forecast(_))));
+    assert!(rank.forecasts().count() < 20);
+}
+
+#[test]
+fn a_wildcard_or_a_cancellation_costs_the_named_receives_after_it_no_receipt() {
+    let mut rank = Solo::new(Timing::Ahead);
+    let cancelled = rank.post(from(1));
+    rank.cancel(cancelled).unwrap();
+    rank.hear_from([1; 4]);
+    [ANY, from(1), from(1), from(1)].into_iter().for_each(|pattern| _ = rank.receive(pattern));
+    assert_eq!(rank.receipts().filter(|it| matches!(it, Receipt::Delivery { .. })).count(), 1);
 }
 
 #[test]
 fn a_send_is_held_for_forecasts_as_its_own_incarnation_counts_them() {
-    let exchange = |rank: &mut Solo, sequence| {
-        rank.foresee(1, sequence);
+    let exchange = |rank: &mut Solo| {
+        rank.foresee(1);
         rank.hear_from([1]);
         rank.receive(ANY);
         rank.send(1);
     };
     let mut first = Solo::plain();
-    (ORIGIN..ORIGIN + 3).for_each(|sequence| exchange(&mut first, sequence));
+    (0..3).for_each(|_| exchange(&mut first));
     let checkpoint = first.checkpoint();
 
     let mut second = first.successor_from(checkpoint);
     second.read(7).unwrap();
-    exchange(&mut second, ORIGIN + 3);
+    exchange(&mut second);
     assert_eq!(second.link.reports.last(), Some(&Report::Foreseen { forecasts: 1, deliveries: 1 }));
 }
 
@@ -161,7 +185,7 @@ fn a_rank_that_has_no_use_for_forecasts_makes_none() {
 #[test]
 fn a_glance_beyond_the_receipts_does_not_end_the_following_of_forecasts() {
     let mut first = Solo::plain();
-    first.foresee(1, ORIGIN);
+    first.foresee(1);
     first.hear_from([1, 2]);
     assert_eq!(first.receive(ANY), 1);
     first.send(3);

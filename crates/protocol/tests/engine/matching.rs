@@ -1,7 +1,6 @@
 //! MPI's rules for cancelling, probing and answering, before a restart and after it.
 
 use crate::solo::{ANY, Solo, from, probe, test_any, wait_some};
-use regrow_protocol::ORIGIN;
 use regrow_protocol::rank::{Answer, HowMany, Query, Stall};
 
 #[test]
@@ -65,7 +64,7 @@ fn an_answer_names_the_requests_that_are_complete() {
 #[test]
 fn a_replayed_test_says_that_a_receive_is_complete_only_once_it_is() {
     let mut first = Solo::plain();
-    first.foresee(1, ORIGIN);
+    first.foresee(1);
     let request = first.post(ANY);
     first.hear_from([1]);
     assert_eq!(first.ask(test_any(&[request])), Ok(Answer::One(0)));

@@ -158,10 +158,10 @@ impl Solo {
         self.engine.forecast(&mut self.link, Forecast { first, outcomes });
     }
 
-    /// Forecasts that the next receive gets this message.
-    pub fn foresee(&mut self, source: Rank, sequence: u64) {
-        let [receive, ..] = self.engine.next_numbers();
-        self.engine.forecast(&mut self.link, Forecast::delivery(receive, source, sequence));
+    /// Forecasts that the next wildcard receive gets a message from this source.
+    pub fn foresee(&mut self, source: Rank) {
+        let [_, wildcard, _] = self.engine.next_numbers();
+        self.engine.forecast(&mut self.link, Forecast::wildcard(wildcard, source));
     }
 
     pub fn try_send(&mut self, to: Rank, len: usize, synchronous: bool) -> Result<Option<Request>, Stall> {

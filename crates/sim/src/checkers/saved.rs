@@ -11,18 +11,18 @@
 
 use super::stated::Statements;
 use super::{Common, Fact, Route, ensure, offset};
-use crate::workload::{Entry, Letter, Sight};
+use crate::workload::{Act, Entry, Letter, Sight};
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::{Destination, IncarnationId, MachineId, ORIGIN, Rank};
+use regrow_protocol::{Destination, Incarnation, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Saved {
     lives: BTreeMap<IncarnationId, Dependencies>,
-    /// Each rank's receipts, as far as any checkpoint that has left it.
-    checkpointed: BTreeMap<Rank, Vec<u8>>,
-    /// By sender, receiver and sequence number: what any incarnation has sent, as its receiver would see it.
-    letters: BTreeMap<(Rank, Rank, u64), Vec<Letter>>,
+    /// Each rank's receipts and acts, as far as any checkpoint that has left it.
+    checkpointed: BTreeMap<Rank, (Vec<u8>, Vec<Act>)>,
+    /// By sender, receiver and sequence number: what each incarnation has sent, as its receiver would see it.
+    letters: BTreeMap<(Rank, Rank, u64), BTreeMap<Incarnation, Letter>>,
     pub tally: BTreeMap<&'static str, u64>,
     scratch: Vec<u8>,
 }
@@ -44,6 +44,7 @@ struct Dependencies {
     /// Where the tails end that came with its checkpoint. What they depend on was checked with that.
     tails: BTreeMap<Destination, u64>,
     pinned: (u64, usize),
+    pinned_acts: usize,
     /// How far each logger has the receipts without a gap, and how far it has said so.
     loggers: BTreeMap<MachineId, (u64, u64)>,
 }
@@ -69,9 +70,10 @@ impl Saved {
             }
             Fact::Deposited(id) => {
                 let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
-                let (known, kept) =
+                let (known, (kept, acts)) =
                     (&self.lives[&incarnation_id], self.checkpointed.entry(incarnation_id.rank).or_default());
                 kept.extend(known.receipts.bytes.get(kept.len()..offset(known.pinned.0)).unwrap_or_default());
+                acts.extend(known.receipts.acts.get(acts.len()..known.pinned_acts).unwrap_or_default());
                 (incarnation_id, known.pinned, "a checkpoint")
             }
             Fact::Leased { incarnation_id, .. } => {
@@ -97,10 +99,14 @@ impl Saved {
     fn stated(&mut self, incarnation_id: IncarnationId, count: usize) -> Result<u64, String> {
         let known = self.lives.get_mut(&incarnation_id).expect("it has started");
         let letters = |source, sequence| {
-            self.letters.get(&(source, incarnation_id.rank, sequence)).map_or(&[][..], |it| it)
+            self.letters
+                .get(&(source, incarnation_id.rank, sequence))
+                .into_iter()
+                .flat_map(|it| it.values().copied())
+                .collect()
         };
         for sight in known.sights.get(known.stated.len()..count).unwrap_or_default() {
-            let Some(end) = known.receipts.of(sight, letters) else {
+            let Some(end) = known.receipts.of(sight, &letters) else {
                 return Err(format!(
                     "{incarnation_id:?} released something after {sight:?}, which no receipt states"
                 ));
@@ -118,8 +124,10 @@ impl Saved {
             Fact::Started { incarnation_id, at, receipts, tails, .. } => {
                 let known = self.lives.entry(incarnation_id).or_default();
                 // A bug that forges digests changes the length of a `Printed` receipt.
-                let mut covered = self.checkpointed.get(&incarnation_id.rank).cloned().unwrap_or_default();
+                let (mut covered, acts) =
+                    self.checkpointed.get(&incarnation_id.rank).cloned().unwrap_or_default();
                 covered.resize(offset(at), 0);
+                acts.into_iter().for_each(|act| known.receipts.note(act));
                 known.receipts.extend(&covered);
                 known.receipts.extend(receipts);
                 known.outcomes_end = known.receipts.end();
@@ -128,13 +136,20 @@ impl Saved {
             }
             Fact::Noted(incarnation_id, &Entry::Sent(sequence, letter)) => {
                 let sent = self.letters.entry((incarnation_id.rank, letter.peer, sequence)).or_default();
-                sent.push(Letter { peer: incarnation_id.rank, ..letter });
+                sent.insert(incarnation_id.incarnation, Letter { peer: incarnation_id.rank, ..letter });
             }
             Fact::Noted(incarnation_id, &Entry::Wrote(to, len)) => {
                 let known = self.of(incarnation_id);
                 let writes = known.writes.entry(to).or_default();
                 let start = writes.last().map(|(end, _)| end).or(known.tails.get(&to)).unwrap_or(&ORIGIN);
                 writes.push((start + len, known.sights.len()));
+            }
+            // It may have started from an older checkpoint than the one that gave its first acts.
+            Fact::Noted(incarnation_id, &Entry::Did(earlier, act)) => {
+                let receipts = &mut self.of(incarnation_id).receipts;
+                if earlier == receipts.acts.len() {
+                    receipts.note(act);
+                }
             }
             Fact::Noted(incarnation_id, Entry::Saw(sight)) => {
                 self.of(incarnation_id).sights.push(sight.clone())
@@ -162,7 +177,7 @@ impl Saved {
             }
             Fact::Pinned { id, .. } => {
                 let known = self.of(IncarnationId { rank: id.rank, incarnation: id.incarnation });
-                known.pinned = known.so_far();
+                (known.pinned, known.pinned_acts) = (known.so_far(), known.receipts.acts.len());
             }
             Fact::Handed { logger, incarnation_id, base, ref range } => {
                 let (has, _) = self.of(incarnation_id).loggers.entry(logger).or_default();

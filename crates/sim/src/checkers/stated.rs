@@ -1,10 +1,32 @@
-//! Finds the receipt or forecast that states what a program saw, from the bytes of its receipts alone.
+//! Finds the receipt or forecast that states what a program saw, from the bytes of its receipts.
+//!
+//! A forecast of a delivery gives only the source. The message is worked out here, by MPI's rule, from what every
+//! replay repeats: the receives that the program posted, and the envelopes that the source sent. No arrival is looked at.
 
-use crate::workload::{Letter, Sight};
+use crate::workload::{Act, Letter, Sight};
 use regrow_protocol::forecast::{Forecast, Outcomes};
+use regrow_protocol::rank::Pattern;
 use regrow_protocol::receipt::{Call, Outcome, Receipt};
 use regrow_protocol::{ORIGIN, Rank};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the incarnations of a source have sent under a sequence number, the latest incarnation's last.
+pub type Letters<'a> = &'a dyn Fn(Rank, u64) -> Vec<Letter>;
+
+/// The kinds of forecast.
+const NAMED: usize = 0;
+const WILDCARDS: usize = 1;
+const CHOICES: usize = 2;
+
+struct Receive {
+    pattern: Pattern,
+    /// Its number among its kind.
+    index: u64,
+    /// The latest call that tried to cancel it.
+    cancel: Option<Call>,
+    /// Once it is worked out: where its statement ends, and its message unless it was cancelled.
+    outcome: Option<(u64, Option<(Rank, u64)>)>,
+}
 
 /// One incarnation's receipts from the start of the job. Each is kept with the position at which it ends.
 #[derive(Default)]
@@ -14,8 +36,14 @@ pub struct Statements {
     decisions: BTreeMap<Call, (u64, Outcome)>,
     /// In order of both.
     misses: Vec<(u64, Call)>,
-    /// Of deliveries, and of choices.
-    forecasts: [Vec<(u64, Forecast)>; 2],
+    forecasts: [Vec<(u64, Forecast)>; 3],
+    pub acts: Vec<Act>,
+    receives: Vec<Receive>,
+    posted: [u64; 2],
+    /// The context and number of each receive that has not been worked out.
+    open: BTreeSet<(u64, u64)>,
+    /// For each source, how many of its first messages have a receive, and which later ones do.
+    claimed: BTreeMap<Rank, (u64, BTreeSet<u64>)>,
 }
 
 impl Statements {
@@ -38,8 +66,9 @@ impl Statements {
                 }
                 Receipt::Forecast(forecast) => {
                     let kind = match forecast.outcomes {
-                        Outcomes::Deliveries { .. } => 0,
-                        Outcomes::Choices { .. } => 1,
+                        Outcomes::Named { .. } => NAMED,
+                        Outcomes::Wildcards { .. } => WILDCARDS,
+                        Outcomes::Choices { .. } => CHOICES,
                     };
                     self.forecasts[kind].push((end, forecast));
                 }
@@ -48,22 +77,35 @@ impl Statements {
         }
     }
 
+    pub fn note(&mut self, act: Act) {
+        self.acts.push(act);
+        match act {
+            Act::Post(pattern) => {
+                let posted = &mut self.posted[kind_of(pattern)];
+                let index = ORIGIN + std::mem::replace(posted, *posted + 1);
+                self.open.insert((pattern.context, ORIGIN + self.receives.len() as u64));
+                self.receives.push(Receive { pattern, index, cancel: None, outcome: None });
+            }
+            Act::TryToCancel { receive, call } => {
+                self.receives[(receive - ORIGIN) as usize].cancel = Some(call)
+            }
+        }
+    }
+
     /// Where the statement of `sight` ends, unless there is none or it says something else.
-    /// `letters` gives what any incarnation of a source has sent under a sequence number.
-    pub fn of<'a>(&self, sight: &Sight, letters: impl Fn(Rank, u64) -> &'a [Letter]) -> Option<u64> {
+    /// It may build on those of earlier sights.
+    pub fn of(&mut self, sight: &Sight, letters: Letters) -> Option<u64> {
         let (end, is_true) = match *sight {
             Sight::Delivery { receive, letter } => {
-                let (end, (source, sequence)) = self.deliveries.get(&receive).copied().or_else(|| {
-                    let (end, forecast) = self.in_force(0, receive)?;
-                    Some((end, forecast.message_for(receive)?))
-                })?;
+                let (end, message) = self.work_out(receive, letters)?;
+                let (source, sequence) = message?;
                 (end, letters(source, sequence).contains(&letter))
             }
             Sight::Answer { call, choice, ref outcome, of } => match self.decisions.get(&call) {
                 Some((end, stated)) => (*end, stated == outcome),
                 None => {
                     let in_order = [Outcome::One(0), Outcome::Several((0..of as u32).collect())];
-                    (self.in_force(1, choice?)?.0, in_order.contains(outcome))
+                    (self.in_force(CHOICES, choice?)?.0, in_order.contains(outcome))
                 }
             },
             Sight::Probed { call, letter } => {
@@ -81,13 +123,67 @@ impl Statements {
     /// For the tally: what a forecast had to do with a sight that is stated.
     pub fn part_of_forecast(&self, sight: &Sight) -> Option<&'static str> {
         let (kind, index, has_receipt) = match *sight {
-            Sight::Delivery { receive, .. } => (0, receive, self.deliveries.contains_key(&receive)),
-            Sight::Answer { call, choice, .. } => (1, choice?, self.decisions.contains_key(&call)),
+            Sight::Delivery { receive, .. } => {
+                let &Receive { pattern, index, .. } = self.receive(receive);
+                (kind_of(pattern), index, self.deliveries.contains_key(&receive))
+            }
+            Sight::Answer { call, choice, .. } => (CHOICES, choice?, self.decisions.contains_key(&call)),
             Sight::Probed { .. } | Sight::Miss(_) => return None,
         };
-        let foreseen = ["foreseen deliveries", "foreseen choices"];
-        let corrected = ["corrected deliveries", "corrected choices"];
+        let foreseen = ["foreseen named receives", "foreseen wildcards", "foreseen choices"];
+        let corrected = ["corrected named receives", "corrected wildcards", "corrected choices"];
         self.in_force(kind, index).map(|_| if has_receipt { corrected[kind] } else { foreseen[kind] })
+    }
+
+    fn receive(&self, number: u64) -> &Receive {
+        &self.receives[(number - ORIGIN) as usize]
+    }
+
+    /// What is stated of a receive that has been matched or cancelled.
+    fn work_out(&mut self, number: u64, letters: Letters) -> Option<(u64, Option<(Rank, u64)>)> {
+        let &Receive { pattern, index, cancel, outcome } = self.receive(number);
+        if outcome.is_some() {
+            return outcome;
+        }
+        let (end, message) =
+            match (cancel.and_then(|call| self.decisions.get(&call)), self.deliveries.get(&number)) {
+                (Some(&(end, Outcome::Cancelled)), _) => (end, None),
+                (_, Some(&(end, message))) => (end, Some(message)),
+                _ => {
+                    let (end, forecast) = self.in_force(kind_of(pattern), index)?;
+                    let source = forecast.source_for(index, pattern.source)?;
+                    let (needed, sequence) = self.first_left_for(number, source, letters)?;
+                    (end.max(needed), Some((source, sequence)))
+                }
+            };
+        if let Some((source, sequence)) = message {
+            let (first, later) = self.claimed.entry(source).or_default();
+            later.insert(sequence);
+            while later.remove(&(ORIGIN + *first)) {
+                *first += 1;
+            }
+        }
+        self.open.remove(&(pattern.context, number));
+        Some(*self.receives[(number - ORIGIN) as usize].outcome.insert((end, message)))
+    }
+
+    /// The first of a source's messages that a receive accepts and that no earlier receive has got,
+    /// after the end of the statements that it took to know that.
+    fn first_left_for(&mut self, number: u64, source: Rank, letters: Letters) -> Option<(u64, u64)> {
+        let (pattern, mut end) = (self.receive(number).pattern, ORIGIN);
+        let mut sequence = ORIGIN + self.claimed.entry(source).or_default().0;
+        loop {
+            let (letter, (first, later)) = (letters(source, sequence).pop()?, &self.claimed[&source]);
+            if sequence < ORIGIN + first || later.contains(&sequence) || !accepts(pattern, letter) {
+                sequence += 1;
+                continue;
+            }
+            let mut earlier = self.open.range((pattern.context, 0)..(pattern.context, number));
+            match earlier.find(|&&(_, rival)| accepts(self.receive(rival).pattern, letter)) {
+                Some(&(_, rival)) => end = end.max(self.work_out(rival, letters)?.0),
+                None => return Some((end, sequence)),
+            }
+        }
     }
 
     fn miss(&self, call: Call) -> Option<u64> {
@@ -98,4 +194,14 @@ impl Statements {
         let (end, latest) = self.forecasts[kind].iter().rfind(|(_, forecast)| forecast.first <= index)?;
         latest.covers(index).then_some((*end, latest))
     }
+}
+
+fn kind_of(pattern: Pattern) -> usize {
+    if pattern.source.is_some() { NAMED } else { WILDCARDS }
+}
+
+fn accepts(pattern: Pattern, letter: Letter) -> bool {
+    pattern.context == letter.context
+        && pattern.source.is_none_or(|source| source == letter.peer)
+        && pattern.tag.is_none_or(|tag| tag == letter.tag)
 }

@@ -2,6 +2,7 @@
 
 use super::Letter;
 use regrow_protocol::Destination;
+use regrow_protocol::rank::Pattern;
 use regrow_protocol::receipt::{Call, Outcome};
 
 #[derive(Clone, Debug)]
@@ -11,6 +12,19 @@ pub enum Entry {
     /// This many bytes went into the sender log, or were printed.
     Wrote(Destination, u64),
     Saw(Sight),
+    /// With the number of its earlier acts.
+    Did(usize, Act),
+}
+
+/// Something that a forecast of a delivery takes as given, since every replay does the same.
+#[derive(Clone, Copy, Debug)]
+pub enum Act {
+    /// A wildcard for a message that has just been probed counts as naming its source.
+    Post(Pattern),
+    TryToCancel {
+        receive: u64,
+        call: Call,
+    },
 }
 
 /// Something that timing decided.

@@ -7,7 +7,7 @@ mod program;
 mod record;
 mod wild;
 
-pub(crate) use diary::{Entry, Sight};
+pub(crate) use diary::{Act, Entry, Sight};
 pub(crate) use failure_free::failure_free;
 pub(crate) use program::{Program, Step, System};
 pub(crate) use record::{Letter, Received, Record};
@@ -85,8 +85,10 @@ pub enum Op {
     Peek {
         stray: bool,
     },
-    /// Forecasts that the next receive matches this source's message of this number, counted from 0.
-    Expect(Rank, u64),
+    /// Forecasts that the next wildcard receive gets a message from this source.
+    Expect(Rank),
+    /// Forecasts the next receive that names its source.
+    ExpectNamed,
     Print(Destination),
     /// Changes a file, for which it needs a lease.
     Effect,

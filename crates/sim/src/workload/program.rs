@@ -1,8 +1,8 @@
 //! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
 
-use super::{Entry, Letter, Op, Prediction, Received, Record, Sight, Workload, wild};
+use super::{Act, Entry, Letter, Op, Prediction, Received, Record, Sight, Workload, wild};
 use crate::dice::{Dice, mix};
-use regrow_protocol::forecast::Forecast;
+use regrow_protocol::forecast::{Forecast, Outcomes};
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::{
     Address, Answer, Buffer, Engine, HowMany, Pattern, Port, Query, Request, Sending, Stall, Status,
@@ -74,8 +74,9 @@ pub struct Program {
     arrived: u64,
     latest_source: Rank,
     sent_to: BTreeMap<Rank, u64>,
-    /// How many messages of each source are known to have a receive.
-    claimed: BTreeMap<Rank, u64>,
+    /// The source that the latest probe of any source found.
+    probed: Option<Rank>,
+    acts: usize,
     ranks: u32,
     /// Added to the length of the next message, by a program that has diverged.
     padding: usize,
@@ -89,7 +90,8 @@ impl Program {
             engine: engine.with_timing(prediction.timing).with_evidence(prediction.evidence),
             prediction,
             number: ORIGIN,
-            claimed: BTreeMap::new(),
+            probed: None,
+            acts: 0,
             ranks: workload.ranks(),
             record: Record { state: rank.into(), ..Record::default() },
             ops: workload.ops[rank as usize].clone(),
@@ -119,8 +121,7 @@ impl Program {
         let is_between_calls = matches!(self.call, Call::None) && self.op() != Op::Linger;
         if is_between_calls && system.clock() % 100 < self.prediction.wild {
             let (dice, next) = (&mut Dice::new(system.clock()), self.engine.next_numbers());
-            let claimed = Vec::from_iter((0..self.ranks).map(|rank| *self.claimed.get(&rank).unwrap_or(&0)));
-            self.engine.forecast(system, wild::draw(dice, next, &claimed, &self.ops[self.next..]));
+            self.engine.forecast(system, wild::draw(dice, next, self.ranks));
         }
         if let Some(&(request, place)) = self.due.last() {
             let (status, buffer) = self.call(|engine| engine.poll_wait(system, request))?;
@@ -150,7 +151,11 @@ impl Program {
             }
             Op::Glance(pattern) => drop(self.probe(system, pattern, false)?),
             Op::Cancel => {
-                let &(request, _) = self.open.last().expect("a receive was posted");
+                let &(request, place) = self.open.last().expect("a receive was posted");
+                if let (Call::None, Some(place)) = (&self.call, place) {
+                    let call = (self.number | GLANCE_BITS) + 1;
+                    self.act(system, Act::TryToCancel { receive: ORIGIN + place as u64, call });
+                }
                 self.call(|engine| engine.poll_cancel(system, request))?;
                 self.due.extend(self.open.pop());
             }
@@ -169,9 +174,13 @@ impl Program {
                 self.begin_glance();
                 self.call(|engine| engine.poll_read(system, || Some(Outcome::Number(0))))?;
             }
-            Op::Expect(source, number) => {
-                let [receive, ..] = self.engine.next_numbers();
-                self.engine.forecast(system, Forecast::delivery(receive, source, ORIGIN + number));
+            Op::Expect(source) => {
+                let [_, wildcard, _] = self.engine.next_numbers();
+                self.engine.forecast(system, Forecast::wildcard(wildcard, source));
+            }
+            Op::ExpectNamed => {
+                let [first, ..] = self.engine.next_numbers();
+                self.engine.forecast(system, Forecast { first, outcomes: Outcomes::Named { count: 1 } });
             }
             Op::Print(to) => self.print(system, to),
             Op::Effect => step = Step::Effect,
@@ -255,8 +264,16 @@ impl Program {
 
     fn post(&mut self, system: &mut impl System, pattern: Pattern) -> (Request, Option<usize>) {
         self.record.receives.push((pattern, Received::Unseen));
-        pattern.source.into_iter().for_each(|source| *self.claimed.entry(source).or_default() += 1);
-        (self.engine.receive(system, pattern, Bytes::default()), Some(self.record.receives.len() - 1))
+        let [named, ..] = self.engine.next_numbers();
+        let request = self.engine.receive(system, pattern, Bytes::default());
+        let source = pattern.source.or(self.probed.filter(|_| self.engine.next_numbers()[0] > named));
+        self.act(system, Act::Post(Pattern { source, ..pattern }));
+        (request, Some(self.record.receives.len() - 1))
+    }
+
+    fn act(&mut self, system: &mut impl System, act: Act) {
+        system.note(Entry::Did(self.acts, act));
+        self.acts += 1;
     }
 
     fn take(&mut self, system: &mut impl System, place: usize, status: Status, buffer: Option<&Bytes>) {
@@ -265,7 +282,6 @@ impl Program {
         if status.cancelled {
             *received = Received::Cancelled;
             self.notice(1);
-            pattern.source.into_iter().for_each(|source| *self.claimed.entry(source).or_default() -= 1);
             // The wait is the call after the one that cancelled.
             let call = self.number - GLANCE_BITS - 1;
             system.note(Entry::Saw(Sight::Answer { call, choice: None, outcome: Outcome::Cancelled, of: 0 }));
@@ -277,7 +293,6 @@ impl Program {
         let letter = Letter { peer: status.source, context: pattern.context, tag: status.tag, payload };
         *received = Received::Letter(letter);
         system.note(Entry::Saw(Sight::Delivery { receive: ORIGIN + place as u64, letter }));
-        *self.claimed.entry(status.source).or_default() += u64::from(pattern.source.is_none());
         let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest.into());
         self.arrived = self.arrived.wrapping_add(gist);
         self.latest_source = status.source;
@@ -293,6 +308,7 @@ impl Program {
         let query = Query { requests: &[], how_many: HowMany::One, probe: Some(pattern), blocking };
         let answer = self.call(|engine| engine.poll_query(system, query))?;
         let found = if let Answer::Probed(status) = answer { Some(status) } else { None };
+        self.probed = found.filter(|_| pattern.source.is_none()).map(|status| status.source).or(self.probed);
         self.notice(found.map_or(0, |status| mix(status.source.into(), status.len)));
         let call = self.number;
         system.note(Entry::Saw(found.map_or(Sight::Miss(call), |Status { source, tag, len, .. }| {
@@ -314,7 +330,7 @@ impl Program {
         }
         let requests: Vec<Request> = self.open.iter().map(|&(request, _)| request).collect();
         let query = Query { requests: &requests, how_many, probe: None, blocking };
-        let [_, choice] = self.engine.next_numbers();
+        let [.., choice] = self.engine.next_numbers();
         let (indices, outcome) = match self.call(|engine| engine.poll_query(system, query))? {
             Answer::One(index) => (vec![index], Outcome::One(index)),
             Answer::Several(indices) => (indices.clone(), Outcome::Several(indices)),
@@ -325,7 +341,7 @@ impl Program {
             }
             Answer::Probed(_) => unreachable!("nothing was probed"),
         };
-        let choice = Some(choice).filter(|&choice| self.engine.next_numbers()[1] > choice);
+        let choice = Some(choice).filter(|&choice| self.engine.next_numbers()[2] > choice);
         system.note(Entry::Saw(Sight::Answer { call: self.number, choice, outcome, of: requests.len() }));
         for index in indices.into_iter().rev() {
             self.notice(index.into());

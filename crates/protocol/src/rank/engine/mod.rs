@@ -7,7 +7,7 @@ mod waits;
 
 use super::envelope::{self, Envelope, Header};
 use super::mailbox::Mailbox;
-use super::predictor::{Choices, Cycles, Timing};
+use super::predictor::{Choices, Cycles, Named, Timing};
 use super::replay_log::ReplayLog;
 use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
 use crate::lateness::{Occasion, Reason};
@@ -43,6 +43,7 @@ pub struct Engine<B> {
     replay: Option<Replay>,
     timing: Timing,
     evidence: u32,
+    named: Named,
     cycles: Cycles,
     choices: Choices,
     reliance: Reliance,
@@ -76,6 +77,7 @@ impl<B: Buffer> Engine<B> {
             replay: None,
             timing: Timing::After,
             evidence: EVIDENCE,
+            named: Named::new(),
             cycles: Cycles::new(),
             choices: Choices::new(),
             reliance: Reliance::default(),
@@ -147,8 +149,8 @@ impl<B: Buffer> Engine<B> {
         // message from elsewhere, by a forecast whose correction was lost.
         let probed = self.probed.take_if(|probed| pattern.includes(*probed));
         let pattern = Pattern { source: probed.unwrap_or(pattern).source, ..pattern };
-        let expected = self.expect(port, pattern);
-        self.mailbox.post(pattern, expected, buffer)
+        let (index, expected) = self.expect(port, pattern);
+        self.mailbox.post(pattern, index, expected, buffer)
     }
 
     pub fn forget(&mut self, request: Request) {

@@ -4,7 +4,7 @@ use super::Engine;
 use crate::forecast::{Forecast, Outcomes};
 use crate::lateness::{Foreseeable, Occasion, Reason};
 use crate::rank::mailbox::Match;
-use crate::rank::predictor::{Serial, Timing};
+use crate::rank::predictor::{Plan, Serial, Timing};
 use crate::rank::requests::Expected;
 use crate::rank::{Buffer, Pattern, Port, Report};
 use crate::receipt::Receipt;
@@ -34,19 +34,14 @@ impl Reliance {
 }
 
 impl<B: Buffer> Engine<B> {
-    /// The numbers of the next receive and choice.
-    pub fn next_numbers(&self) -> [u64; 2] {
-        [self.mailbox.next_receive, self.choices.next]
+    /// The numbers of the next named receive, wildcard receive and choice.
+    pub fn next_numbers(&self) -> [u64; 3] {
+        [self.named.next, self.cycles.next, self.choices.next]
     }
 
     /// Writes a forecast, unless the rank is replaying. The engine makes its own; a test may add wild ones.
     pub fn forecast(&mut self, port: &mut impl Port, forecast: Forecast) {
-        let [receive, choice] = self.next_numbers();
-        let next = match forecast.outcomes {
-            Outcomes::Deliveries { .. } => receive,
-            Outcomes::Choices { .. } => choice,
-        };
-        assert!(forecast.first >= next, "a forecast is for what has not happened");
+        assert!(forecast.first >= self.plan_for(&forecast).0, "a forecast is for what has not happened");
         if self.replay.is_none() {
             self.record(port, Receipt::Forecast(forecast.clone()));
             self.reliance.written += 1;
@@ -55,48 +50,49 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub(super) fn adopt(&mut self, serial: Serial, forecast: Forecast) {
-        let plan = match forecast.outcomes {
-            Outcomes::Deliveries { .. } => {
-                // Posting does not wait for replay, which may therefore come to a forecast late.
-                if forecast.first < self.mailbox.next_receive {
-                    self.mailbox.requests.expect_from(forecast.first, |it| expected(serial, &forecast, it));
-                }
-                &mut self.cycles.plan
-            }
-            Outcomes::Choices { .. } => &mut self.choices.plan,
-        };
-        plan.insert(serial, forecast);
+        // Posting does not wait for replay, which may therefore come to a forecast late.
+        if !matches!(forecast.outcomes, Outcomes::Choices { .. })
+            && forecast.first < self.plan_for(&forecast).0
+        {
+            self.mailbox.requests.expect(serial, &forecast);
+        }
+        self.plan_for(&forecast).1.insert(serial, forecast);
     }
 
-    /// The forecast for the receive that is about to be posted, written now if need be.
-    pub(super) fn expect(&mut self, port: &mut impl Port, pattern: Pattern) -> Option<Expected> {
-        let receive = self.mailbox.next_receive;
-        let is_forecasting = self.replay.is_none() && self.timing == Timing::Ahead;
-        if is_forecasting && let Some(forecast) = self.cycles.propose(receive, self.evidence) {
+    /// The number of the next outcome of a forecast's kind, and the plan for that kind.
+    fn plan_for(&mut self, forecast: &Forecast) -> (u64, &mut Plan) {
+        match forecast.outcomes {
+            Outcomes::Named { .. } => (self.named.next, &mut self.named.plan),
+            Outcomes::Wildcards { .. } => (self.cycles.next, &mut self.cycles.plan),
+            Outcomes::Choices { .. } => (self.choices.next, &mut self.choices.plan),
+        }
+    }
+
+    /// Numbers the receive that is about to be posted among its kind, and gives its forecast, written now if need be.
+    pub(super) fn expect(&mut self, port: &mut impl Port, pattern: Pattern) -> (u64, Option<Expected>) {
+        let is_named = pattern.source.is_some();
+        if self.replay.is_none()
+            && self.timing == Timing::Ahead
+            && let Some(forecast) =
+                if is_named { self.named.propose(self.evidence) } else { self.cycles.propose(self.evidence) }
+        {
             self.forecast(port, forecast);
         }
-        let planned = self.planned(receive);
-        let Some(source) = pattern.source.filter(|_| is_forecasting) else { return planned };
-        if self.cycles.is_trusted(self.evidence) && planned.is_some_and(|it| it.source == source) {
-            return planned;
-        }
-        if self.cycles.is_worth_guessing(receive) {
-            let sequence = self.mailbox.guess(source, pattern);
-            self.cycles.doubt(receive);
-            self.forecast(port, Forecast::delivery(receive, source, sequence));
-            return self.planned(receive).map(|expected| Expected { is_guess: true, ..expected });
-        }
-        planned
-    }
-
-    fn planned(&mut self, receive: u64) -> Option<Expected> {
-        let (serial, forecast) = self.cycles.plan.at(receive)?;
-        expected(serial, forecast, receive)
+        let (next, plan) = if is_named {
+            (&mut self.named.next, &mut self.named.plan)
+        } else {
+            (&mut self.cycles.next, &mut self.cycles.plan)
+        };
+        let index = std::mem::replace(next, *next + 1);
+        let expected = plan.at(index).and_then(|(serial, forecast)| {
+            Some(Expected { source: forecast.source_for(index, pattern.source)?, serial })
+        });
+        (index, expected)
     }
 
     pub(super) fn report_matches(&mut self, port: &mut impl Port) {
         for index in 0..self.mailbox.matches.len() {
-            let Match { receive, source, sequence, context, expected, is_foreseen, is_replayed, .. } =
+            let Match { receive, source, sequence, wildcard, expected, is_foreseen, is_replayed, .. } =
                 self.mailbox.matches[index];
             match expected.filter(|_| is_foreseen) {
                 Some(expected) => {
@@ -109,11 +105,8 @@ impl<B: Buffer> Engine<B> {
                     self.record(port, Receipt::Delivery { source, sequence, receive });
                 }
             }
-            if expected.is_some_and(|expected| expected.is_guess) {
-                self.cycles.note_guess(is_foreseen);
-            }
-            if self.timing == Timing::Ahead {
-                self.cycles.note_delivery(receive, source, sequence, context);
+            if let Some(wildcard) = wildcard.filter(|_| self.timing == Timing::Ahead) {
+                self.cycles.note_delivery(wildcard, source);
             }
         }
         self.mailbox.matches.clear();
@@ -160,12 +153,6 @@ fn occasion(unforeseen: &Match) -> Occasion {
     if unforeseen.is_synchronous {
         return Occasion::Other(Reason::Synchronous);
     }
-    let outcome = if unforeseen.is_wildcard { Foreseeable::Wildcard } else { Foreseeable::Named };
+    let outcome = if unforeseen.wildcard.is_some() { Foreseeable::Wildcard } else { Foreseeable::Named };
     Occasion::Unforeseen { outcome, was_forecast: unforeseen.expected.is_some() }
-}
-
-#[inline]
-fn expected(serial: Serial, forecast: &Forecast, receive: u64) -> Option<Expected> {
-    let (source, sequence) = forecast.message_for(receive)?;
-    Some(Expected { source, sequence, serial, is_guess: false })
 }

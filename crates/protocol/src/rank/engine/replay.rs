@@ -5,7 +5,7 @@
 //! would have needed a correction, which would be among the receipts if anything after it had left:
 //!
 //! - the program asks for something that is not forecast;
-//! - the forecast message has come, and MPI's rules forbid the match; or
+//! - the forecast message has come, and is synchronous, or is one that a receive with no forecast would take; or
 //! - the daemon has found that no predecessor can have had that message.
 
 use super::{Engine, OTHER_CALLS};

@@ -93,7 +93,9 @@ impl<B: Buffer> Engine<B> {
         let recorded = self.recorded(port)?;
         let is_wanted = matches!(recorded, Recorded::Nothing | Recorded::Decided(Outcome::Cancelled));
         let cancelled = if is_wanted { self.mailbox.cancel(request) } else { None };
-        cancelled.into_iter().for_each(|receive| self.cycles.note_cancelled(receive));
+        if let Some((Pattern { source: None, .. }, wildcard)) = cancelled {
+            self.cycles.note_cancelled(wildcard);
+        }
         match (recorded, cancelled) {
             (Recorded::Missed, _) => {}
             (Recorded::Decided(_), Some(_)) => self.pop_and_replay(port)?,

@@ -70,12 +70,12 @@ pub struct Match {
     pub receive: u64,
     pub source: Rank,
     pub sequence: u64,
-    pub context: u64,
+    /// Its receive's number among the wildcards, if it is one.
+    pub wildcard: Option<u64>,
     pub expected: Option<Expected>,
     /// Whether that forecast is its receipt.
     pub is_foreseen: bool,
     pub is_replayed: bool,
-    pub is_wildcard: bool,
     pub is_synchronous: bool,
 }
 
@@ -121,19 +121,11 @@ impl<B: Buffer> Mailbox<B> {
         Some(request)
     }
 
-    /// The sequence number that a receive would most likely get from `source`.
-    pub fn guess(&self, source: Rank, pattern: Pattern) -> u64 {
-        let Some(peer) = &self.peers[source as usize] else { return ORIGIN };
-        let first =
-            self.find(pattern).map_or(peer.next_arriving, |(_, index)| peer.unexpected[index].sequence);
-        first + peer.posted.len() as u64
-    }
-
     /// Even a message that is here already is not matched yet. Programs post their receives and then
     /// send, and those sends would be held for its receipt.
-    pub fn post(&mut self, pattern: Pattern, expected: Option<Expected>, buffer: B) -> Request {
+    pub fn post(&mut self, pattern: Pattern, index: u64, expected: Option<Expected>, buffer: B) -> Request {
         let number = self.next_receive;
-        let request = self.requests.insert(State::Posted { number, pattern, expected, buffer });
+        let request = self.requests.insert(State::Posted { number, index, pattern, expected, buffer });
         self.next_receive += 1;
         self.queue(pattern).push_back(request);
         if self.live && !self.by_arrival.is_empty() && self.find(pattern).is_some() {
@@ -159,12 +151,12 @@ impl<B: Buffer> Mailbox<B> {
         }
     }
 
-    /// Cancels a receive and returns its number, unless it has been matched.
-    pub fn cancel(&mut self, request: Request) -> Option<u64> {
-        let (number, pattern) = self.requests.posted(request)?;
+    /// Cancels a receive, unless it has been matched. Returns its pattern, and its number among its kind.
+    pub fn cancel(&mut self, request: Request) -> Option<(Pattern, u64)> {
+        let State::Posted { pattern, index, .. } = *self.requests.get(request) else { return None };
         self.unqueue(request, pattern);
         self.requests.complete(request, Status { cancelled: true, ..Status::default() }, None);
-        Some(number)
+        Some((pattern, index))
     }
 
     /// The source and sequence number of the message that a receive would match now.
@@ -240,25 +232,23 @@ impl<B: Buffer> Mailbox<B> {
 
     /// The one place where a message and a receive are paired.
     fn bind(&mut self, request: Request, source: Rank, sequence: u64, envelope: Envelope, so_far: &[u8]) {
-        let State::Posted { number, pattern, expected, mut buffer } = self.requests.take(request) else {
+        let State::Posted { number, index, pattern, expected, mut buffer } = self.requests.take(request)
+        else {
             unreachable!()
         };
         buffer.write(0, so_far);
         *self.requests.get_mut(request) = State::Filling { status: status(source, envelope), buffer };
         self.deliveries += 1;
         // The order of acknowledgements comes from that of their deliveries' receipts.
-        let is_foreseen = !envelope.synchronous
-            && expected.is_some_and(|it| (it.source, it.sequence) == (source, sequence));
-        let (context, is_replayed) = (envelope.context, !self.live);
+        let is_foreseen = !envelope.synchronous && expected.is_some_and(|it| it.source == source);
         self.matches.push(Match {
             receive: number,
             source,
             sequence,
-            context,
+            wildcard: pattern.source.is_none().then_some(index),
             expected,
             is_foreseen,
-            is_replayed,
-            is_wildcard: pattern.source.is_none(),
+            is_replayed: !self.live,
             is_synchronous: envelope.synchronous,
         });
         if envelope.synchronous {

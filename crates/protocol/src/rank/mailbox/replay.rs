@@ -34,18 +34,19 @@ impl<B: Buffer> Mailbox<B> {
     pub fn follow_forecast(&mut self, request: Request) -> Result<(), Hitch> {
         while self.requests.posted(request).is_some() {
             let mut next = request;
-            let (source, sequence) = loop {
-                let (source, sequence, number) = self.forecast_message(next)?;
+            let (source, place) = loop {
+                let (source, place, number) = self.forecast_message(next)?;
+                let sequence = peer(&mut self.peers, source).unexpected[place].sequence;
                 match self.in_the_way(source, sequence, number) {
                     Some(earlier) => next = earlier,
-                    None => break (source, sequence),
+                    None => break (source, place),
                 }
             };
-            let unexpected = &peer(&mut self.peers, source).unexpected;
-            let index = unexpected.binary_search_by_key(&sequence, |message| message.sequence);
-            if index.is_ok_and(|index| unexpected[index].envelope.synchronous) {
+            let message = &peer(&mut self.peers, source).unexpected[place];
+            if message.envelope.synchronous {
                 return Err(Hitch::Impossible);
             }
+            let sequence = message.sequence;
             self.repeat(next, source, sequence)?;
         }
         Ok(())
@@ -76,18 +77,15 @@ impl<B: Buffer> Mailbox<B> {
         self.match_deferred();
     }
 
-    /// The source and sequence number that are forecast for a receive, once that is here, and its own number.
-    fn forecast_message(&self, request: Request) -> Result<(Rank, u64, u64), Hitch> {
+    /// The source that is forecast for a receive, the place of the first unexpected message from there that it accepts,
+    /// and its own number. If an earlier receive turns out to have got that message, its own is a later one.
+    fn forecast_message(&self, request: Request) -> Result<(Rank, usize, u64), Hitch> {
         let (number, pattern) = self.requests.posted(request).expect("only a posted receive is followed");
-        let is_possible =
-            |source| source < self.ranks() && pattern.source.is_none_or(|named| named == source);
-        let expected = self.requests.expected(request).filter(|it| is_possible(it.source));
-        let (source, sequence) = expected.map(|it| (it.source, it.sequence)).ok_or(Hitch::Impossible)?;
-        if self.has_arrived(source, sequence) {
-            Ok((source, sequence, number))
-        } else {
-            Err(Hitch::Awaits(source))
-        }
+        let expected = self.requests.expected(request).filter(|it| it.source < self.ranks());
+        let source = expected.ok_or(Hitch::Impossible)?.source;
+        let (_, place) =
+            self.find(Pattern { source: Some(source), ..pattern }).ok_or(Hitch::Awaits(source))?;
+        Ok((source, place, number))
     }
 
     /// The first receive before `receive` that would take this message, or an earlier one of its source.

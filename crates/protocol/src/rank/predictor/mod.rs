@@ -5,9 +5,11 @@
 
 mod choices;
 mod cycles;
+mod named;
 
 pub use choices::Choices;
 pub use cycles::Cycles;
+pub use named::Named;
 
 use crate::forecast::Forecast;
 use std::collections::VecDeque;
@@ -21,7 +23,7 @@ pub enum Timing {
     /// After what they record. For a rank with no protection, which has no use for forecasts,
     /// and for tests in which every send is to wait for a logger.
     After,
-    /// Many steps ahead where the program repeats itself, and otherwise as each receive is posted.
+    /// Many steps ahead, for all that can be forecast.
     Ahead,
 }
 
