@@ -27,6 +27,8 @@ WORKLOADS = {
     "wildcard": Workload("halo", f"-w 40000 -m {STATE_MIB} -a", 5000, messages_per_step=8),
     "waitany": Workload("edges", f"-w 40000 -m {STATE_MIB} -c waitany", 5000, messages_per_step=8),
     "waitsome": Workload("edges", f"-w 40000 -m {STATE_MIB} -c waitsome", 5000, messages_per_step=8),
+    "testall": Workload("edges", f"-w 40000 -m {STATE_MIB} -c testall", 5000, messages_per_step=8),
+    **{role: Workload("farm", f"-w 40000 -m {STATE_MIB} -r {role}", 5000) for role in ("collector", "master", "server")},
     "coast": Workload("coast", "--cells 384", 1, "--tides"),
     "zipf": Workload("zipf", f"-w 40000 -m {STATE_MIB}", 3000),
     "estuary": Workload("estuary", f"-w 4 -m {STATE_MIB}", 5000),

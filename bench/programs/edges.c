@@ -1,12 +1,13 @@
-/* The yardstick as coastal models write it: receives name their source, and are completed by MPI_Waitany or
- * MPI_Waitsome. It prints the same RESULT as ../halo.c with the same -s, -w and -m.
+/* The yardstick as coastal models write it: receives name their source, and are completed by MPI_Waitany,
+ * MPI_Waitsome or a loop of tests. It prints the same RESULT as ../halo.c with the same -s, -w and -m.
  */
 #include "grid.h"
 #include <string.h>
 #include <unistd.h>
 
-static const char USAGE[] = "usage: edges [-s steps] [-w work per step] [-m MiB of state] [-c waitany|waitsome]\n"
-                            "             [-p steps between progress lines]\n";
+static const char USAGE[] = "usage: edges [-s steps] [-w work per step] [-m MiB of state] [-p steps between progress lines]\n"
+                            "             [-c waitany|waitsome|testall|testany|testsome]\n";
+static const char *const NAMES[COMPLETIONS] = {"", "waitany", "waitsome", "testall", "testany", "testsome"};
 
 int main(int argc, char **argv) {
     long steps = 20000, work = 0, mib = 1, progress = 0;
@@ -21,7 +22,9 @@ int main(int argc, char **argv) {
         case 'w': work = atol(optarg); break;
         case 'm': mib = atol(optarg); break;
         case 'p': progress = atol(optarg); break;
-        case 'c': completion = !strcmp(optarg, "waitany") ? WAITANY : !strcmp(optarg, "waitsome") ? WAITSOME : WAITALL; break;
+        case 'c':
+            for (completion = COMPLETIONS - 1; completion != WAITALL && strcmp(optarg, NAMES[completion]);) completion--;
+            break;
         default: steps = 0;
         }
     }

@@ -4,7 +4,7 @@
 
 enum { NEIGHBOURS = 8, WORDS = 944 / 8, STEPS_PER_REDUCTION = 100 };
 
-enum completion { WAITALL, WAITANY, WAITSOME };
+enum completion { WAITALL, WAITANY, WAITSOME, TESTALL, TESTANY, TESTSOME, COMPLETIONS };
 
 struct grid {
     int neighbour[NEIGHBOURS];
@@ -38,6 +38,12 @@ static inline uint64_t exchange(struct grid *grid, const struct state *state, en
         switch (completion) {
         case WAITALL: MPI_Waitall(count = NEIGHBOURS, receives, statuses); break;
         case WAITANY: count = 1, MPI_Waitany(NEIGHBOURS, receives, arrived, statuses); break;
+        case TESTALL:
+            MPI_Testall(NEIGHBOURS, receives, &count, statuses);
+            count = count ? NEIGHBOURS : 0;
+            break;
+        case TESTANY: MPI_Testany(NEIGHBOURS, receives, arrived, &count, statuses); break;
+        case TESTSOME: MPI_Testsome(NEIGHBOURS, receives, &count, arrived, statuses); break;
         default: MPI_Waitsome(NEIGHBOURS, receives, &count, arrived, statuses);
         }
         for (int i = 0; i < count; i++) received += unpack(grid->in[arrived[i]], WORDS, arrived[i] * WORDS);

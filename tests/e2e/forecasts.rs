@@ -24,7 +24,7 @@ fn traffic_that_never_repeats_is_retraced_by_its_rule() {
 
 #[test]
 fn named_receives_never_lack_a_forecast_however_irregular() {
-    let mut job = Job::run("-n 4 --machines 4", &Program::new("irregular.c", ""));
+    let mut job = Job::run("-n 5 --machines 5", &Program::new("irregular.c", ""));
     job.wait_for_line("step 2000").tell("enough");
     let outcome = job.finish();
     assert_no_orphans(&outcome);

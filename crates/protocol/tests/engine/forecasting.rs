@@ -119,19 +119,20 @@ fn a_foreseen_wait_for_some_needs_no_receipt_unless_it_is_for_very_many() {
 
 #[test]
 fn a_steady_loop_has_few_forecasts_and_none_reaches_beyond_25_000_receives() {
-    for is_named in [true, false] {
-        let mut rank = Solo::new(Timing::Ahead);
-        let mut forecasts = 0;
-        for source in [1, 2, 3].into_iter().cycle().take(70_000) {
-            rank.hear_from([source]);
-            rank.receive(if is_named { from(source) } else { ANY });
-            let next = rank.engine.next_numbers()[usize::from(!is_named)];
-            assert!(rank.forecasts().all(|forecast| forecast.end() <= next + 25_000));
-            forecasts += rank.forecasts().count();
-            rank.link.reports.clear();
+    let mut rank = Solo::new(Timing::Ahead);
+    let (mut forecasts, mut ends) = (0, [ORIGIN; 2]);
+    for source in [1, 2, 3].into_iter().cycle().take(70_000) {
+        rank.hear_from([source; 2]);
+        [from(source), ANY].into_iter().for_each(|pattern| _ = rank.receive(pattern));
+        for forecast in rank.forecasts() {
+            ends[usize::from(matches!(forecast.outcomes, Outcomes::Wildcards { .. }))] = forecast.end();
+            forecasts += 1;
         }
-        assert!(forecasts < 100, "{forecasts} forecasts");
+        let [named, wildcard, ..] = rank.engine.next_numbers();
+        assert!(ends[0].saturating_sub(named) + ends[1].saturating_sub(wildcard) <= 25_000);
+        rank.link.reports.clear();
     }
+    assert!(forecasts < 100, "{forecasts} forecasts");
 }
 
 #[test]

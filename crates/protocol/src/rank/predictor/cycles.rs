@@ -4,12 +4,12 @@
 //! again. So it learns a halo exchange in a few steps, and then also the gathering in every hundredth.
 //! The longer a match has held, the further ahead it is trusted.
 
-use super::Plan;
+use super::{MOST_RECEIVES, Plan};
 use crate::forecast::{Forecast, Outcomes};
 use crate::{ORIGIN, Rank};
 use std::collections::VecDeque;
 
-/// The longest cycle that can be found, and the most receives that one forecast is for.
+/// The longest cycle that can be found.
 const HORIZON: usize = 1 << 14;
 /// A receive that is still unmatched after this many more is left out of the history.
 const OVERDUE: usize = 1 << 12;
@@ -74,7 +74,7 @@ impl Cycles {
 
     /// A forecast to write before the next receive is posted, if the plan is wrong or running out.
     pub fn propose(&mut self, evidence: u32) -> Option<Forecast> {
-        let count = self.run.min(HORIZON) as u64;
+        let count = MOST_RECEIVES.min(self.run as u64);
         let first = if self.is_planned { self.plan.end().max(self.next) } else { self.next };
         if self.period == 0 || self.run < evidence as usize || first > self.next + count / 2 {
             return None;

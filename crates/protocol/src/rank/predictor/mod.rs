@@ -17,6 +17,10 @@ use std::collections::VecDeque;
 /// Counts the forecasts that a rank has written, from 1. An inherited one is 0, or has an old number.
 pub type Serial = u64;
 
+/// The most receives that one forecast is for. It is renewed half-way, and there are two kinds of receive. So a rank
+/// that loses its loggers goes on for at most three times as many, which `docs/guarantees.md` promises.
+const MOST_RECEIVES: u64 = 1 << 13;
+
 /// When a rank writes its receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Timing {

@@ -1,11 +1,8 @@
 //! Forecasts the receives that name their source. That takes no guesswork, only renewal in good time.
 
-use super::Plan;
+use super::{MOST_RECEIVES, Plan};
 use crate::ORIGIN;
 use crate::forecast::{Forecast, Outcomes};
-
-/// The most receives that one forecast is for.
-const HORIZON: u64 = 1 << 14;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Named {
@@ -24,7 +21,7 @@ impl Named {
     /// It is for as many receives as the rank has made, since a successor may have to follow it to its end.
     #[inline]
     pub fn propose(&self, evidence: u32) -> Option<Forecast> {
-        let count = (self.next - ORIGIN).max(8 * u64::from(evidence)).min(HORIZON);
+        let count = (self.next - ORIGIN).max(8 * u64::from(evidence)).min(MOST_RECEIVES);
         let first = self.plan.end().max(self.next);
         (first <= self.next + count / 2)
             .then_some(Forecast { first, outcomes: Outcomes::Named { count: count as u32 } })
