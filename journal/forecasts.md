@@ -56,8 +56,8 @@ that have the option. The engine can still do without forecasts: with protection
 
 | Outcome | Forecast | If it does not fit |
 |---|---|---|
-| deliveries that repeat | a cycle of (source, sequence number, stride), for up to 16,384 receives | a `Delivery` receipt |
-| any other named receive | its source's next message, written as it is posted | the same |
+| a receive that names its source | that it gets a message from there, for up to 8,192 receives. [MPI's rule](#a-rule-in-place-of-a-list) says which | a `Delivery` receipt |
+| wildcard receives whose sources repeat | a cycle of sources, for as many | the same |
 | `Waitany`, `Waitsome` | the first request, or all of them. The rank waits up to 2 ms for that | a `Decided` receipt |
 | `MPI_Wtime` | the intervals of a few steps ago, [since removed](forecast-clock.md) | the same |
 
@@ -65,8 +65,8 @@ Polls, probes, cancels, synchronous sends, files and other clocks always get a r
 made to wait for its forecast, so one that really races is corrected each time; its receipt then travels during the
 computation that follows.
 
-Cycles are found as a compressor finds matches, which learns a reduction in every hundredth step as well as the halo. The first
-version took the longest match. After each reduction that was the end of the previous run of halos, so it forecast another
+Cycles are found as a compressor finds matches, which learns a gathering in every hundredth step as well as the halo. The first
+version, whose cycles included the receives of collectives, took the longest match. After each reduction that was the end of the previous run of halos, so it forecast another
 reduction at once, over and over: 722 misses in the unit test, against under 80 once a match that overlaps itself counted for its
 whole loop.
 
@@ -75,6 +75,41 @@ each worker is never kept waiting.
 
 A message that had already come used to be matched as its receive was posted, and its receipt then held the sends just behind.
 The match is now put off until the program waits.
+
+## A rule in place of a list
+
+A forecast used to list the source and sequence number of each delivery. So traffic that never repeats wrote one for each named receive
+as it was posted, and a program that repeats missed until its cycle was learnt. Once ranks sent to each other directly, that was most of
+what protection cost such programs: each of those receipts wakes three daemons and holds the next send.
+
+| Option | Verdict |
+|---|---|
+| No receipt for a named receive (`unforced` above) | it bends the first promise, and it is not safe for synchronous sends |
+| "Each named receive gets its source's next message that has not been assigned" | not built. It needs a counter for each source, misses whenever tags are out of order, and must be put right after each wildcard, which timing places |
+| **"It gets the first message of its source that it accepts, and that no earlier receive has got"** | chosen |
+
+The last is MPI's own rule of matching, so it is never wrong, and there is nothing to put right. It gives the sequence number from the source's
+stream, the receives that the program posted, and the receipts of earlier wildcards and cancellations. Replay repeats the first two, and the third
+is written before any delivery that it bears on. A synchronous message still gets a receipt, which places its acknowledgement. Unlike `unforced`, this is
+a forecast like any other: it is saved on k loggers before anything that relies on it leaves, and it runs out.
+
+The same rule serves wildcards, whose cycles now hold only sources. So the guess for each receive, the strides, and the counting of each source's
+sequence numbers are gone, and named receives no longer pass through the search for cycles. A collective or an odd message no longer breaks a cycle.
+
+The simulator's checker does not take the engine's word for the message. It works that out from the receipts' bytes, the program's diary of what it
+posted and the senders' envelopes (`sim/src/checkers/stated.rs`), and demands that every receipt which it used is saved.
+
+These are totals for 8 ranks on 4 machines, with a fifth for receipts, in one run each of 5,000 steps with `-w 40000`. The counts are from
+`regrow status --json`. Wakes are the daemons' voluntary context switches, with the job on 8 cores. The computer was overloaded, so no times are given.
+
+| For each step | lists | the rule | protection off |
+|---|--:|--:|--:|
+| `zipf`: sends held for a forecast | 26 to 35 | 0.001 | |
+| `zipf`: wakes of daemons | 22.9 | 2.2 | 0.4 |
+| `named`: deliveries that needed a receipt | 0.053 | 0 | |
+| `wildcard`: the same | 0.070 | 0.026 | |
+
+What is left is mostly the tick of the clock that these programs read in every step, which held 2 to 3 sends a step before and after.
 
 ## A neighbour that is late
 
