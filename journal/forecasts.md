@@ -88,10 +88,15 @@ what protection cost such programs: each of those receipts wakes three daemons a
 | "Each named receive gets its source's next message that has not been assigned" | not built. It needs a counter for each source, misses whenever tags are out of order, and must be put right after each wildcard, which timing places |
 | **"It gets the first message of its source that it accepts, and that no earlier receive has got"** | chosen |
 
-The last is MPI's own rule of matching, so it is never wrong, and there is nothing to put right. It gives the sequence number from the source's
+The last is MPI's own rule of matching, so it is never wrong about the message, and there is nothing to put right. It gives the sequence number from the source's
 stream, the receives that the program posted, and the receipts of earlier wildcards and cancellations. Replay repeats the first two, and the third
 is written before any delivery that it bears on. A synchronous message still gets a receipt, which places its acknowledgement. Unlike `unforced`, this is
 a forecast like any other: it is saved on k loggers before anything that relies on it leaves, and it runs out.
+
+The first version had a flaw that no test found. With no sequence number, a false forecast is not shown up by the arrival of some other message. A
+restarted collector, whose `Waitany` was forecast to return the word to stop, would have waited for that and kept all results, for as long as their sender
+did not pause. So a message fits only if it is within 128 of what the program has taken or has had receives for (`mailbox/reach.rs`). Asking the sender's
+daemon for a bound would not do: a sender that was restarted too, and only sends, cannot know how far its predecessor got.
 
 The same rule serves wildcards, whose cycles now hold only sources. So the guess for each receive, the strides, and the counting of each source's
 sequence numbers are gone, and named receives no longer pass through the search for cycles. A collective or an odd message no longer breaks a cycle.

@@ -21,7 +21,8 @@ pub struct Forecast {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcomes {
-    /// Receives that name their source get a message from it. Only a synchronous send or a cancellation does not fit.
+    /// Receives that name their source get a message from it. A cancellation does not fit, and nor
+    /// does a message that is synchronous, or that overtakes very many.
     Named { count: u32 },
     /// Wildcard receives get messages from these sources, round and round. The cycle began `lead` of them before
     /// the first. A source that is no rank of the job forecasts nothing.

@@ -108,6 +108,13 @@ impl<B> Requests<B> {
         if let State::Posted { expected, .. } = *self.get(request) { expected } else { None }
     }
 
+    /// For a receive that has a receipt.
+    pub fn forget_forecast(&mut self, request: Request) {
+        if let State::Posted { expected, .. } = self.get_mut(request) {
+            *expected = None;
+        }
+    }
+
     /// Gives a forecast to the receives of its kind that have no message yet, from its first on.
     pub fn expect(&mut self, serial: Serial, forecast: &Forecast) {
         let is_for_named = matches!(forecast.outcomes, Outcomes::Named { .. });

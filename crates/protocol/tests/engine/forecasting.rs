@@ -3,7 +3,7 @@
 use crate::solo::{ANY, Solo, from, wait_any, wait_some};
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
-use regrow_protocol::rank::{Answer, Report, Stall, Timing};
+use regrow_protocol::rank::{Address, Answer, Pattern, Report, Stall, Timing};
 use regrow_protocol::receipt::Receipt;
 
 /// A rank that has made many choices, all of which came in order.
@@ -155,6 +155,35 @@ fn a_wildcard_or_a_cancellation_costs_the_named_receives_after_it_no_receipt() {
     rank.hear_from([1; 4]);
     [ANY, from(1), from(1), from(1)].into_iter().for_each(|pattern| _ = rank.receive(pattern));
     assert_eq!(rank.receipts().filter(|it| matches!(it, Receipt::Delivery { .. })).count(), 1);
+}
+
+#[test]
+fn a_source_that_keeps_sending_something_else_does_not_keep_a_successor_waiting() {
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Named { count: 2 });
+    first.forecast(ORIGIN, Outcomes::Choices { count: 1 });
+
+    let mut second = first.successor();
+    let requests = [Pattern { tag: Some(1), ..from(1) }, from(1)].map(|pattern| second.post(pattern));
+    let answer = (0..200).find_map(|_| {
+        second.hear_from([1]);
+        second.ask(wait_any(&requests)).ok()
+    });
+    assert_eq!(answer, Some(Answer::One(1)));
+}
+
+#[test]
+fn a_message_that_overtakes_very_many_gets_a_receipt() {
+    for (overtaken, receipts) in [(100, 0), (200, 1)] {
+        let mut rank = Solo::new(Timing::Ahead);
+        let mut sender = Solo::plain();
+        let mut last = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, 0, false);
+        sender.engine.poll_send(&mut sender.link, &mut last, &[]).unwrap();
+        rank.hear_from(std::iter::repeat_n(1, overtaken));
+        rank.hear(1, &sender.link.appended);
+        rank.receive(Pattern { tag: Some(1), ..from(1) });
+        assert_eq!(rank.receipts().filter(|it| matches!(it, Receipt::Delivery { .. })).count(), receipts);
+    }
 }
 
 #[test]

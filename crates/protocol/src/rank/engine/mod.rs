@@ -72,7 +72,7 @@ impl<B: Buffer> Engine<B> {
     /// Beyond `unexpected_limit` bytes of unexpected messages, sources that nobody awaits are throttled.
     pub fn new(ranks: u32, unexpected_limit: usize) -> Self {
         Engine {
-            mailbox: Mailbox::new(ranks),
+            mailbox: Mailbox::new(ranks, slack(EVIDENCE)),
             replay_log: ReplayLog::default(),
             replay: None,
             timing: Timing::After,
@@ -101,7 +101,8 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// Forecasts on less evidence than is wise, so that a short test has many that go wrong.
-    pub fn with_evidence(self, evidence: u32) -> Self {
+    pub fn with_evidence(mut self, evidence: u32) -> Self {
+        self.mailbox.reach.slack = slack(evidence);
         Engine { evidence, ..self }
     }
 
@@ -286,6 +287,11 @@ impl<B: Buffer> Engine<B> {
             || probe.is_some_and(|pattern| pattern.source.is_none_or(|probed| probed == source))
             || self.mailbox.awaits(source)
     }
+}
+
+/// How many messages a foreseen one may overtake. It is few in a short test, so that the limit is met.
+fn slack(evidence: u32) -> u64 {
+    2 * u64::from(evidence).pow(2)
 }
 
 impl Sending {

@@ -5,7 +5,8 @@
 //! would have needed a correction, which would be among the receipts if anything after it had left:
 //!
 //! - the program asks for something that is not forecast;
-//! - the forecast message has come, and is synchronous, or is one that a receive with no forecast would take; or
+//! - the forecast message has come, and is synchronous, or is one that a receive with no forecast would take;
+//! - its source has sent so many others that it would be out of the forecast's reach; or
 //! - the daemon has found that no predecessor can have had that message.
 
 use super::{Engine, OTHER_CALLS};

@@ -37,6 +37,8 @@ impl<B: Buffer> Engine<B> {
             if !bound && let Some((status, buffer)) = self.mailbox.requests.collect(request) {
                 if is_send {
                     self.pass_synchronous_send(port)?;
+                } else {
+                    self.mailbox.reach.note_collected(Some(status.source).filter(|_| !status.cancelled));
                 }
                 self.choices.note_wait();
                 return Ok((status, buffer));

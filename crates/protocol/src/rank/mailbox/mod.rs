@@ -4,6 +4,7 @@
 //! was not forecast makes a receipt. After a restart nothing is matched except as [`replay`] does it.
 
 mod arriving;
+mod reach;
 mod replay;
 
 pub use replay::Hitch;
@@ -13,6 +14,7 @@ use super::requests::{Expected, Requests, State};
 use super::{Buffer, Pattern, Request, Status};
 use crate::{Mark, ORIGIN, Rank};
 use arriving::{AT_HEADER, Cursor};
+use reach::Reach;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What an unexpected message costs beyond its payload, so that empty ones count too.
@@ -54,6 +56,7 @@ pub struct Mailbox<B> {
     pub next_receive: u64,
     arrivals: i64,
     pub requests: Requests<B>,
+    pub reach: Reach,
     live: bool,
     pub unexpected_bytes: usize,
     pub deliveries: u64,
@@ -80,7 +83,7 @@ pub struct Match {
 }
 
 impl<B: Buffer> Mailbox<B> {
-    pub fn new(ranks: u32) -> Self {
+    pub fn new(ranks: u32, slack: u64) -> Self {
         Mailbox {
             peers: vec![None; ranks as usize],
             wildcards: VecDeque::new(),
@@ -89,6 +92,7 @@ impl<B: Buffer> Mailbox<B> {
             next_receive: ORIGIN,
             arrivals: 0,
             requests: Requests::new(),
+            reach: Reach::new(slack),
             live: true,
             unexpected_bytes: 0,
             deliveries: 0,
@@ -127,6 +131,7 @@ impl<B: Buffer> Mailbox<B> {
         let number = self.next_receive;
         let request = self.requests.insert(State::Posted { number, index, pattern, expected, buffer });
         self.next_receive += 1;
+        self.reach.note_posted();
         self.queue(pattern).push_back(request);
         if self.live && !self.by_arrival.is_empty() && self.find(pattern).is_some() {
             self.deferred.push_back(request);
@@ -240,7 +245,9 @@ impl<B: Buffer> Mailbox<B> {
         *self.requests.get_mut(request) = State::Filling { status: status(source, envelope), buffer };
         self.deliveries += 1;
         // The order of acknowledgements comes from that of their deliveries' receipts.
-        let is_foreseen = !envelope.synchronous && expected.is_some_and(|it| it.source == source);
+        let is_foreseen = !envelope.synchronous
+            && expected.is_some_and(|it| it.source == source)
+            && (!self.live || self.reach.includes(source, sequence));
         self.matches.push(Match {
             receive: number,
             source,

@@ -27,15 +27,22 @@ impl<B: Buffer> Mailbox<B> {
             Some(queue[queue.binary_search_by_key(&Some(receive), number).ok()?])
         };
         let posted = numbered(&peer(&mut self.peers, source).posted).or_else(|| numbered(&self.wildcards));
-        self.repeat(posted.ok_or(Hitch::Impossible)?, source, sequence)
+        let request = posted.ok_or(Hitch::Impossible)?;
+        self.requests.forget_forecast(request);
+        self.repeat(request, source, sequence)
     }
 
     /// Gives a receive the message that was forecast for it, unless it has one.
     pub fn follow_forecast(&mut self, request: Request) -> Result<(), Hitch> {
+        self.follow(request, false)
+    }
+
+    /// A match that a receipt proves may be repeated in an earlier call than the one that made it, and so out of reach.
+    fn follow(&mut self, request: Request, is_proved: bool) -> Result<(), Hitch> {
         while self.requests.posted(request).is_some() {
             let mut next = request;
             let (source, place) = loop {
-                let (source, place, number) = self.forecast_message(next)?;
+                let (source, place, number) = self.forecast_message(next, is_proved)?;
                 let sequence = peer(&mut self.peers, source).unexpected[place].sequence;
                 match self.in_the_way(source, sequence, number) {
                     Some(earlier) => next = earlier,
@@ -60,7 +67,7 @@ impl<B: Buffer> Mailbox<B> {
             return Err(Hitch::Awaits(source));
         }
         while let Some(earlier) = self.in_the_way(source, sequence, receive) {
-            self.follow_forecast(earlier)?;
+            self.follow(earlier, true)?;
         }
         Ok(())
     }
@@ -79,13 +86,17 @@ impl<B: Buffer> Mailbox<B> {
 
     /// The source that is forecast for a receive, the place of the first unexpected message from there that it accepts,
     /// and its own number. If an earlier receive turns out to have got that message, its own is a later one.
-    fn forecast_message(&self, request: Request) -> Result<(Rank, usize, u64), Hitch> {
+    fn forecast_message(&self, request: Request, is_proved: bool) -> Result<(Rank, usize, u64), Hitch> {
         let (number, pattern) = self.requests.posted(request).expect("only a posted receive is followed");
         let expected = self.requests.expected(request).filter(|it| it.source < self.ranks());
         let source = expected.ok_or(Hitch::Impossible)?.source;
-        let (_, place) =
-            self.find(Pattern { source: Some(source), ..pattern }).ok_or(Hitch::Awaits(source))?;
-        Ok((source, place, number))
+        let peer = self.peers[source as usize].as_ref().ok_or(Hitch::Awaits(source))?;
+        let place = peer.unexpected.iter().position(|message| accepts(pattern, message.envelope));
+        let earliest = place.map_or(peer.next_arriving, |place| peer.unexpected[place].sequence);
+        if !is_proved && !self.reach.includes(source, earliest) {
+            return Err(Hitch::Impossible);
+        }
+        Ok((source, place.ok_or(Hitch::Awaits(source))?, number))
     }
 
     /// The first receive before `receive` that would take this message, or an earlier one of its source.
