@@ -59,7 +59,8 @@ impl Unsaved {
         while let Some(group) = self.groups.pop_front_if(|group| group.end <= Some(saved)) {
             let time = now.saturating_sub(group.written);
             times.0.saturating_record_n(time.as_micros() as u64, group.count);
-            self.usual = (self.usual * 7 + time.min((self.usual * 2).max(FIRST_GUESS))) / 8;
+            let time = time.min((self.usual * 2).max(FIRST_GUESS));
+            self.usual = if self.usual.is_zero() { time } else { (self.usual * 7 + time) / 8 };
         }
     }
 }

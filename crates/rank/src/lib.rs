@@ -9,6 +9,7 @@ mod checkpoint;
 mod foreign_launcher;
 mod guest;
 mod heap;
+mod hold_out;
 mod link;
 mod owner_lock;
 mod recorder;

@@ -44,11 +44,6 @@ impl Link {
         }
     }
 
-    /// Says whether anything arrived before `deadline`.
-    pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
-        self.daemon().is_some_and(|daemon| daemon.wait_for_mail(deadline))
-    }
-
     /// Stops here for good. The daemon ends the process, with the job.
     pub fn halt(&mut self, reason: String) -> ! {
         self.give_up(Record::Halt, reason)

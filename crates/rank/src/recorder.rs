@@ -11,9 +11,6 @@ use std::time::Duration;
 /// A change to a file is begun only with this much of the lease left.
 const LEASE_SLACK: Duration = Duration::from_millis(500);
 
-/// However soon a receipt is saved, it has taken a core from a rank for about this long.
-const SHORTEST_HOLD: Duration = Duration::from_micros(50);
-
 pub struct Recorder<'a> {
     pub engine: &'a mut Engine<ProgramBuffer>,
     pub link: &'a mut Link,
@@ -52,8 +49,7 @@ impl regrow_outside::Recorder for Recorder<'_> {
     }
 
     fn hold(&mut self) -> Duration {
-        let protected = self.link.daemon().filter(|daemon| daemon.setup().protected);
-        protected.map_or(Duration::ZERO, |daemon| daemon.time_to_saved().max(SHORTEST_HOLD))
+        self.link.daemon().map_or(Duration::ZERO, |daemon| daemon.cost_of_hold())
     }
 
     fn note(&mut self, outcome: Option<Outcome>) {

@@ -2,6 +2,7 @@
 
 use crate::checkpoint::{Checkpointer, Returned};
 use crate::guest;
+use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
@@ -13,6 +14,7 @@ use regrow_shm::fd::{self, inherited};
 use rustix::io::FdFlags;
 use rustix::process::Signal;
 use std::cell::UnsafeCell;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
@@ -21,9 +23,6 @@ const UNEXPECTED_LIMIT: usize = 8 << 20;
 
 /// A rank that has missed this many polls in a row offers its core at each further one.
 const EAGER_POLLS: u32 = 16;
-
-/// How long `Waitany` and `Waitsome` wait for the outcome that was forecast, once they could have another.
-const HOLD_OUT: Duration = Duration::from_millis(2);
 
 /// How long a diverted call that may go unrecorded waits for another thread to leave MPI.
 const BRIEF: Duration = Duration::from_millis(1);
@@ -64,6 +63,7 @@ pub struct Runtime {
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
+    hold_out: HoldOut,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -147,6 +147,7 @@ impl Runtime {
             link,
             progress: 0,
             misses_in_a_row: 0,
+            hold_out: HoldOut::default(),
             pid: 0,
         };
         runtime.begin_incarnation();
@@ -238,18 +239,14 @@ impl Runtime {
             daemon.ship();
             daemon.read_sockets();
         }
-        let answer = self.call(|engine, link| {
-            let mut deadline = None;
-            loop {
-                match engine.poll_query(link, query) {
-                    Err(Stall::Pending) if engine.is_holding_out() => {}
-                    answer => return answer,
-                }
-                if !link.wait_for_mail(*deadline.get_or_insert_with(|| regrow_shm::clock() + HOLD_OUT)) {
-                    engine.stop_holding_out();
-                }
-            }
-        });
+        let is_choice = query.blocking && query.probe.is_none();
+        if is_choice {
+            self.hold_out.begin_choice(query.requests.len(), self.engine.has_requests_left());
+        }
+        let answer = self.call(|engine, link| engine.poll_query(link, query));
+        if is_choice {
+            self.hold_out.end_choice(if let Answer::Several(given) = &answer { given.len() } else { 1 });
+        }
         let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
         self.link.daemon().into_iter().for_each(|daemon| daemon.note_poll(missed));
@@ -324,6 +321,7 @@ impl Runtime {
             match poll(&mut self.engine, &mut self.link) {
                 Ok(result) => return result,
                 Err(Stall::Diverged(how)) => self.diverge(how),
+                Err(Stall::Pending) if self.engine.is_holding_out() => self.hold_out(),
                 Err(Stall::Pending) if guest::is_waiting() => self.host_guest(),
                 Err(Stall::Pending) => {
                     let is_wanted = || guest::is_waiting() || regrow_outside::has_handler_news();
@@ -331,6 +329,16 @@ impl Runtime {
                     self.report_handlers();
                 }
             }
+        }
+    }
+
+    fn hold_out(&mut self) {
+        let Some(daemon) = self.link.daemon() else { return self.engine.stop_holding_out() };
+        let Range { start, end } = self.hold_out.span(daemon.cost_of_hold(), self.engine.patience());
+        if !daemon.hold_out(end, self.checkpointer.not_before) {
+            // The rest of the wait was earned by a program that has been waiting for all its requests anyway.
+            daemon.note_held_out_in_vain(daemon.cost_of_hold().min(end - start));
+            self.engine.stop_holding_out();
         }
     }
 
@@ -376,6 +384,8 @@ impl Runtime {
         }
         self.session(|session| session.after_capture(is_restored));
         if is_restored {
+            // Its times are another machine's.
+            self.hold_out = HoldOut::default();
             self.begin_incarnation();
             self.session(|session| session.lose_script());
             self.join();

@@ -24,6 +24,7 @@ mod record;
 #[expect(unsafe_code, reason = "lives in shared memory")]
 mod ring;
 mod runs;
+mod spin;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 mod sync;

@@ -8,6 +8,7 @@ use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
 use crate::ring::{Reader, Writer, footprint};
 use crate::runs::{Cutter, Run};
+use crate::spin::{Pause, Spin};
 use crate::sync;
 use crate::tally::{Adder, Counted};
 use regrow_protocol::lane::{Clearance, Gate};
@@ -27,8 +28,8 @@ const SOURCES_IN_A_RECORD: usize = 16;
 const MOST_UNHURRIED: u32 = 16 << 10;
 const FEW_PAGES: u64 = 32;
 
-/// After one in this many parts of its spin, a waiting rank offers its core to others between looks.
-const KEEPS_CORE: u32 = 100;
+/// However soon a receipt is saved, it has taken a core from a rank for about this long.
+const SHORTEST_HOLD: Duration = Duration::from_micros(50);
 
 /// A rank counts as waiting from this many missed polls in a row. One is how a program helps its messages along.
 const POLLS_OF_A_WAIT: u32 = 2;
@@ -63,11 +64,10 @@ pub struct RankEnd {
     /// How many records have been written since it was last woken for that reason.
     unhurried: u32,
     gate: Gate,
+    spin: Spin,
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
     vain_polls: u32,
-    /// The deadline of the latest choice that it held out for, and when it began to.
-    held_out: (Duration, Duration),
     sending: Sending,
     receiving: Receiving,
     lane_changes: u32,
@@ -113,9 +113,9 @@ impl RankEnd {
             is_urgent: false,
             unhurried: 0,
             gate: Gate::new(setup.incarnation),
+            spin: Spin::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
-            held_out: Default::default(),
             sending: Sending::new(setup.ranks, setup.page_size),
             receiving: Receiving::new(setup.ranks),
             lane_changes: 0,
@@ -311,18 +311,15 @@ impl RankEnd {
         });
     }
 
-    /// Holds out for a choice: waits for the inbox to have something, and says whether it has by `deadline`.
-    pub fn wait_for_mail(&mut self, deadline: Duration) -> bool {
-        if self.held_out.0 != deadline {
-            self.held_out = (deadline, crate::clock());
-        }
-        let has_mail = self.wait_at_most(deadline, Awaited::Choice, RankEnd::has_mail);
-        if !has_mail {
-            let now = crate::clock();
-            let began = std::mem::replace(&mut self.held_out.1, now);
-            self.header().counts.in_vain.add(now.saturating_sub(began).as_nanos() as u64);
-        }
-        has_mail
+    /// Holds out for a choice: waits for mail or for a capture, and says whether either has come by `deadline`.
+    pub fn hold_out(&mut self, deadline: Duration, capture_from: Duration) -> bool {
+        let is_ready =
+            |end: &mut RankEnd| end.has_mail() || end.is_capture_wanted() && crate::clock() >= capture_from;
+        crate::clock() < deadline && self.wait_at_most(deadline, Awaited::Choice, is_ready)
+    }
+
+    pub fn note_held_out_in_vain(&self, time: Duration) {
+        self.header().counts.in_vain.add(time.as_nanos() as u64);
     }
 
     /// Call after each poll.
@@ -424,9 +421,11 @@ impl RankEnd {
         self.header().from_daemon.cut.load(Relaxed)
     }
 
-    /// How long this rank's receipts usually take to be saved, or zero before the first.
-    pub fn time_to_saved(&self) -> Duration {
-        Duration::from_micros(self.header().from_daemon.time_to_saved.load(Relaxed).into())
+    /// What it usually costs that a receipt holds a send. Nothing does so with protection off.
+    pub fn cost_of_hold(&self) -> Duration {
+        let time_to_saved =
+            Duration::from_micros(self.header().from_daemon.time_to_saved.load(Relaxed).into());
+        if self.setup.protected { time_to_saved.max(SHORTEST_HOLD) } else { Duration::ZERO }
     }
 
     pub fn note_progress(&self, progress: u64) {
@@ -470,26 +469,28 @@ impl RankEnd {
             let now = crate::clock();
             if now >= deadline {
                 return false;
-            } else if now < began + spin / KEEPS_CORE {
-                std::hint::spin_loop();
-                continue;
-            } else if now < began + spin {
-                rustix::thread::sched_yield();
-                continue;
             }
-            self.leave();
-            self.header().rank_doorbell.doze();
-            self.receiving.doze();
-            let lane_changes = self.lane_changes;
-            // A lane that is new since then would not wake it.
-            if !is_ready(self) && self.lane_changes == lane_changes {
-                let sockets = if serves_lanes { self.receiving.polled() } else { &[] };
-                sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, deadline - now, sockets);
+            match self.spin.pause(began, now, spin) {
+                Pause::Spin => std::hint::spin_loop(),
+                Pause::Yield => rustix::thread::sched_yield(),
+                Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
-            self.header().rank_doorbell.rise();
-            self.receiving.rise();
         }
         true
+    }
+
+    fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        self.leave();
+        self.header().rank_doorbell.doze();
+        self.receiving.doze();
+        let lane_changes = self.lane_changes;
+        // A lane that is new since then would not wake it.
+        if !is_ready(self) && self.lane_changes == lane_changes {
+            let sockets = if serves_lanes { self.receiving.polled() } else { &[] };
+            sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, most, sockets);
+        }
+        self.header().rank_doorbell.rise();
+        self.receiving.rise();
     }
 
     fn header(&self) -> &Header {

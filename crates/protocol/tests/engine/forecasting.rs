@@ -58,9 +58,17 @@ fn a_neighbour_that_is_late_once_costs_no_receipt_in_the_next_step() {
 }
 
 #[test]
-fn a_neighbour_that_is_always_late_is_seldom_waited_for() {
+fn a_neighbour_that_is_always_late_is_waited_for_longer_until_a_wait_delays_a_send() {
     let mut rank = used_to_choosing();
-    assert!((0..1000).filter(|_| holds_out_in_a_step(&mut rank, true)).count() < 100);
+    assert!((0..1000).all(|_| holds_out_in_a_step(&mut rank, true)));
+    assert_eq!(rank.engine.patience(), 32);
+
+    let requests = [1, 2].map(|source| rank.post(from(source)));
+    rank.hear_from([1]);
+    rank.ask(wait_any(&requests)).unwrap();
+    rank.wait(requests[0]).unwrap();
+    rank.send(1);
+    assert_eq!(rank.engine.patience(), 1);
 }
 
 #[test]

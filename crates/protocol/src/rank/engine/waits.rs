@@ -82,6 +82,16 @@ impl<B: Buffer> Engine<B> {
         self.choices.is_holding_out
     }
 
+    /// For as long as how many corrections would take it is worth holding out.
+    pub fn patience(&self) -> u32 {
+        self.choices.patience
+    }
+
+    /// Whether the program has yet to use up some of the requests that it last chose among.
+    pub fn has_requests_left(&self) -> bool {
+        self.choices.left > 0
+    }
+
     pub fn stop_holding_out(&mut self) {
         self.choices.give_up();
     }

@@ -1,0 +1,101 @@
+//! Decides how long a waiting rank keeps looking before it sleeps.
+//!
+//! Being woken delays a rank, and all that wait for it. But one that only looks keeps the scheduler from seeing where there is
+//! room, which is dear if other work needs the cores: a network that runs in software, a checkpoint, or another job. Such
+//! work shows as gaps between a rank's looks.
+
+use std::time::Duration;
+
+/// After one in this many parts of its spin, a waiting rank offers its core to others between looks.
+const KEEPS_CORE: u32 = 100;
+/// A longer time between two looks means that something else has had the core.
+const GAP: Duration = Duration::from_micros(15);
+/// The cores are crowded if gaps take one in this many parts of so much spinning. One gap alone never shows that.
+const CROWDED: u32 = 10;
+const SAMPLE: Duration = Duration::from_millis(10);
+/// For this long a rank then spins only while it keeps its core. That doubles while the cores stay crowded.
+const RESPITE: std::ops::Range<Duration> = Duration::from_millis(50)..Duration::from_secs(3);
+const SHORTEST_SPIN: Duration = Duration::from_micros(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pause {
+    Spin,
+    Yield,
+    Sleep,
+}
+
+#[derive(Default)]
+pub struct Spin {
+    looked: Duration,
+    spun: Duration,
+    lost: Duration,
+    respite: Duration,
+    crowded_until: Duration,
+}
+
+impl Spin {
+    /// What to do after a look in vain at `now`, in a wait that `began` then and may spin for `most`.
+    #[inline]
+    pub fn pause(&mut self, began: Duration, now: Duration, most: Duration) -> Pause {
+        let waited = now.saturating_sub(began);
+        let gap = now.saturating_sub(std::mem::replace(&mut self.looked, now).max(began));
+        let is_crowded = now < self.crowded_until;
+        if waited.saturating_sub(gap) < most && !is_crowded {
+            self.note(gap, now);
+        }
+        if waited >= if is_crowded { most.min(SHORTEST_SPIN) } else { most } {
+            Pause::Sleep
+        } else if waited < most / KEEPS_CORE && !is_crowded {
+            Pause::Spin
+        } else {
+            Pause::Yield
+        }
+    }
+
+    #[inline]
+    fn note(&mut self, gap: Duration, now: Duration) {
+        let gap = gap.min(SAMPLE / CROWDED / 3);
+        self.spun += gap;
+        self.lost += if gap >= GAP { gap } else { Duration::ZERO };
+        if self.spun >= SAMPLE {
+            if self.lost >= self.spun / CROWDED {
+                self.respite = (self.respite * 2).clamp(RESPITE.start, RESPITE.end);
+                self.crowded_until = now + self.respite;
+            } else {
+                self.respite -= self.respite / 16;
+            }
+            (self.spun, self.lost) = (Duration::ZERO, Duration::ZERO);
+        }
+    }
+}
+
+#[cfg(all(test, not(loom)))]
+mod tests {
+    use super::*;
+
+    const US: fn(u64) -> Duration = Duration::from_micros;
+
+    /// How many of a thousand waits of a millisecond end in sleep, if every `nth` look comes `late`.
+    fn sleeps(nth: u64, late: Duration) -> usize {
+        let (mut spin, mut now, mut looks) = (Spin::default(), Duration::ZERO, 0);
+        let mut sleeps = |_: &u32| {
+            let began = now;
+            while now < began + US(1000) {
+                looks += 1;
+                now += if looks % nth == 0 { late } else { US(1) };
+                if spin.pause(began, now, US(5000)) == Pause::Sleep {
+                    now = began + US(1000);
+                    return true;
+                }
+            }
+            false
+        };
+        (0..1000).filter(&mut sleeps).count()
+    }
+
+    #[test]
+    fn a_rank_stops_spinning_only_if_others_often_need_its_core() {
+        assert_eq!(sleeps(20_000, US(3000)), 0);
+        assert!(sleeps(200, US(100)) > 900);
+    }
+}
