@@ -43,7 +43,15 @@ impl Cores {
         }
     }
 
-    /// The same for the event loop.
+    /// What a held send costs the job beyond its time to saved, since the daemons that save its receipt take cores from ranks.
+    pub fn cost_of_waking_loggers(self) -> Duration {
+        match self {
+            Cores::ToSpare => Duration::from_micros(50),
+            Cores::OneForEachRank | Cores::Shared => Duration::from_millis(1),
+        }
+    }
+
+    /// Like `rank_spin`, for the event loop.
     pub fn daemon_spin(self) -> Duration {
         match self {
             Cores::ToSpare => Duration::from_millis(3),

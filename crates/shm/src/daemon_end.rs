@@ -221,8 +221,8 @@ impl DaemonEnd {
         self.header().from_daemon.spin.store(spin.as_micros() as u32, Relaxed);
     }
 
-    pub fn set_time_to_saved(&self, time: Duration) {
-        self.header().from_daemon.time_to_saved.store(time.as_micros() as u32, Relaxed);
+    pub fn set_cost_of_hold(&self, time: Duration) {
+        self.header().from_daemon.cost_of_hold.store(time.as_micros() as u32, Relaxed);
     }
 
     pub fn want_capture(&mut self) {

@@ -70,8 +70,8 @@ pub struct FromDaemon {
     pub inbox_is_full: AtomicU32,
     /// How many microseconds a waiting rank keeps looking, and offering its core to others, before it sleeps.
     pub spin: AtomicU32,
-    /// How many microseconds this rank's receipts usually take to be saved, or zero before the first.
-    pub time_to_saved: AtomicU32,
+    /// How many microseconds it usually costs that a receipt holds a send, or zero before the first.
+    pub cost_of_hold: AtomicU32,
     /// When the lease ends, in nanoseconds of [`clock`](crate::clock).
     pub lease: AtomicU64,
     /// The number of the latest cut that the job had passed when that lease was given.

@@ -28,8 +28,8 @@ const SOURCES_IN_A_RECORD: usize = 16;
 const MOST_UNHURRIED: u32 = 16 << 10;
 const FEW_PAGES: u64 = 32;
 
-/// However soon a receipt is saved, it has taken a core from a rank for about this long.
-const SHORTEST_HOLD: Duration = Duration::from_micros(50);
+/// What a hold is taken to cost until the daemon has timed one.
+const FIRST_HOLD: Duration = Duration::from_micros(50);
 
 /// A rank counts as waiting from this many missed polls in a row. One is how a program helps its messages along.
 const POLLS_OF_A_WAIT: u32 = 2;
@@ -423,9 +423,8 @@ impl RankEnd {
 
     /// What it usually costs that a receipt holds a send. Nothing does so with protection off.
     pub fn cost_of_hold(&self) -> Duration {
-        let time_to_saved =
-            Duration::from_micros(self.header().from_daemon.time_to_saved.load(Relaxed).into());
-        if self.setup.protected { time_to_saved.max(SHORTEST_HOLD) } else { Duration::ZERO }
+        let cost = Duration::from_micros(self.header().from_daemon.cost_of_hold.load(Relaxed).into());
+        if self.setup.protected { cost.max(FIRST_HOLD) } else { Duration::ZERO }
     }
 
     pub fn note_progress(&self, progress: u64) {

@@ -281,7 +281,9 @@ impl EventLoop {
             if let Some(unsaved) = self.machine.unsaved(rank) {
                 let now = state.clock.on_machine(now);
                 rank_process.unsaved.settle(unsaved.end, unsaved.start, now, &mut state.time_to_saved);
-                rank_process.link.set_time_to_saved(rank_process.unsaved.usual);
+                rank_process
+                    .link
+                    .set_cost_of_hold(rank_process.unsaved.usual + state.cores.cost_of_waking_loggers());
                 rank_process
                     .held_time
                     .settle_output(unsaved.end, unsaved.start, || rank_process.link.moment());
