@@ -2,9 +2,9 @@
 
 use regrow_tests::{Job, Program, assert_no_orphans};
 
-fn lose_neighbours_and_make_a_zombie(program: &str, arguments: &str) {
+fn lose_neighbours_and_make_a_zombie(program: &str) {
     let options = "-n 5 --machines 7 --spares 2 --checkpoint-every 1s";
-    let mut job = Job::run(options, &Program::new(program, arguments));
+    let mut job = Job::run(options, &Program::new(program, ""));
     job.wait_for_checkpoints(1).wait_for_progress().kill_machines(&["m1", "m2"]).wait_for_recovery();
     job.wait_until("redundancy to return", |status| status.can_lose > 0);
     job.wait_for_progress().pause_machine("m3").wait_for_recovery();
@@ -14,12 +14,17 @@ fn lose_neighbours_and_make_a_zombie(program: &str, arguments: &str) {
 
 #[test]
 fn neighbours_that_die_together_and_a_zombie_retrace_what_was_only_forecast() {
-    lose_neighbours_and_make_a_zombie("foreseen.c", "");
+    lose_neighbours_and_make_a_zombie("foreseen.c");
 }
 
 #[test]
 fn traffic_that_never_repeats_is_retraced_by_its_rule() {
-    lose_neighbours_and_make_a_zombie("irregular.c", "");
+    lose_neighbours_and_make_a_zombie("irregular.c");
+}
+
+#[test]
+fn polls_that_were_foreseen_succeed_again_and_those_that_missed_miss_again() {
+    lose_neighbours_and_make_a_zombie("polled.c");
 }
 
 #[test]

@@ -35,7 +35,8 @@ static void answer(int file) {
             MPI_Waitany(2, requests, &which, &status);
             peer = status.MPI_SOURCE;
         } else {
-            if (IS("poll")) do MPI_Iprobe(peer, 0, WORLD, &found, &status); while (!found);
+            if (IS("poll")) do MPI_Iprobe(MPI_ANY_SOURCE, 0, WORLD, &found, &status); while (!found);
+            if (IS("poll")) peer = status.MPI_SOURCE;
             MPI_Recv(words, 1, MPI_INT, IS("delivery") ? MPI_ANY_SOURCE : peer, 0, WORLD, &status);
             peer = status.MPI_SOURCE;
         }

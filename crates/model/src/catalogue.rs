@@ -81,6 +81,16 @@ catalogue! {
         ],
         ..FORECAST_LOST
     }.calm_by_rank(0, 1);
+    /// A poll is forecast to succeed. If it misses, the next is not a choice.
+    FORECAST_POLLS = Scenario {
+        programs: &[&[Foretell, Post(Some(1)), Poll, Poll, SendTo(1), Wait, Finish], &[SendTo(0), Finish]],
+        ..FORECAST_LOST
+    }.calm_by_rank(1, 0);
+    /// What a probe finds depends on the wildcard before it.
+    FORECAST_PROBE = Scenario {
+        programs: &[&[Foretell, Post(None), Probe(1), SendTo(1), Wait, Finish], &[SendTo(0), SendTagged(0), Finish]],
+        ..FORECAST_LOST
+    }.calm(1);
 
     /// With no fault, a lane is closed and opened, loses pieces, and is overtaken by the daemons.
     LANE = Scenario::new(&[&[Send, Send, Send], &[Receive, Receive, Receive]], &[])

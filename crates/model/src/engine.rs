@@ -79,6 +79,12 @@ impl Driver {
                 self.chosen = None;
             }
             Step::Poll => drop(self.ask(false, link)?),
+            Step::Probe(source) => {
+                let probe = Some(Pattern { source: Some(source), context: 0, tag: None });
+                let query = Query { requests: &[], how_many: HowMany::One, probe, blocking: false };
+                let found = self.call(|engine| engine.poll_query(link, query))?.probed();
+                self.notice(found.map_or(0, |found| found.tag as u8 + 1));
+            }
             Step::SendTo(to) | Step::SendTagged(to) => {
                 let tag = i32::from(step == Step::SendTagged(to));
                 let mut sending = self.engine.start_send(Address { to, context: 0, tag }, 1, false);

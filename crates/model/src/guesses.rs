@@ -41,7 +41,7 @@ impl Scenario {
                 &Vec::from_iter((0..=named).map(|count| forecast(first(true), Outcomes::Named { count }))),
             );
         }
-        if program.contains(&Step::WaitAny) {
+        if program.iter().any(|step| matches!(step, Step::WaitAny | Step::Poll | Step::Probe(_))) {
             options =
                 product(&options, &[forecast(ORIGIN, Outcomes::Choices { count: u32::MAX }), Vec::new()]);
         }

@@ -28,6 +28,8 @@ pub enum Step {
     WaitAny,
     /// Asks once whether any receive is complete.
     Poll,
+    /// Asks once whether this source has a message that no receive has got.
+    Probe(Rank),
     /// Sends a byte that depends on all that timing has decided.
     SendTo(Rank),
     SendTagged(Rank),

@@ -46,6 +46,8 @@ holds! {
     forecasts_never_wait_for_each_other_for_ever: FORECAST_CYCLE;
     a_false_forecast_may_close_a_cycle_of_waits: FORECAST_FALSE_CYCLE;
     a_named_receive_gets_the_same_message_whatever_came_before_it: FORECAST_OVERTAKEN;
+    a_poll_may_be_foreseen_or_lose_its_correction: FORECAST_POLLS;
+    a_probe_finds_the_same_message_again: FORECAST_PROBE;
     a_lane_may_be_closed_or_lose_pieces_at_any_moment: LANE;
     a_zombies_lane_brings_nothing_that_its_successor_is_not_told_of: LANE_SENDER_LOST;
     a_lost_receiver_finds_what_came_on_a_lane: LANE_RECEIVER_LOST;

@@ -25,7 +25,7 @@ pub enum Receipt {
         sequence: u64,
         receive: u64,
     },
-    /// Every poll up to this call that has no receipt of its own found nothing.
+    /// Every poll up to this call that has no receipt or forecast of its own found nothing.
     Missed {
         through: Call,
     },
@@ -108,6 +108,8 @@ pub enum Outcome {
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
     Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A poll that was forecast to succeed found nothing. [`Receipt::Missed`] does not cover such a poll.
+    Nothing,
 }
 
 impl Receipt {

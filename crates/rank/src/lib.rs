@@ -12,6 +12,7 @@ mod heap;
 mod hold_out;
 mod link;
 mod owner_lock;
+mod poll_patience;
 mod recorder;
 mod runtime;
 mod stack;

@@ -1,9 +1,9 @@
 //! Forecasts are guesses. But they must not pile up, keep a rank waiting, or be miscounted.
 
-use crate::solo::{ANY, Solo, from, wait_any, wait_some};
+use crate::solo::{ANY, Solo, from, probe, test_any, wait_any, wait_some};
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
-use regrow_protocol::rank::{Address, Answer, Pattern, Report, Stall, Timing};
+use regrow_protocol::rank::{Address, Answer, Pattern, Query, Report, Stall, Timing};
 use regrow_protocol::receipt::Receipt;
 
 /// A rank that has made many choices, all of which came in order.
@@ -192,6 +192,70 @@ fn a_message_that_overtakes_very_many_gets_a_receipt() {
         rank.receive(Pattern { tag: Some(1), ..from(1) });
         assert_eq!(rank.receipts().filter(|it| matches!(it, Receipt::Delivery { .. })).count(), receipts);
     }
+}
+
+/// One step of a program that tests until its message has come. Says whether its first poll held out.
+fn tests_until_complete(rank: &mut Solo, between_polls: impl Fn(&mut Solo)) -> bool {
+    let requests = [rank.post(from(1))];
+    let has_held_out = rank.ask(test_any(&requests)) == Err(Stall::Pending);
+    if !has_held_out {
+        between_polls(rank);
+    }
+    rank.hear_from([1]);
+    assert_eq!(rank.ask(test_any(&requests)), Ok(Answer::One(0)));
+    rank.wait(requests[0]).unwrap();
+    rank.send(1);
+    has_held_out
+}
+
+fn used_to_spinning() -> Solo {
+    let mut rank = Solo::new(Timing::Ahead);
+    (0..20).for_each(|_| _ = tests_until_complete(&mut rank, |_| {}));
+    rank
+}
+
+#[test]
+fn a_loop_that_only_tests_needs_no_receipts() {
+    let mut rank = used_to_spinning();
+    rank.link.reports.clear();
+    assert!((0..100).all(|_| tests_until_complete(&mut rank, |_| {})));
+    assert_eq!(rank.receipts().filter(|it| it.holds_sends()).count(), 0);
+}
+
+#[test]
+fn a_program_that_does_anything_between_its_polls_is_never_kept_waiting() {
+    let probes = |rank: &mut Solo| _ = rank.ask(probe(from(2))).unwrap();
+    let works: [fn(&mut Solo); 3] = [|rank| rank.send(2), |rank| rank.engine.note_work(), probes];
+    for work in works {
+        let mut rank = Solo::new(Timing::Ahead);
+        assert!((0..100).all(|_| !tests_until_complete(&mut rank, work)));
+    }
+}
+
+#[test]
+fn a_poll_that_held_out_in_vain_misses_and_does_so_in_replay_too() {
+    let mut first = used_to_spinning();
+    let checkpoint = first.checkpoint();
+    let requests = [first.post(from(1))];
+    assert_eq!(first.ask(test_any(&requests)), Err(Stall::Pending));
+    first.engine.stop_holding_out();
+    (0..3).for_each(|_| assert_eq!(first.ask(test_any(&requests)), Ok(Answer::Missed)));
+    first.send(2);
+
+    let mut second = first.successor_from(checkpoint);
+    let requests = [second.post(from(1))];
+    second.hear_from([1]);
+    (0..3).for_each(|_| assert_eq!(second.ask(test_any(&requests)), Ok(Answer::Missed)));
+}
+
+#[test]
+fn a_probe_that_names_its_source_needs_no_receipt() {
+    let mut rank = used_to_choosing();
+    rank.link.reports.clear();
+    rank.hear_from([2]);
+    assert!(rank.ask(Query { blocking: true, ..probe(from(2)) }).unwrap().probed().is_some());
+    rank.receive(from(2));
+    assert_eq!(rank.receipts().filter(|it| it.holds_sends()).count(), 0);
 }
 
 #[test]

@@ -104,18 +104,30 @@ impl Statements {
             Sight::Answer { call, choice, ref outcome, of } => match self.decisions.get(&call) {
                 Some((end, stated)) => (*end, stated == outcome),
                 None => {
-                    let in_order = [Outcome::One(0), Outcome::Several((0..of as u32).collect())];
+                    let in_order =
+                        [Outcome::One(0), Outcome::Several((0..of as u32).collect()), Outcome::All];
                     (self.in_force(CHOICES, choice?)?.0, in_order.contains(outcome))
                 }
             },
-            Sight::Probed { call, letter } => {
-                let &(end, Outcome::Probed { source, sequence }) = self.decisions.get(&call)? else {
-                    return None;
+            Sight::Probed { call, choice, pattern, before, letter } => {
+                let (end, source, sequence) = match self.decisions.get(&call) {
+                    Some(&(end, Outcome::Probed { source, sequence })) => (end, source, sequence),
+                    Some(_) => return None,
+                    None => {
+                        let (end, source) = (self.in_force(CHOICES, choice?)?.0, pattern.source?);
+                        let (needed, sequence) = self.first_left_for(before, pattern, source, letters)?;
+                        (end.max(needed), source, sequence)
+                    }
                 };
                 let gist = |it: &Letter| (it.peer, it.context, it.tag, it.payload.position);
                 (end, letters(source, sequence).iter().any(|sent| gist(sent) == gist(&letter)))
             }
-            Sight::Miss(call) => (self.miss(call)?, !self.decisions.contains_key(&call)),
+            Sight::Miss { call, choice } => match self.decisions.get(&call) {
+                Some((end, stated)) => (*end, *stated == Outcome::Nothing),
+                None => {
+                    (self.miss(call)?, choice.is_none_or(|choice| self.in_force(CHOICES, choice).is_none()))
+                }
+            },
         };
         is_true.then_some(end)
     }
@@ -128,7 +140,11 @@ impl Statements {
                 (kind_of(pattern), index, self.deliveries.contains_key(&receive))
             }
             Sight::Answer { call, choice, .. } => (CHOICES, choice?, self.decisions.contains_key(&call)),
-            Sight::Probed { .. } | Sight::Miss(_) => return None,
+            Sight::Probed { call, choice, .. } => {
+                let is_foreseen = !self.decisions.contains_key(&call);
+                return self.in_force(CHOICES, choice?).filter(|_| is_foreseen).map(|_| "foreseen probes");
+            }
+            Sight::Miss { choice, .. } => return self.in_force(CHOICES, choice?).map(|_| "corrected polls"),
         };
         let foreseen = ["foreseen named receives", "foreseen wildcards", "foreseen choices"];
         let corrected = ["corrected named receives", "corrected wildcards", "corrected choices"];
@@ -152,7 +168,7 @@ impl Statements {
                 _ => {
                     let (end, forecast) = self.in_force(kind_of(pattern), index)?;
                     let source = forecast.source_for(index, pattern.source)?;
-                    let (needed, sequence) = self.first_left_for(number, source, letters)?;
+                    let (needed, sequence) = self.first_left_for(number, pattern, source, letters)?;
                     (end.max(needed), Some((source, sequence)))
                 }
             };
@@ -167,10 +183,16 @@ impl Statements {
         Some(*self.receives[(number - ORIGIN) as usize].outcome.insert((end, message)))
     }
 
-    /// The first of a source's messages that a receive accepts and that no earlier receive has got,
+    /// The first of a source's messages that `pattern` accepts and that no receive before `number` has got,
     /// after the end of the statements that it took to know that.
-    fn first_left_for(&mut self, number: u64, source: Rank, letters: Letters) -> Option<(u64, u64)> {
-        let (pattern, mut end) = (self.receive(number).pattern, ORIGIN);
+    fn first_left_for(
+        &mut self,
+        number: u64,
+        pattern: Pattern,
+        source: Rank,
+        letters: Letters,
+    ) -> Option<(u64, u64)> {
+        let mut end = ORIGIN;
         let mut sequence = ORIGIN + self.claimed.entry(source).or_default().0;
         loop {
             let (letter, (first, later)) = (letters(source, sequence).pop()?, &self.claimed[&source]);

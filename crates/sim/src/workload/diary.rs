@@ -43,7 +43,14 @@ pub enum Sight {
     },
     Probed {
         call: Call,
+        choice: Option<u64>,
+        pattern: Pattern,
+        /// The number of the next receive.
+        before: u64,
         letter: Letter,
     },
-    Miss(Call),
+    Miss {
+        call: Call,
+        choice: Option<u64>,
+    },
 }

@@ -232,7 +232,7 @@ impl Program {
         self.notice(if let Some(Outcome::Number(time)) = found { time } else { 0 });
         let call = self.number;
         let answer = |outcome| Sight::Answer { call, choice: None, outcome, of: 0 };
-        system.note(Entry::Saw(found.map_or(Sight::Miss(call), answer)));
+        system.note(Entry::Saw(found.map_or(Sight::Miss { call, choice: None }, answer)));
         Ok(())
     }
 
@@ -299,6 +299,13 @@ impl Program {
         self.notice(gist);
     }
 
+    /// Also gives the query's number, if it was a choice.
+    fn ask(&mut self, system: &mut impl System, query: Query) -> Result<(Answer, Option<u64>), Stall> {
+        let [.., choice] = self.engine.next_numbers();
+        let answer = self.call(|engine| engine.poll_query(system, query))?;
+        Ok((answer, Some(choice).filter(|&choice| self.engine.next_numbers()[2] > choice)))
+    }
+
     fn probe(
         &mut self,
         system: &mut impl System,
@@ -306,15 +313,24 @@ impl Program {
         blocking: bool,
     ) -> Result<Option<Status>, Stall> {
         let query = Query { requests: &[], how_many: HowMany::One, probe: Some(pattern), blocking };
-        let answer = self.call(|engine| engine.poll_query(system, query))?;
+        let (answer, choice) = self.ask(system, query)?;
         let found = if let Answer::Probed(status) = answer { Some(status) } else { None };
         self.probed = found.filter(|_| pattern.source.is_none()).map(|status| status.source).or(self.probed);
         self.notice(found.map_or(0, |status| mix(status.source.into(), status.len)));
-        let call = self.number;
-        system.note(Entry::Saw(found.map_or(Sight::Miss(call), |Status { source, tag, len, .. }| {
-            let payload = Mark { position: ORIGIN + len, ..Mark::START };
-            Sight::Probed { call, letter: Letter { peer: source, context: pattern.context, tag, payload } }
-        })));
+        let (call, before) = (self.number, ORIGIN + self.record.receives.len() as u64);
+        system.note(Entry::Saw(found.map_or(
+            Sight::Miss { call, choice },
+            |Status { source, tag, len, .. }| {
+                let payload = Mark { position: ORIGIN + len, ..Mark::START };
+                Sight::Probed {
+                    call,
+                    choice,
+                    pattern,
+                    before,
+                    letter: Letter { peer: source, context: pattern.context, tag, payload },
+                }
+            },
+        )));
         Ok(found)
     }
 
@@ -330,18 +346,17 @@ impl Program {
         }
         let requests: Vec<Request> = self.open.iter().map(|&(request, _)| request).collect();
         let query = Query { requests: &requests, how_many, probe: None, blocking };
-        let [.., choice] = self.engine.next_numbers();
-        let (indices, outcome) = match self.call(|engine| engine.poll_query(system, query))? {
+        let (answer, choice) = self.ask(system, query)?;
+        let (indices, outcome) = match answer {
             Answer::One(index) => (vec![index], Outcome::One(index)),
             Answer::Several(indices) => (indices.clone(), Outcome::Several(indices)),
             Answer::All => ((0..requests.len() as u32).collect(), Outcome::All),
             Answer::Missed => {
-                system.note(Entry::Saw(Sight::Miss(self.number)));
+                system.note(Entry::Saw(Sight::Miss { call: self.number, choice }));
                 return Ok(self.miss(system));
             }
             Answer::Probed(_) => unreachable!("nothing was probed"),
         };
-        let choice = Some(choice).filter(|&choice| self.engine.next_numbers()[2] > choice);
         system.note(Entry::Saw(Sight::Answer { call: self.number, choice, outcome, of: requests.len() }));
         for index in indices.into_iter().rev() {
             self.notice(index.into());

@@ -11,7 +11,7 @@
 
 use super::{Engine, OTHER_CALLS};
 use crate::Rank;
-use crate::rank::mailbox::Hitch;
+use crate::rank::mailbox::{Hitch, Mailbox};
 use crate::rank::replay_log::ReplayLog;
 use crate::rank::{Buffer, Port, Report, Request, Stall};
 use crate::receipt::{Outcome, Receipt, is_glance};
@@ -55,7 +55,7 @@ impl<B: Buffer> Engine<B> {
         self.throttled.clear();
         self.needed = None;
         self.reliance.restart();
-        self.choices.is_holding_out = false;
+        (self.choices.is_holding_out, self.polls.is_holding_out) = (false, false);
         self.replay_receipts(port).map(drop)
     }
 
@@ -190,8 +190,17 @@ impl<B: Buffer> Engine<B> {
         port: &mut impl Port,
         requests: &[Request],
     ) -> Result<(), Stall> {
+        self.follow(port, |mailbox| requests.iter().try_for_each(|&request| mailbox.follow_forecast(request)))
+    }
+
+    /// Likewise, for whatever `attempt` needs.
+    pub(super) fn follow(
+        &mut self,
+        port: &mut impl Port,
+        attempt: impl Fn(&mut Mailbox<B>) -> Result<(), Hitch>,
+    ) -> Result<(), Stall> {
         while let Some(replay) = &mut self.replay {
-            let followed = requests.iter().try_for_each(|&request| self.mailbox.follow_forecast(request));
+            let followed = attempt(&mut self.mailbox);
             let awaiting = match followed {
                 Err(Hitch::Awaits(source)) => Some((source, self.mailbox.taken_from(source))),
                 _ => None,

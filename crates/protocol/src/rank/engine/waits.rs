@@ -41,6 +41,7 @@ impl<B: Buffer> Engine<B> {
                     self.mailbox.reach.note_collected(Some(status.source).filter(|_| !status.cancelled));
                 }
                 self.choices.note_wait();
+                self.polls.note_work();
                 return Ok((status, buffer));
             }
             if self.is_in_replay() && missing != Some(Missing::Message) {
@@ -57,7 +58,8 @@ impl<B: Buffer> Engine<B> {
 
     /// Answers a query, without using up its requests.
     pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
-        let in_order = self.in_order(query);
+        let foreseeable = self.in_order(query);
+        let in_order = foreseeable.filter(|_| query.blocking || !self.polls.is_in_loop());
         let answer = match self.replay_query(port, query, in_order)? {
             Some(answer) => answer,
             None => self.decide_query(port, query, in_order)?,
@@ -65,8 +67,16 @@ impl<B: Buffer> Engine<B> {
         if let (Some(Pattern { source: None, context, .. }), Answer::Probed(found)) = (query.probe, &answer) {
             self.probed = Some(Pattern { source: Some(found.source), context, tag: Some(found.tag) });
         }
+        if foreseeable.is_some() && !query.blocking {
+            self.polls.note_poll(query, answer == Answer::Missed);
+        } else {
+            self.polls.note_work();
+        }
         if in_order.is_some() {
-            self.choices.made(query.requests.len());
+            match answer {
+                Answer::Missed | Answer::Probed(_) => self.choices.pass(),
+                _ => self.choices.made(query.requests.len()),
+            }
             if self.timing == Timing::Ahead
                 && let Some(forecast) = self.choices.propose(self.evidence)
             {
@@ -79,7 +89,27 @@ impl<B: Buffer> Engine<B> {
     /// Whether the pending query could be answered now, though not as forecast. Its driver must then
     /// call `stop_holding_out` soon, since the forecast outcome may never come.
     pub fn is_holding_out(&self) -> bool {
-        self.choices.is_holding_out
+        self.choices.is_holding_out || self.polls.is_holding_out
+    }
+
+    /// Whether that query is a poll which would otherwise miss.
+    pub fn would_miss(&self) -> bool {
+        self.polls.is_holding_out
+    }
+
+    /// Whether the program's latest loops of polls have done nothing else.
+    pub fn polls_only_to_wait(&self) -> bool {
+        self.polls.is_only_waiting(self.evidence)
+    }
+
+    /// Whether a poll has missed, and none has succeeded since.
+    pub fn is_polling(&self) -> bool {
+        self.polls.is_in_loop()
+    }
+
+    /// For a driver that has seen the program compute between its polls.
+    pub fn note_work(&mut self) {
+        self.polls.note_work();
     }
 
     /// For as long as how many corrections would take it is worth holding out.
@@ -93,7 +123,7 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub fn stop_holding_out(&mut self) {
-        self.choices.give_up();
+        if self.polls.is_holding_out { self.polls.give_up() } else { self.choices.give_up() }
     }
 
     /// Cancels a receive, unless it has been matched. Either way it must still be waited for.
@@ -118,11 +148,14 @@ impl<B: Buffer> Engine<B> {
         Ok(())
     }
 
-    /// If the query is a choice that can be forecast, the requests that it then returns.
+    /// If the query is of a kind that can be forecast, the requests that it then returns.
     fn in_order<'a>(&self, query: Query<'a>) -> Option<&'a [Request]> {
         let chosen = match query.how_many {
-            _ if !query.blocking || query.probe.is_some() => return None,
+            _ if let Some(probe) = query.probe => {
+                return (probe.source.is_some() && query.requests.is_empty()).then_some(&[]);
+            }
             HowMany::One => query.requests.get(..1)?,
+            HowMany::All if !query.blocking && !query.requests.is_empty() => query.requests,
             HowMany::Several if (1..=MOST_INDICES).contains(&query.requests.len()) => query.requests,
             HowMany::Several | HowMany::All => return None,
         };
@@ -140,9 +173,15 @@ impl<B: Buffer> Engine<B> {
             && !self.has_correction(port)?
             && self.choices.forecast().is_some()
         {
-            self.follow_forecasts(port, chosen)?;
+            match query.probe {
+                Some(probe @ Pattern { source: Some(source), .. }) => {
+                    self.follow(port, |mailbox| mailbox.follow_probe(source, probe))?;
+                }
+                _ => self.follow_forecasts(port, chosen)?,
+            }
             if self.is_in_replay() {
-                return self.repeat_answer(port, query, &first(chosen.len(), query.how_many)).map(Some);
+                let outcome = self.forecast_outcome(query, chosen).expect("it has been followed");
+                return self.repeat_answer(port, query, &outcome).map(Some);
             }
         }
         match self.recorded(port)? {
@@ -155,6 +194,22 @@ impl<B: Buffer> Engine<B> {
             }
             Recorded::Nothing => Ok(None),
         }
+    }
+
+    /// What a choice that is to return `chosen` answers by its forecast, once that is known.
+    fn forecast_outcome(&mut self, query: Query, chosen: &[Request]) -> Option<Outcome> {
+        Some(match (query.probe, query.how_many) {
+            (Some(probe), _) => {
+                let (source, sequence) = self.mailbox.probe(probe)?;
+                self.mailbox
+                    .reach
+                    .includes(source, sequence)
+                    .then_some(Outcome::Probed { source, sequence })?
+            }
+            (None, HowMany::One) => Outcome::One(0),
+            (None, HowMany::Several) => Outcome::Several((0..chosen.len() as u32).collect()),
+            (None, HowMany::All) => Outcome::All,
+        })
     }
 
     fn repeat_answer(
@@ -190,15 +245,19 @@ impl<B: Buffer> Engine<B> {
         in_order: Option<&[Request]>,
     ) -> Result<Answer, Stall> {
         let forecast = in_order.and_then(|chosen| Some((chosen, self.choices.forecast()?)));
-        let may_hold_out =
-            forecast.is_some() && self.choices.is_worth_waiting(query.requests.len(), self.evidence);
+        let may_wait = forecast.is_some() && (query.blocking || self.polls_only_to_wait());
+        let may_hold_out = may_wait
+            && query.probe.is_none()
+            && self.choices.is_worth_waiting(query.requests.len(), self.evidence);
+        self.polls.is_holding_out = false;
         let mut pieces = 0;
         loop {
             if let Some((chosen, serial)) = forecast
                 && chosen.iter().all(|&request| self.mailbox.requests.is_complete(request))
+                && let Some(outcome) = self.forecast_outcome(query, chosen)
             {
                 self.reliance.rely_on(serial);
-                return Ok(self.answer(&first(chosen.len(), query.how_many)).expect("it probes nothing"));
+                return Ok(self.answer(&outcome).expect("it is here"));
             }
             if !(may_hold_out && self.choices.is_holding_out)
                 && let Some(outcome) = self.decide(query)
@@ -213,8 +272,12 @@ impl<B: Buffer> Engine<B> {
             pieces += 1;
             match self.take_or_stall(port, query.probe) {
                 Ok(()) if query.blocking || pieces < PIECES_PER_POLL => self.progress(port)?,
+                Ok(()) | Err(Stall::Pending) if !query.blocking && may_wait => {
+                    self.polls.is_holding_out = !self.choices.is_holding_out;
+                    return Err(Stall::Pending);
+                }
                 Ok(()) | Err(Stall::Pending) if !query.blocking => {
-                    self.note_for(POLL, port, None);
+                    self.note_for(POLL, port, forecast.map(|_| Outcome::Nothing));
                     return Ok(Answer::Missed);
                 }
                 stall => return stall.map(|()| unreachable!("a blocking query goes on")),
@@ -249,6 +312,7 @@ impl<B: Buffer> Engine<B> {
             &Outcome::One(index) => Some(Answer::One(index)),
             Outcome::Several(indices) => Some(Answer::Several(indices.clone())),
             Outcome::All => Some(Answer::All),
+            Outcome::Nothing => Some(Answer::Missed),
             _ => None,
         }
     }
@@ -271,16 +335,12 @@ fn occasion(query: Query, was_forecast: bool) -> Occasion {
     if is_choice { Occasion::Unforeseen { outcome: Foreseeable::Choice, was_forecast } } else { POLL }
 }
 
-/// The outcome that names a query's first `count` requests.
-fn first(count: usize, how_many: HowMany) -> Outcome {
-    if how_many == HowMany::One { Outcome::One(0) } else { Outcome::Several((0..count as u32).collect()) }
-}
-
 /// The requests that were complete, if the outcome can be one of this query.
 fn named(query: Query, outcome: &Outcome) -> Result<Vec<Request>, Stall> {
     let request = |&index: &u32| query.requests.get(index as usize).copied().ok_or(OTHER_CALLS);
     match (outcome, query.how_many) {
         (Outcome::Probed { .. }, _) if query.probe.is_some() => Ok(Vec::new()),
+        (Outcome::Nothing, _) if !query.blocking => Ok(Vec::new()),
         (Outcome::One(index), HowMany::One) => Ok(vec![request(index)?]),
         (Outcome::Several(indices), HowMany::Several) => indices.iter().map(request).collect(),
         (Outcome::All, HowMany::All) => Ok(query.requests.to_vec()),

@@ -59,6 +59,16 @@ impl<B: Buffer> Mailbox<B> {
         Ok(())
     }
 
+    /// Repeats the matches that a probe of this source was forecast to follow, until the message that it found is here.
+    pub fn follow_probe(&mut self, source: Rank, pattern: Pattern) -> Result<(), Hitch> {
+        loop {
+            let place = self.first_accepted(source, pattern, false)?;
+            let sequence = peer(&mut self.peers, source).unexpected[place].sequence;
+            let Some(earlier) = self.in_the_way(source, sequence, u64::MAX) else { return Ok(()) };
+            self.follow_forecast(earlier)?;
+        }
+    }
+
     /// Repeats the matches that must have come before a receive numbered `receive` could see this message.
     pub fn clear_way(&mut self, source: Rank, sequence: u64, receive: u64) -> Result<(), Hitch> {
         if source >= self.ranks() {
@@ -90,13 +100,17 @@ impl<B: Buffer> Mailbox<B> {
         let (number, pattern) = self.requests.posted(request).expect("only a posted receive is followed");
         let expected = self.requests.expected(request).filter(|it| it.source < self.ranks());
         let source = expected.ok_or(Hitch::Impossible)?.source;
+        Ok((source, self.first_accepted(source, pattern, is_proved)?, number))
+    }
+
+    fn first_accepted(&self, source: Rank, pattern: Pattern, is_proved: bool) -> Result<usize, Hitch> {
         let peer = self.peers[source as usize].as_ref().ok_or(Hitch::Awaits(source))?;
         let place = peer.unexpected.iter().position(|message| accepts(pattern, message.envelope));
         let earliest = place.map_or(peer.next_arriving, |place| peer.unexpected[place].sequence);
         if !is_proved && !self.reach.includes(source, earliest) {
             return Err(Hitch::Impossible);
         }
-        Ok((source, place.ok_or(Hitch::Awaits(source))?, number))
+        place.ok_or(Hitch::Awaits(source))
     }
 
     /// The first receive before `receive` that would take this message, or an earlier one of its source.

@@ -69,6 +69,12 @@ impl Choices {
         (self.left, self.is_holding_out) = (requests, false);
     }
 
+    /// Counts a choice that returned no request: a probe, or a poll that missed.
+    #[inline]
+    pub fn pass(&mut self) {
+        (self.next, self.streak) = (self.next + 1, self.streak.saturating_add(1));
+    }
+
     #[inline]
     pub fn propose(&self, evidence: u32) -> Option<Forecast> {
         let first = self.plan.end().max(self.next);

@@ -58,7 +58,8 @@ impl Author<'_> {
                 self.push(rank, letter.send(self.context, false));
             }
             let how_many = self.dice.pick(&[HowMany::One, HowMany::Several, HowMany::All]);
-            self.push(rank, Op::Complete { how_many, blocking: true });
+            let blocking = !self.dice.one_in(3);
+            self.push(rank, Op::Complete { how_many, blocking });
         }
     }
 }
