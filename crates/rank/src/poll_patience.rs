@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-/// A program works between its polls if it spends longer than this there, on average.
+/// A program works between its polls if over one in eight of the gaps there is longer than this. Their mean would
+/// also count each time that it lost its core.
 const WORK: Duration = Duration::from_micros(1);
 /// In the time that a correction takes: the most credit, and the longest that one poll waits.
 const MOST_CREDIT: u32 = 1024;
@@ -21,20 +22,24 @@ pub struct PollPatience {
     credit: Duration,
     /// When the pending poll began to draw on the credit, and its deadline.
     hold_out: Option<(Duration, Duration)>,
-    /// In a loop: when the latest poll returned, and by how much the times between polls have exceeded `WORK`, in nanoseconds.
+    /// In a loop: when the latest poll returned, and how many of the gaps between polls were short and long.
     missed_at: Option<Duration>,
-    excess: i64,
+    gaps: [u64; 2],
 }
 
 impl PollPatience {
-    /// Says whether the program has worked between the polls of the current loop.
     #[inline]
-    pub fn begin_poll(&mut self) -> bool {
+    pub fn begin_poll(&mut self) {
         if let Some(missed_at) = self.missed_at {
-            self.excess +=
-                regrow_shm::clock().saturating_sub(missed_at).as_nanos() as i64 - WORK.as_nanos() as i64;
+            self.gaps[usize::from(regrow_shm::clock() > missed_at + WORK)] += 1;
         }
-        self.excess > 0
+    }
+
+    /// Whether the program worked between the polls of the loop that has just ended, if one has.
+    #[inline]
+    pub fn take_verdict(&mut self) -> bool {
+        let [short, long] = std::mem::take(&mut self.gaps);
+        7 * long > short
     }
 
     pub fn deadline(&mut self, correction: Duration) -> Duration {
@@ -59,9 +64,6 @@ impl PollPatience {
             if was_in_loop {
                 self.credit = correction * self.earned;
             }
-        }
-        if !has_missed {
-            self.excess = 0;
         }
     }
 }

@@ -240,8 +240,8 @@ impl Runtime {
 
     pub fn ask(&mut self, query: Query) -> Answer {
         let is_first = query.blocking || !self.engine.is_polling();
-        if !query.blocking && self.poll_patience.begin_poll() {
-            self.engine.note_work();
+        if !query.blocking {
+            self.poll_patience.begin_poll();
         }
         if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
             daemon.ship();
@@ -263,8 +263,11 @@ impl Runtime {
             rustix::thread::sched_yield();
         }
         if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
-            let (is_in_loop, is_only_waiting) = (self.engine.is_polling(), self.engine.polls_only_to_wait());
-            self.poll_patience.end_poll(is_in_loop, is_only_waiting, daemon.cost_of_hold());
+            let is_in_loop = self.engine.is_polling();
+            if !is_in_loop && self.poll_patience.take_verdict() {
+                self.engine.note_work_between_polls();
+            }
+            self.poll_patience.end_poll(is_in_loop, self.engine.polls_only_to_wait(), daemon.cost_of_hold());
         }
         answer
     }

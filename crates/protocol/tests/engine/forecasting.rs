@@ -225,7 +225,8 @@ fn a_loop_that_only_tests_needs_no_receipts() {
 #[test]
 fn a_program_that_does_anything_between_its_polls_is_never_kept_waiting() {
     let probes = |rank: &mut Solo| _ = rank.ask(probe(from(2))).unwrap();
-    let works: [fn(&mut Solo); 3] = [|rank| rank.send(2), |rank| rank.engine.note_work(), probes];
+    let works: [fn(&mut Solo); 3] =
+        [|rank| rank.send(2), |rank| rank.engine.note_work_between_polls(), probes];
     for work in works {
         let mut rank = Solo::new(Timing::Ahead);
         assert!((0..100).all(|_| !tests_until_complete(&mut rank, work)));

@@ -108,8 +108,8 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// For a driver that has seen the program compute between its polls.
-    pub fn note_work(&mut self) {
-        self.polls.note_work();
+    pub fn note_work_between_polls(&mut self) {
+        self.polls.distrust();
     }
 
     /// For as long as how many corrections would take it is worth holding out.

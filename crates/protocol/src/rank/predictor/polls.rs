@@ -52,8 +52,12 @@ impl Polls {
     #[inline]
     pub fn note_work(&mut self) {
         if self.is_in_loop() {
-            (self.has_worked, self.idle_loops) = (true, 0);
+            self.distrust();
         }
+    }
+
+    pub fn distrust(&mut self) {
+        (self.has_worked, self.idle_loops) = (true, 0);
     }
 
     pub fn give_up(&mut self) {
