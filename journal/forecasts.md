@@ -59,9 +59,11 @@ that have the option. The engine can still do without forecasts: with protection
 | a receive that names its source | that it gets a message from there, for up to 8,192 receives. [MPI's rule](#a-rule-in-place-of-a-list) says which | a `Delivery` receipt |
 | wildcard receives whose sources repeat | a cycle of sources, for as many | the same |
 | `Waitany`, `Waitsome` | the first request, or all of them. The rank waits up to 2 ms for that | a `Decided` receipt |
+| a test that does not follow a miss | [that it succeeds](#loops-of-polls), as the wait of its kind would | the same |
+| a probe that names its source | the message that a receive would get | the same |
 | `MPI_Wtime` | the intervals of a few steps ago, [since removed](forecast-clock.md) | the same |
 
-Polls, probes, cancels, synchronous sends, files and other clocks always get a receipt afterwards. A wildcard receive is never
+Other polls and probes, cancels, synchronous sends, files and other clocks always get a receipt afterwards. A wildcard receive is never
 made to wait for its forecast, so one that really races is corrected each time; its receipt then travels during the
 computation that follows.
 
@@ -138,6 +140,47 @@ Waiting also puts off the program's work on the requests that are complete. So o
 for each request. It was tried on a program made to favour it, with 100 us of work for each of 7 requests and one rank 500 us late in each step.
 Nearly every step then had a miss, and it was slower in seven turns of seven, by 14 to 90%. The computer was overloaded, and
 where daemons have cores of their own the result may differ. It is in commit 3bd8f5c, as `crates/rank/src/hold_out.rs`.
+
+## Loops of polls
+
+A loop of `MPI_Test` or its like made a receipt for its success, which held the next send. Now the first poll of a loop is a choice like
+`Waitany`, forecast to succeed. If it misses, that gets a receipt of its own, and the rest of the loop is recorded as before. Forecasting every poll
+would have needed a receipt for every miss. A probe that names its source is a choice too, whether or not it blocks.
+
+The first poll holds out only after 8 loops in a row that did nothing but repeat one poll. The engine sees sends, receives and other queries
+(`predictor/polls.rs`), and the rank's library times the gaps between polls (`rank/src/poll_patience.rs`). A poll that holds out hides what the program
+would have done on a miss, and it may have begun to work there. So only the time of one correction is free. A longer wait draws on a credit of one
+correction for each loop since the program last worked, up to 1,024, and when that is spent a poll misses, to see. No poll waits for a message for longer than 32 corrections or 50 ms.
+
+These are totals for 8 ranks on 8 cores, as 4 machines and a fifth for receipts, in single runs of 5,000 steps of `edges -w 40000 -c ...`. The computer was
+shared, so the times are rough. With protection off the median step was 146 to 150 us, and daemons woke 0.3 to 0.5 times a step.
+
+| | Sends held after polls, a step | Wakes of daemons, a step | Median step, us |
+|---|--:|--:|--:|
+| `testall`, before | 60 | 18 | 516 |
+| the same, judging work by the mean gap | 26 | 14 | 443 |
+| **the same, by the share of long gaps** (two runs) | 0.27, 0.46 | 1.3, 1.6 | 155, 354 |
+| `testany`, before and **after** | 58, **0.12** | 33, **1.3** | 749, **168** |
+| `testsome`, likewise | 51, **0.15** | 39, **1.2** | 806, **152** |
+
+The mean failed because a daemon that takes the core for a moment looks like work. That made receipts, which woke the daemons again. It is in commit 848bd9f.
+A ring that computes between its polls is not kept waiting. It still gained a little, from first polls that succeed: 2.6 to 2.8 s against 3.0 to 3.1 s in three turns.
+
+*Limits.* Work of under a microsecond between polls, or in at most one gap of eight, is taken for none. A program that turns from spinning to working can lose its
+credit's worth of overlap, once. A loop that tests several requests in turn is not forecast.
+
+## What still needs a receipt
+
+Where the order of arrival really decides, no forecast can be right without forcing that order. These are from the same setting, with `farm -w 40000`,
+whose usual task takes about 110 us.
+
+| | Receipts that hold a send, a step of 7 messages | Seconds, protection on and off |
+|---|--:|--:|
+| `collector` | 0 | 0.60, 0.59 |
+| `master` | 7 | 2.04, 0.67 |
+| `server` | 7 | 1.34, 0.62 |
+
+So the master and the server miss their target of 1.20 with tasks this short. Each answer depends on who was first, and must wait for the loggers.
 
 ## How far were the forecasts true?
 

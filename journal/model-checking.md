@@ -99,32 +99,37 @@ provisional checkpoint in it at all, since the receiver had no reason to join. I
 ## Forecasts
 
 Here each rank runs the real `Engine` too. Its first step forecasts all of its receives and choices, and there is one search for
-**every forecast** that it could write: for each receive no message, any that an acceptable source sends, or one that is never sent; and
+**every forecast** that it could write: for each wildcard no source or any rank, whether or not that sends anything; any number of the named receives; and
 the choices or not. A rank's sends depend on all that it has seen, and all incarnations must ship the same bytes.
 
 Two real engines that recover at once were too many states: the smallest scenario had 862,000, and three others did not finish in 40 s. So
 these scenarios are *brisk*. Payloads, batches of receipts, questions, verdicts and rosters take any time, and all else (offers, seals,
 checkpoints, decisions) arrives at once, since the scenarios above cover that. A question that gets no answer stays on its way, which
-stands for its repeats. Not covered: readings of the clock, holding out, `Waitsome`, synchronous sends, probes and cancels. Those are left
+stands for its repeats. Not covered: readings of the clock, holding out, `Waitsome`, synchronous sends, wildcard probes, cancels and the limit on a forecast's reach. Those are left
 to the simulator.
 
-No property failed. k = 2 unless it says otherwise. The first three run with the tests. Times are for one core of a shared computer.
+No property failed. k = 2 unless it says otherwise. The first seven run with the tests. Times are for one core of a shared computer.
 
 | Scenario | What goes wrong | Forecasts | States | Transitions | Seconds |
 |---|---|---:|---:|---:|---:|
-| `FORECAST_LOST` | a machine dies before or after a wildcard's forecast, or its correction, is saved | 3 | 50,894 | 190,614 | 0.5 |
-| `FORECAST_ZOMBIE` | a zombie runs on by its forecast | 3 | 206,452 | 918,126 | 1 |
-| `FORECAST_CYCLE` | both forecast and both crash, and may wait for each other; k = 1 | 9 | 803,773 | 2,881,901 | 4 |
-| `LARGE_FORECAST_CYCLE` | the same with k = 2 | 9 | 1,877,338 | 7,005,089 | 14 |
-| `LARGE_FORECAST_BOTH_LOST` | one's machine dies, and the other crashes | 9 | 4,178,244 | 16,290,348 | 50 |
-| `LARGE_FORECAST_TWO_ZOMBIES` | both are moved, and run on until they hear | 9 | 957,421 | 3,783,542 | 18 |
-| `LARGE_FORECAST_ZOMBIE` | a zombie, from before its forecast; one mishap | 3 | 3,488,410 | 18,250,596 | 14 |
-| `LARGE_FORECAST_TWICE` | a zombie, and its successor crashes too | 3 | 15,005,572 | 77,615,888 | 238 |
-| `LARGE_FORECAST_CHECKPOINT` | two crashes around captures, also while retracing; k = 1 | 3 | 65,802 | 222,520 | 0.5 |
-| `LARGE_FORECAST_POLL` | a loss around a poll of a forecast receive | 3 | 341,516 | 1,357,316 | 3 |
-| `LARGE_FORECAST_RACE` | three ranks; two race for receives that `Waitany` drains, and the receiver dies | 48 | 2,707,516 | 14,302,468 | 61 |
-| `LARGE_FORECAST_UNHURRIED` | `FORECAST_LOST`, but not brisk | 3 | 1,222,150 | 5,457,433 | 22 |
-| `LARGE_FORECAST_CIRCLE` | three ranks restart, and a question goes round; one has a zombie; only one machine hears of rosters late; k = 1 | 27 | 134,515,704 | 536,325,162 | 398 |
+| `FORECAST_LOST` | a machine dies before or after a wildcard's forecast, or its correction, is saved | 3 | 50,160 | 188,527 | 0.5 |
+| `FORECAST_ZOMBIE` | a zombie runs on by its forecast | 3 | 206,404 | 917,974 | 0.8 |
+| `FORECAST_CYCLE` | both forecast and both crash, and may wait for each other; k = 1 | 6 | 362,037 | 1,326,832 | 2 |
+| `FORECAST_FALSE_CYCLE` | the same, where a false forecast closes the cycle | 12 | 1,048,686 | 3,905,716 | 6 |
+| `FORECAST_OVERTAKEN` | a loss, with tags out of order and a wildcard before a named receive | 9 | 370,704 | 1,405,765 | 3 |
+| `FORECAST_POLLS` | a loss around two polls, of which the first is forecast | 4 | 107,679 | 409,341 | 0.8 |
+| `FORECAST_PROBE` | a loss around a forecast probe that follows a wildcard | 6 | 145,977 | 572,711 | 0.9 |
+| `LARGE_FORECAST_FALSE_CYCLE` | `FORECAST_FALSE_CYCLE` with k = 2 | 12 | 2,951,893 | 11,415,204 | 22 |
+| `LARGE_FORECAST_CYCLE` | `FORECAST_CYCLE` with k = 2 | 6 | 850,674 | 3,216,880 | 6 |
+| `LARGE_FORECAST_BOTH_LOST` | one's machine dies, and the other crashes | 6 | 1,801,918 | 7,156,203 | 12 |
+| `LARGE_FORECAST_TWO_ZOMBIES` | both are moved, and run on until they hear | 6 | 390,057 | 1,655,058 | 5 |
+| `LARGE_FORECAST_ZOMBIE` | a zombie, from before its forecast; one mishap | 3 | 4,707,548 | 24,755,477 | 11 |
+| `LARGE_FORECAST_TWICE` | a zombie, and its successor crashes too | 3 | 14,995,456 | 77,122,562 | 60 |
+| `LARGE_FORECAST_CHECKPOINT` | two crashes around captures, also while retracing; k = 1 | 3 | 60,740 | 200,032 | 0.3 |
+| `LARGE_FORECAST_POLL` | a loss around a poll of a forecast receive | 6 | 641,303 | 2,558,636 | 4 |
+| `LARGE_FORECAST_RACE` | three ranks; two race for receives that `Waitany` drains, and the receiver dies | 16 | 1,455,200 | 7,596,994 | 11 |
+| `LARGE_FORECAST_UNHURRIED` | `FORECAST_LOST`, but not brisk | 3 | 1,003,802 | 4,503,248 | 8 |
+| `LARGE_FORECAST_CIRCLE` | three ranks restart, and a question goes round; one has a zombie; only one machine hears of rosters late; k = 1 | 16 | 46,709,706 | 198,074,553 | 130 |
 
 With every machine hearing late, a circle of three did not finish in 500 s.
 

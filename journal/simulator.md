@@ -146,7 +146,19 @@ At commit 6dfc6aa, seeds 5,000,000 to 5,800,000 broke no promise, nor did 160,00
 At commit 6d73b65, seeds 0 to 300,000 broke no promise, nor did 100,000 with `--forecasts`, 50,000 with `--forecasts --diverging`,
 50,000 with `--diverging` or 1,000 with `--real-control --marathon`.
 
-Eleven safeguards were taken out of a copy of the protocol, one at a time, for 1,000 seeds with `--forecasts`:
+With [forecasts that give only a source](forecasts.md#a-rule-in-place-of-a-list), and forecasts of polls, seeds 0 to 100,000 broke no promise. Nor did 100,000 with
+`--forecasts`, 50,000 with `--forecasts --lanes`, 30,000 with `--forecasts --diverging` and 8,000 with `--archives`. Their safeguards were taken out one at a time:
+
+| Taken out | Seeds of 5,000 with `--forecasts` that broke a promise |
+|---|--:|
+| following earlier receives first: for a receive; for a probe | 503; 14 |
+| the receipt of a forecast poll that missed | 4,726 |
+| holding sends for the forecast: of a poll; of a named receive | 122; 372 |
+| the receipt of a message that is out of reach | 68 |
+| refusing such a message in replay | an assertion failed |
+| lifting that limit for a match that a receipt proves | none, in 45,000 |
+
+Earlier, eleven safeguards were taken out of a copy of the protocol, one at a time, for 1,000 seeds with `--forecasts`:
 
 | Taken out | Runs that broke a promise |
 |---|---|
