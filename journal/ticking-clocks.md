@@ -61,8 +61,8 @@ receipt holds a send for 125 us. The sampling clock has as many holds. The cost 
 | the same as the first, with holds of 2 ms | 164% | 0.8% | 10.7% |
 | four loops that take turns | 6% | 1.1% | 0.8% |
 | kernels of 300 and 1,500 us, chosen at random and timed at one place | 18% | 1.0% | 0.8% |
-| such kernels of 100, 200 and 600 us | 21% | 4.9% | 1.0% |
-| the same, with holds of 2 ms | 51% | **20%** | 2.9% |
+| such kernels of 100, 200 and 600 us | 15% | 4.5% | 1.0% |
+| the same, with holds of 2 ms | 50% | **23%** | 2.8% |
 | two such kernels of equal length | 14% | **12%** | 0.8% |
 | ten such kernels of equal length | 32% | **41%** | 0.8% |
 

@@ -130,11 +130,12 @@ impl Site {
     }
 
     /// Whether its band is owed enough to be paid out of turn, which is 2.5% of the band's total. Rare bands are often
-    /// only noise, so for those it is 0.2% of the site's. A site may have eight of them.
+    /// only noise, so for those it is at least 0.2% of the site's. A site may have eight of them.
     pub fn has_neglected(&self, length: Length, resolution: u64) -> bool {
+        let own = self.bands[length.band()].total / 40;
         let (share, most) = match self.is_rare(length.band()) {
-            true => (self.whole.total / 500, resolution / 16),
-            false => (self.bands[length.band()].total / 40, resolution / 2),
+            true => (own.max(self.whole.total / 500), resolution / 16),
+            false => (own, resolution / 2),
         };
         // A stall among a site's first intervals may never come again.
         let counted_for = (self.read_at - self.counted_since).max(SPAN / 20);
