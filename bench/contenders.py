@@ -39,6 +39,7 @@ def add_settings(parser):
     add("--cores", type=int, help="confine each run to this many cores")
     add("--cores-per-machine", type=int, help="with failures: give each of Regrow's machines cores of its own")
     add("--checkpoint-every", type=int, metavar="SECONDS", help="0 leaves it to Regrow")
+    add("--log-memory", metavar="SIZE", help="by default it is left to Regrow")
 
 
 class Contender:
@@ -157,7 +158,8 @@ class Regrow(Contender):
         shape = ["-n", self.shape.ranks, "--machines", self.shape.machines, "--slots", self.shape.per_machine]
         places = ["--job", scratch / "job", "--store", scratch / "store"]
         interval = ["--checkpoint-every", f"{self.options.checkpoint_every}s"] if self.options.checkpoint_every else []
-        run = [self.regrow, "run", *shape, *places, *interval]
+        log = ["--log-memory", self.options.log_memory] if self.options.log_memory else []
+        run = [self.regrow, "run", *shape, *places, *interval, *log]
         return [["env", *self.flags[:count], *run, *self.flags[count:], "--", *program]]
 
     def ask(self, question, run):

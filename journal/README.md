@@ -9,6 +9,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
 | [Clocks that tick](ticking-clocks.md) | each call site is shown its own time once in a tick; readings that travel were prototyped, and removed |
 | [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
+| [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [The data path](data-path.md) | through the daemon, and not ranks' own sockets; prepared pages; how long to spin |

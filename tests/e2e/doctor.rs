@@ -69,6 +69,12 @@ fn sound_machines_pass_and_nothing_is_left_behind() {
 }
 
 #[test]
+fn what_will_be_chosen_is_said() {
+    let said = [("note job", "choose --checkpoint-every"), ("note memory", "choose --log-memory")];
+    Clinic::new().assert_finds("-n 5 --machines 5", &said);
+}
+
+#[test]
 fn a_real_fortran_model_passes() {
     let clinic = Clinic::new();
     fs::copy(Program::coast("").path, clinic.0.path().join("model")).unwrap();

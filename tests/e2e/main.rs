@@ -36,6 +36,7 @@ mod shared_files;
 mod side_effects;
 mod ssh;
 mod toolchains;
+mod tuning;
 mod undoing;
 mod unrecorded;
 mod watching;

@@ -51,6 +51,8 @@ pub struct Rank {
     pub incarnation: u64,
     pub checkpoints: u64,
     pub log_bytes: u64,
+    #[serde(default)]
+    pub log_budget_bytes: u64,
     pub deliveries: u64,
     pub receipts_saved: u64,
     pub spilled_bytes: u64,

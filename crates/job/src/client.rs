@@ -39,7 +39,7 @@ pub enum Reply {
     /// A daemon reports only its own ranks.
     Status {
         ranks: Vec<RankReport>,
-        costs: Costs,
+        costs: Box<Costs>,
         headline: Headline,
     },
     Headline(Headline),
@@ -65,6 +65,9 @@ pub struct RankReport {
     pub checkpoint_age_ms: u64,
     /// Sender log in memory.
     pub log_bytes: u64,
+    /// The most that its log may keep in memory at present.
+    #[serde(default)]
+    pub log_budget_bytes: u64,
     /// Sender log on disk.
     pub spilled_bytes: u64,
     pub deliveries: u64,

@@ -1,5 +1,6 @@
 //! What protection has cost so far. Each total only grows, so a rate is a subtraction.
 
+use crate::tuning::Tuning;
 use crate::{Delays, Waits};
 use regrow_protocol::message::Message;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub struct Costs {
     /// The receipts that it keeps as a logger: now, and the most so far.
     pub logger_bytes: u64,
     pub most_logger_bytes: u64,
+    #[serde(default)]
+    pub tuning: Tuning,
 }
 
 /// The bytes that one daemon has sent to other machines, by kind.

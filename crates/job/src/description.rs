@@ -1,6 +1,7 @@
 //! What a job is. `regrow init` writes it once, and each `regrow resume` writes another for its leg.
 
 use crate::Resumed;
+use crate::tuning::{FIRST_INTERVAL, FIRST_LOG_BUDGET};
 use regrow_control::{Config, Founder};
 use regrow_protocol::roster::Machine;
 use regrow_protocol::{FirstPlacement, MachineId};
@@ -43,10 +44,11 @@ pub struct Description {
     /// Whether Regrow chose it, for this leg alone, and so may delete it.
     pub has_own_store: bool,
 
-    pub checkpoint_every: Duration,
+    /// `None` if the daemons are to choose. See [`crate::tuning`].
+    pub checkpoint_every: Option<Duration>,
     pub archive_every: Option<Duration>,
-    /// The most bytes of sender log that one rank keeps in memory.
-    pub log_memory: u64,
+    /// The most bytes of sender log that one rank keeps in memory. `None` likewise.
+    pub log_memory: Option<u64>,
     /// The most bytes of sender log that one rank spills to its machine's store.
     pub log_spill: u64,
     /// How long to wait for silent machines that hold the only copies, before halting.
@@ -65,6 +67,14 @@ pub struct Description {
 }
 
 impl Description {
+    pub fn first_interval(&self) -> Duration {
+        self.checkpoint_every.unwrap_or(FIRST_INTERVAL)
+    }
+
+    pub fn first_log_budget(&self) -> u64 {
+        self.log_memory.unwrap_or(FIRST_LOG_BUDGET)
+    }
+
     pub fn host(&self, name: &str) -> Option<&Founder> {
         self.hosts.iter().find(|host| host.name == name)
     }

@@ -40,6 +40,7 @@ mod legs;
 mod route;
 mod targets;
 mod tree;
+pub mod tuning;
 mod waits;
 
 pub use archive::{Archive, ArchiveName, Index, Label};

@@ -104,7 +104,7 @@ fn answer(
     let (client, state) = (route.sender(), &mut *world.state);
     match request {
         Request::Status => {
-            let (ranks, costs) = (reports(machine, state), costs(machine, state));
+            let (ranks, costs) = (reports(machine, state), Box::new(costs(machine, state)));
             return Some(Reply::Status { ranks, costs, headline: Headline::of(view) });
         }
         Request::View => return Some(Reply::View(view.clone())),

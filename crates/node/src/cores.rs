@@ -14,16 +14,7 @@ pub enum Cores {
 
 impl Cores {
     pub fn of(me: MachineId, roster: &Roster) -> Cores {
-        let here = roster.machines.get(&me).map(|machine| machine.address.ip());
-        // With `--machines`, several share one computer.
-        let is_here = |id: &MachineId| {
-            roster.machines.get(id).is_some_and(|machine| {
-                !machine.lost && (Some(machine.address.ip()) == here || machine.address.ip().is_loopback())
-            })
-        };
-        let daemons = roster.machines.keys().filter(|id| is_here(id)).count();
-        let runs = roster.ranks.runs().filter(|(_, placement)| is_here(&placement.machine));
-        let ranks: usize = runs.map(|(ranks, _)| ranks.len()).sum();
+        let (daemons, ranks) = on_this_computer(me, roster);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         match cores.checked_sub(ranks) {
             Some(left) if left >= 2 * daemons => Cores::ToSpare,
@@ -59,4 +50,18 @@ impl Cores {
             Cores::Shared => Duration::from_micros(200),
         }
     }
+}
+
+/// How many daemons and ranks share the computer of the machine `me`.
+pub fn on_this_computer(me: MachineId, roster: &Roster) -> (usize, usize) {
+    let here = roster.machines.get(&me).map(|machine| machine.address.ip());
+    // With `--machines`, several share one computer.
+    let is_here = |id: &MachineId| {
+        roster.machines.get(id).is_some_and(|machine| {
+            !machine.lost && (Some(machine.address.ip()) == here || machine.address.ip().is_loopback())
+        })
+    };
+    let daemons = roster.machines.keys().filter(|id| is_here(id)).count();
+    let runs = roster.ranks.runs().filter(|(_, placement)| is_here(&placement.machine));
+    (daemons, runs.map(|(ranks, _)| ranks.len()).sum())
 }

@@ -14,6 +14,7 @@ pub fn costs(machine: &Machine, state: &DaemonState) -> Costs {
         time_to_saved: state.time_to_saved.delays(),
         logger_bytes,
         most_logger_bytes: state.most_logger_bytes.max(logger_bytes),
+        tuning: state.tuning,
     }
 }
 
@@ -32,6 +33,7 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             checkpoints: status.checkpoints,
             checkpoint_age_ms: rank_process.gauges.checkpoint_age(state.clock.now()).as_millis() as u64,
             log_bytes,
+            log_budget_bytes: rank_process.log.budget.bytes,
             spilled_bytes,
             deliveries: status.deliveries,
             receipts_saved: status.receipts_saved,

@@ -16,6 +16,7 @@ use crate::relay;
 use crate::stops::StopDetector;
 use crate::time_to_saved::TimeToSaved;
 use mio::Registry;
+use regrow_job::tuning::Tuning;
 use regrow_job::{Reply, Sent};
 use regrow_protocol::machine::{
     ArchiveStore, Consensus, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
@@ -62,6 +63,7 @@ pub struct DaemonState {
     /// When output was last transmitted to a console.
     pub last_output: Time,
     pub totals: Totals,
+    pub tuning: Tuning,
     pub sent: Sent,
     pub time_to_saved: TimeToSaved,
     pub most_logger_bytes: u64,

@@ -35,7 +35,8 @@ pub fn sender_log(mut bytes: &[u8]) {
     static SPILLER: LazyLock<Spiller> = LazyLock::new(|| Spiller::spawn(|| {}).expect("there are threads"));
     let setup = regrow_shm::fuzz::setup();
     let (mut link, _file) = DaemonEnd::create(&setup).expect("there is memory");
-    let mut log = Log::new(&setup, &link, "/nonexistent".into(), 0, &Workers::new(|| {}));
+    let budget = crate::log::Budget::fixed(u64::from(setup.pages) * u64::from(setup.page_size));
+    let mut log = Log::new(&setup, &link, budget, "/nonexistent".into(), 0, &Workers::new(|| {}));
     let mut ends = [ORIGIN; 4];
     while let Ok(((to, span, frees), rest)) = postcard::take_from_bytes::<(u8, Span, bool)>(bytes) {
         bytes = rest;

@@ -63,6 +63,7 @@ mod stops;
 mod ticker;
 mod time_to_saved;
 mod tokens;
+mod tuner;
 mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
@@ -73,3 +74,4 @@ pub use linkage::{Linkage, inspect};
 pub use process::restore;
 pub use script::finish;
 pub use start::{NodeOptions, StartError};
+pub use tuner::available_memory;

@@ -17,8 +17,10 @@ use crate::process::Launcher;
 use crate::stops::StopDetector;
 use crate::ticker::Ticker;
 use crate::tokens::{CLIENTS, PEERS, WAKER};
+use crate::tuner::Tuner;
 use mio::{Events, Poll, Waker};
 use regrow_job::JobDir;
+use regrow_job::tuning::LONGEST_INTERVAL;
 use regrow_protocol::machine::{Config, Limits, Machine};
 use regrow_protocol::roster;
 use regrow_transport::{Channel, Connection, Credentials, Idleness, Listener, Mesh, Serving};
@@ -127,7 +129,10 @@ pub fn start(
     };
     let clock = Clock::new(description.created);
     let event_loop = EventLoop {
-        peers: Box::new(mesh(Channel::Data, PEERS)?.closing(idleness(description.checkpoint_every))),
+        peers: Box::new(
+            mesh(Channel::Data, PEERS)?
+                .closing(idleness(description.checkpoint_every.unwrap_or(LONGEST_INTERVAL))),
+        ),
         lanes: Lanes::new(credentials.clone()),
         has_had_work: true,
         ticker: Ticker::new(poll.registry())?,
@@ -137,10 +142,10 @@ pub fn start(
             me,
             replicas: description.k as usize,
             protected: description.protection,
-            checkpoint_every: description.checkpoint_every,
+            checkpoint_every: description.first_interval(),
             archive_every: description.archive_every,
             wait_for_machines: description.wait_for_machines,
-            limits: Limits { busy_receiver: description.log_memory / 64, ..Limits::default() },
+            limits: Limits { busy_receiver: description.first_log_budget() / 64, ..Limits::default() },
         }),
         // Not the member's view, which may hold a roster already: only a change of view starts ranks.
         view: Default::default(),
@@ -166,6 +171,7 @@ pub fn start(
             console: None,
             last_output: Default::default(),
             totals: Default::default(),
+            tuning: Default::default(),
             sent: Default::default(),
             time_to_saved: Default::default(),
             most_logger_bytes: 0,
@@ -178,6 +184,7 @@ pub fn start(
         notices,
         spiller,
         metrics: Metrics::serve(job, address.ip()),
+        tuner: Tuner::new(clock.now()),
         news: Default::default(),
         last_work: clock.now(),
         last_cleared: clock.now(),

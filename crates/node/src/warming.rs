@@ -34,7 +34,7 @@ impl Warming {
 
 /// What a capture would copy: the resident pages that are in no file.
 #[expect(clippy::disallowed_methods, reason = "the kernel answers this from memory")]
-fn private_bytes(pid: u32) -> Option<u64> {
+pub fn private_bytes(pid: u32) -> Option<u64> {
     let text = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
     let mut pages = text.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
     Some(pages.next()??.saturating_sub(pages.next()??) * 4096)

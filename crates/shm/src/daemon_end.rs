@@ -77,6 +77,13 @@ impl Pages {
             }
         }
     }
+
+    /// Gives the memory of a page that nobody is using back to the kernel.
+    pub fn release(&self, range: Range<u64>) {
+        let len = (range.end - range.start) as usize;
+        // SAFETY: `log` checks the bounds. The mapping stays, and reads as zeros, which the rank could have written too.
+        unsafe { libc::madvise(self.mapping.log(range.start as usize, len).cast(), len, libc::MADV_REMOVE) };
+    }
 }
 
 impl DaemonEnd {

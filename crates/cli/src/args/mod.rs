@@ -218,15 +218,16 @@ pub struct JobOptions {
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
     /// The longest time between a rank's checkpoints; a filling log brings them sooner
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = duration)]
-    pub checkpoint_every: Duration,
+    /// [default: chosen from what checkpoints cost and how often machines fail, up to 5m]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub checkpoint_every: Option<Duration>,
     /// Write an archive to the job directory this often, for `regrow resume` to go on from [default: only at `regrow stop`]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub archive_every: Option<Duration>,
-    /// The most sender log that one rank keeps in memory
-    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = size)]
-    pub log_memory: u64,
-    /// The most sender log that one rank spills to disk [default: 4 times --log-memory]
+    /// The most sender log that one rank keeps in memory [default: chosen from the machine's free memory, up to 4GiB]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub log_memory: Option<u64>,
+    /// The most sender log that one rank spills to disk [default: 4 times --log-memory, or 4GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub log_spill: Option<u64>,
     /// How long to wait for silent machines that hold the only copies, before halting

@@ -3,7 +3,7 @@
 use crate::args::Question;
 use crate::contact::survey::Survey;
 use crate::words::lateness::{self, Delay};
-use crate::words::{Result, answer, count, say, spans, story, way_on};
+use crate::words::{Result, answer, count, say, spans, story, tuning, way_on};
 use bytesize::ByteSize;
 use regrow_control::{JobState, What};
 use regrow_job::{Costs, Delays, Description, JobDir, Lateness, Pauses};
@@ -65,6 +65,7 @@ pub struct RankStatus<'a> {
     pub checkpoints: u64,
     pub checkpoint_age_ms: u64,
     pub log_bytes: u64,
+    pub log_budget_bytes: u64,
     pub spilled_bytes: u64,
     pub deliveries: u64,
     pub receipts_saved: u64,
@@ -180,6 +181,7 @@ pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             checkpoints: report.checkpoints,
             checkpoint_age_ms: report.checkpoint_age_ms,
             log_bytes: report.log_bytes,
+            log_budget_bytes: report.log_budget_bytes,
             spilled_bytes: report.spilled_bytes,
             deliveries: report.deliveries,
             receipts_saved: report.receipts_saved,
@@ -230,8 +232,14 @@ impl Status<'_> {
         });
         let stops = stops(&self.ranks).into_iter().map(|line| format!("\n{line}"));
         let slow = lateness::summary(&self.delays).into_iter().map(|line| format!("\n{line}"));
+        let costs = || self.machines.iter().filter(|it| it.state != "lost").map(|machine| &machine.costs);
+        let budgets = self.ranks.iter().map(|rank| rank.log_budget_bytes).filter(|&bytes| bytes > 0);
+        let pool = costs().filter_map(|costs| costs.tuning.log_pool_bytes).min();
+        let chosen =
+            [tuning::shortest(costs()).map(tuning::interval), pool.and_then(|it| tuning::logs(budgets, it))];
+        let chosen = chosen.into_iter().flatten().map(|line| format!("\n{line}"));
         let headline = String::from_iter(
-            [headline].into_iter().chain(archive).chain(archiving).chain(stops).chain(slow),
+            [headline].into_iter().chain(archive).chain(archiving).chain(chosen).chain(stops).chain(slow),
         );
         let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
         let mut ranks_on = BTreeMap::<_, Vec<_>>::new();

@@ -10,6 +10,7 @@
 
 mod annals;
 mod carrying;
+mod choices;
 mod collector;
 mod conclusion;
 mod contacts;
@@ -30,6 +31,7 @@ use crate::contact::news::News;
 use crate::words::Result;
 use crate::words::units::now_ms;
 use annals::Annals;
+use choices::Choices;
 use collector::Collector;
 use contacts::Contacts;
 use narrator::Narrator;
@@ -70,6 +72,7 @@ pub struct Console {
     verdict: Verdict,
     narrator: Narrator,
     annals: Annals,
+    choices: Choices,
     /// It ends with a summary only if something has failed, as those who call `mpiexec` expect.
     pub is_terse: bool,
     pub printer: Printer,
@@ -110,6 +113,7 @@ impl Console {
             narrator: Narrator::after(earlier.map_or(&[], |earlier| &earlier.past.events)),
             printer: Printer::start(job.leg_path(), tag_output, earlier.map_or(0, |earlier| earlier.printed)),
             annals: Annals::default(),
+            choices: Choices::default(),
             is_terse: false,
             known: Vec::new(),
             now: Time::ZERO,
@@ -186,6 +190,9 @@ impl Console {
         self.client.receive(|mesh, daemon, reply, rest| {
             self.contacts.heard_from(mesh, daemon);
             self.sources.heard_from(daemon, self.now);
+            if let Reply::Status { ranks, costs, .. } = &reply {
+                self.choices.hear(ranks, costs).iter().for_each(|line| self.printer.say(line));
+            }
             match reply {
                 Reply::Headline(headline) | Reply::Status { headline, .. } => {
                     self.verdict.hear_headline(self.now, &headline);
@@ -289,6 +296,9 @@ impl Console {
         if self.collector.is_some() {
             self.sources.collect(client, self.now);
             self.annals.follow(&self.job, view);
+            if !self.is_terse && self.quiet_since.is_none() {
+                self.choices.ask(client, self.job.description(), view, self.now);
+            }
         }
 
         let all_gone = !daemons_live && self.contacts.all_refuse(&view.roster, &self.known);

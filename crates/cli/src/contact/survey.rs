@@ -183,7 +183,7 @@ impl Survey {
         let (mut informant, mut have_answered) = (None, Vec::new());
         client.receive(|_, machine, reply, _| match reply {
             Reply::Status { ranks, costs, headline } => {
-                self.answered.insert(machine, costs);
+                self.answered.insert(machine, *costs);
                 self.add_reports(ranks);
                 news.hear(machine, headline);
                 have_answered.push(machine);

@@ -7,7 +7,9 @@ use crate::launch::{machines, program};
 use crate::words::{Result, count, refusal, say};
 use bytesize::ByteSize;
 use regrow_control::Founder;
+use regrow_job::tuning::FIRST_LOG_BUDGET;
 use regrow_job::{Description, FORMAT, JobDir};
+use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -50,7 +52,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
             "an archive is made of checkpoints, and --protection off takes none. Leave out one of the two."
         ));
     }
-    check_log_memory(options.log_memory, ranks)?;
+    options.log_memory.map_or(Ok(()), |bytes| check_log_memory(bytes, ranks))?;
     if options.clock_slack.is_some() {
         say("--clock-slack has no effect: a clock that is read often chooses its own tick");
     }
@@ -87,8 +89,8 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
         archive_every: options.archive_every,
-        log_memory: options.log_memory,
-        log_spill: options.log_spill.unwrap_or(4 * options.log_memory),
+        log_memory: options.log_memory.or_else(|| is_size_limited().then_some(FIRST_LOG_BUDGET)),
+        log_spill: options.log_spill.unwrap_or(4 * options.log_memory.unwrap_or(FIRST_LOG_BUDGET)),
         wait_for_machines: options.wait_for_machines,
         failure_timeout: options.failure_timeout,
         protection: options.protection,
@@ -149,6 +151,11 @@ pub fn replicas(k: Option<u32>, is_protected: bool, hosts: &[Founder]) -> Result
         ));
     }
     Ok(k)
+}
+
+/// A log whose budget may grow is mapped at its largest size, which these limits count although it takes no memory.
+fn is_size_limited() -> bool {
+    [Resource::As, Resource::Fsize].into_iter().any(|resource| getrlimit(resource).current.is_some())
 }
 
 fn check_log_memory(log_memory: u64, ranks: u32) -> Result<()> {

@@ -3,6 +3,7 @@
 pub mod chronicle;
 pub mod lateness;
 pub mod story;
+pub mod tuning;
 pub mod units;
 pub mod way_on;
 

@@ -17,6 +17,7 @@ use crate::notice::Notice;
 use crate::rank_process::News;
 use crate::ticker::Ticker;
 use crate::tokens;
+use crate::tuner::Tuner;
 use mio::{Events, Poll};
 use regrow_control::{JobState, View};
 use regrow_protocol::machine::{Machine, Peer, TICK};
@@ -50,6 +51,7 @@ pub struct EventLoop {
     pub clients: Clients,
     pub spiller: Spiller,
     pub metrics: Option<Metrics>,
+    pub tuner: Tuner,
     pub view: View,
     pub news: News,
     pub last_work: Time,
@@ -93,7 +95,7 @@ impl EventLoop {
         self.peers.tick(Instant::now());
         self.clients.tick(&self.view, now);
         self.state.most_logger_bytes = self.state.most_logger_bytes.max(self.machine.logger_bytes());
-        let interval = self.state.job.description().checkpoint_every;
+        let interval = self.state.job.description().first_interval();
         let patience = crate::watchdog::patience(self.state.job.description().failure_timeout);
         for rank_process in self.state.rank_processes.values_mut() {
             rank_process.pacing.end_rest();
@@ -104,6 +106,7 @@ impl EventLoop {
             rank_process.warm_staging(&self.state.vault, now, interval);
         }
         self.read_gauges(now);
+        self.tuner.tick(&mut self.machine, &mut self.state, &self.view, now);
         self.state.stops.tick(
             now,
             self.state

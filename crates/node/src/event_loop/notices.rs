@@ -60,6 +60,7 @@ impl EventLoop {
         let machines = &self.view.roster.machines;
         self.state.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
         self.links.handle_view(&self.view);
+        self.tuner.handle_view(&self.view);
         self.clients.show(self.state.me, &self.view);
     }
 

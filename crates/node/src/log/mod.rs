@@ -3,6 +3,7 @@
 //! As the log grows it first asks receivers to checkpoint, then spills, and last has no page to give,
 //! which stops the sender.
 
+mod budget;
 mod page;
 mod prepare;
 mod reading;
@@ -10,6 +11,7 @@ mod scrub;
 mod spill;
 mod watermark;
 
+pub use budget::Budget;
 pub use page::{Block, Extents, LargeFile, Lent, Page, Part, Place};
 pub use spill::Spiller;
 
@@ -36,6 +38,8 @@ const READY: usize = 224;
 const SPILLING: usize = 256;
 /// Output that no console has taken stays in memory up to this size, and then it spills.
 const OUTPUT_IN_MEMORY: u64 = 1 << 20;
+/// The most pages whose memory is given back in one tick.
+const RELEASED: usize = 64;
 const SPILL_RETRY: Duration = Duration::from_secs(1);
 
 struct Stream {
@@ -50,8 +54,14 @@ struct Stream {
 
 pub struct Log {
     page_size: u32,
+    pub budget: Budget,
+    /// The pages that are in circulation. Their number follows the budget.
     pages: usize,
+    /// The rest of the mapping, which takes no memory. The next to circulate is last.
+    withheld: Vec<u32>,
     pool: Arc<Pool>,
+    /// How many pages at the bottom of the pool take no memory either.
+    untouched: usize,
     /// The pages that the rank has been given and has not begun, in the order in which it will.
     ready: VecDeque<u32>,
     /// The pool had plenty when the rank was last supplied, and only supplying it takes any away.
@@ -79,11 +89,22 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(setup: &Setup, link: &DaemonEnd, store: PathBuf, spill_limit: u64, workers: &Workers) -> Log {
+    pub fn new(
+        setup: &Setup,
+        link: &DaemonEnd,
+        budget: Budget,
+        store: PathBuf,
+        spill_limit: u64,
+        workers: &Workers,
+    ) -> Log {
+        let pages = (budget.bytes / u64::from(setup.page_size)) as u32;
         Log {
             page_size: setup.page_size,
-            pages: setup.pages as usize,
-            pool: Arc::new(Pool { pages: link.pages(), free: Mutex::new((0..setup.pages).rev().collect()) }),
+            budget,
+            pages: pages as usize,
+            withheld: (pages..setup.pages).rev().collect(),
+            untouched: pages as usize,
+            pool: Arc::new(Pool { pages: link.pages(), free: Mutex::new((0..pages).rev().collect()) }),
             ready: VecDeque::new(),
             has_plenty: false,
             cutter: Cutter::new(setup.page_size),
@@ -92,7 +113,7 @@ impl Log {
             streams: BTreeMap::new(),
             backlog: 0,
             output: 0,
-            watermark: Watermark::new(u64::from(setup.pages) * u64::from(setup.page_size)),
+            watermark: Watermark::new(budget.bytes),
             spillable: VecDeque::new(),
             output_spillable: VecDeque::new(),
             spill: SpillFile::new(store, setup.page_size.into(), spill_limit),
@@ -137,11 +158,45 @@ impl Log {
 
     /// Says why the log cannot be read back from the disk, if it cannot.
     pub fn tick(&mut self, now: Time, patience: Duration) -> Option<&str> {
+        self.follow_budget();
         if let Err(error) = self.scrubber.tick(now) {
             self.reader.failure.get_or_insert_with(|| error.to_string());
         }
         self.reader.tick(patience);
         self.reader.failure.as_deref()
+    }
+
+    pub fn set_budget(&mut self, bytes: u64) {
+        self.budget.bytes = bytes;
+        self.watermark.set_budget(bytes);
+    }
+
+    /// The memory that it has touched, whether or not that holds anything now.
+    pub fn resident(&self) -> u64 {
+        (self.pages - self.untouched) as u64 * u64::from(self.page_size)
+    }
+
+    /// Puts more pages into circulation, or takes free ones out. A log that holds more than its budget is thus
+    /// left with none, and spills like any that is full.
+    fn follow_budget(&mut self) {
+        let page_size = u64::from(self.page_size);
+        let allowed = (self.budget.bytes / page_size) as usize;
+        if allowed == self.pages {
+            return;
+        }
+        let mut free = self.pool.free.lock().unwrap();
+        if let Some(more) = allowed.checked_sub(self.pages) {
+            free.splice(..0, self.withheld.drain(self.withheld.len() - more..));
+            (self.pages, self.untouched) = (allowed, self.untouched + more);
+            return;
+        }
+        let fewer = (self.pages - allowed).min(free.len()).min(self.untouched + RELEASED);
+        for &page in free.iter().take(fewer).skip(self.untouched) {
+            self.pool.pages.release(u64::from(page) * page_size..u64::from(page + 1) * page_size);
+        }
+        self.withheld.extend(free.drain(..fewer));
+        (self.pages, self.untouched) = (self.pages - fewer, self.untouched.saturating_sub(fewer));
+        self.has_plenty = false;
     }
 
     /// The bytes in memory and on disk.
@@ -264,10 +319,11 @@ impl Log {
     ) -> Pressure {
         let wanted = READY.min(self.pages / 16).max(1);
         let budget = self.pages as u64 * u64::from(self.page_size);
+        self.budget.note_backlog(self.backlog);
         let is_small = self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2);
         let is_easy = self.has_plenty && self.backlog <= budget / 2 && self.output < OUTPUT_IN_MEMORY;
         let is_high = self.watermark.is_passed_by(self.backlog);
-        if self.ready.len() == wanted && (is_small || is_easy) {
+        if self.ready.len() >= wanted && (is_small || is_easy) {
             return Pressure::None;
         }
         let free = {
@@ -279,6 +335,7 @@ impl Log {
             }
             free.len()
         };
+        self.untouched = self.untouched.min(free);
         // A whole budget that only awaits checkpoints means that those are the bottleneck. Spilling
         // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
         let reserve = (self.pages / 16).clamp(1, SPILLING);

@@ -15,11 +15,17 @@ impl Watermark {
         Watermark { budget, level: budget / 2, peak: 0 }
     }
 
+    /// Keeps the level at the same fraction.
+    pub fn set_budget(&mut self, budget: u64) {
+        self.level = (u128::from(self.level) * u128::from(budget) / u128::from(self.budget)) as u64;
+        (self.budget, self.level) = (budget, self.level.max(budget / 2));
+    }
+
     pub fn is_passed_by(&mut self, backlog: u64) -> bool {
         if backlog > self.level {
             self.peak = self.peak.max(backlog);
         } else if let peak @ 1.. = std::mem::take(&mut self.peak) {
-            let room = self.budget / 8 + (peak - self.level) * 3 / 2;
+            let room = self.budget / 8 + peak.saturating_sub(self.level) * 3 / 2;
             self.level = self.budget.saturating_sub(room).clamp(self.budget / 2, self.budget * 3 / 4);
         }
         self.peak > 0

@@ -4,7 +4,7 @@ use prometheus::core::Collector;
 use prometheus::proto::{Bucket, Histogram, Metric, MetricFamily, MetricType};
 use prometheus::{CounterVec, GaugeVec, Opts, TextEncoder};
 use regrow_control::{JobState, View};
-use regrow_job::{Cause, Costs, Delays, Description, Lateness, RankReport, Sent};
+use regrow_job::{Cause, Costs, Delays, Lateness, RankReport, Sent};
 use regrow_protocol::MachineId;
 use regrow_protocol::lateness::{Awaited, Foreseeable, Reason};
 
@@ -29,15 +29,12 @@ pub struct Reading {
     pub ranks: Vec<RankReport>,
 }
 
-pub fn text(reading: &Reading, job: &Description) -> String {
-    let families = [of_machine(reading, job), of_lateness(&reading.lateness), of_job(&reading.view)].concat();
+pub fn text(reading: &Reading) -> String {
+    let families = [of_machine(reading), of_lateness(&reading.lateness), of_job(&reading.view)].concat();
     TextEncoder::new().encode_to_string(&families).expect("no family is empty")
 }
 
-fn of_machine(
-    Reading { me, name, view, costs, ranks, .. }: &Reading,
-    job: &Description,
-) -> Vec<MetricFamily> {
+fn of_machine(Reading { me, name, view, costs, ranks, .. }: &Reading) -> Vec<MetricFamily> {
     let sum = |of: fn(&RankReport) -> u64| ranks.iter().map(|rank| of(rank) as f64).sum::<f64>();
     let most = |of: fn(&RankReport) -> u64| ranks.iter().map(of).max().unwrap_or(0) as f64;
     let placed = || view.roster.ranks.on(*me).filter_map(|rank| view.roster.placement(rank));
@@ -82,8 +79,8 @@ fn of_machine(
         gauge("log_spilled_bytes", "Sender logs on disk.", sum(|rank| rank.spilled_bytes)),
         gauge(
             "log_fill_ratio",
-            "The fullest sender log, over --log-memory.",
-            most(|rank| rank.log_bytes) / job.log_memory as f64,
+            "The fullest sender log, over its budget.",
+            most(|rank| 1000 * rank.log_bytes / rank.log_budget_bytes.max(1)) / 1000.0,
         ),
         gauge("logger_bytes", "Receipts that this machine keeps as a logger.", costs.logger_bytes as f64),
         gauge(

@@ -73,7 +73,7 @@ fn serve(server: Server, job: &JobDir, shelf: &Mutex<Option<Reading>>) {
         let page = match (path, &reading) {
             ("/metrics" | "/targets", None) => return Page::error("503 Service Unavailable"),
             ("/metrics", Some(reading)) => metrics.get_or_insert_with(|| {
-                Page::new("text/plain; version=0.0.4; charset=utf-8", &families::text(reading, description))
+                Page::new("text/plain; version=0.0.4; charset=utf-8", &families::text(reading))
             }),
             ("/targets", Some(reading)) => targets.get_or_insert_with(|| {
                 let targets = regrow_job::targets(&name, description, &reading.view.roster);

@@ -11,7 +11,7 @@ use crate::gauges::Gauges;
 use crate::held_time::HeldTime;
 use crate::lanes::Ends;
 use crate::left_output::LeftOutput;
-use crate::log::{LargeFile, Log, Spiller};
+use crate::log::{Budget, LargeFile, Log, Spiller};
 use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
 use crate::time_to_saved::Unsaved;
@@ -118,7 +118,7 @@ impl RankProcess {
         receipts: &[u8],
     ) -> io::Result<RankProcess> {
         let job = spawn_config.job.description();
-        let (page_size, pages) = Setup::paging(job.log_memory, job.ranks);
+        let (budget, page_size, pages) = Budget::of(job);
         let outputs = [io::pipe()?, io::pipe()?];
         let setup = Setup {
             rank: incarnation_id.rank,
@@ -133,7 +133,8 @@ impl RankProcess {
             pages,
         };
         let (link, link_files) = DaemonEnd::create(&setup)?;
-        let mut log = Log::new(&setup, &link, spawn_config.store.into(), job.log_spill, spawn_config.workers);
+        let mut log =
+            Log::new(&setup, &link, budget, spawn_config.store.into(), job.log_spill, spawn_config.workers);
         checkpoint.into_iter().for_each(|checkpoint| log.inherit(checkpoint));
 
         let staging = LargeFile::new(private_memory("regrow-staging")?);

@@ -111,6 +111,11 @@ impl Machine {
         }
     }
 
+    /// Changes [`Config::checkpoint_every`], also for the intervals that have begun. Machines need not agree on it.
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.config.checkpoint_every = interval;
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
     }

@@ -33,7 +33,7 @@ pub fn examine(name: Option<String>) -> Result<i32> {
     let mut facts = Facts {
         hardware: hardware(),
         cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64),
-        memory: limits::memory(),
+        memory: regrow_node::available_memory(),
         is_listening: ports::listen(job, me, findings),
         store,
         computer: computer.clone(),

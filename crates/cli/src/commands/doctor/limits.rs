@@ -4,9 +4,8 @@ use super::findings::{Findings, Topic};
 use super::sizing::ranks_to_host;
 use bytesize::ByteSize;
 use regrow_job::Description;
+use regrow_job::tuning::LARGEST_LOG_BUDGET;
 use rustix::process::{Resource, getrlimit};
-use std::fs;
-use std::path::Path;
 
 /// A daemon refuses to start with fewer.
 const FEWEST_DESCRIPTORS: u64 = 1024;
@@ -38,10 +37,8 @@ pub fn check(job: &Description, me: usize, findings: &mut Findings) {
         findings.warn(Topic::Limits, text);
     }
     // A sender log is a file in memory, and all of them are mapped by the daemon.
-    let sizes = [
-        ("-f", Resource::Fsize, (2 * job.log_memory).max(SCRATCH)),
-        ("-v", Resource::As, job.log_memory * ranks),
-    ];
+    let mapped = job.log_memory.unwrap_or(LARGEST_LOG_BUDGET);
+    let sizes = [("-f", Resource::Fsize, (2 * mapped).max(SCRATCH)), ("-v", Resource::As, mapped * ranks)];
     for (flag, resource, least) in sizes {
         let Some(most) = getrlimit(resource).current else { continue };
         let text = format!(
@@ -50,25 +47,4 @@ pub fn check(job: &Description, me: usize, findings: &mut Findings) {
         );
         if most < least { findings.fatal(Topic::Limits, text) } else { findings.warn(Topic::Limits, text) }
     }
-}
-
-/// What is available on the machine, and within every control group that this process is in.
-pub fn memory() -> u64 {
-    let machine = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let kib = machine.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.split_whitespace().next());
-    let machine = kib.and_then(|kib| kib.parse::<u64>().ok()).map_or(u64::MAX, |kib| kib << 10);
-
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = groups.lines().filter_map(|line| {
-        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, file) = match controllers {
-            "" => ("/sys/fs/cgroup", "memory.max"),
-            "memory" => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
-            _ => return None,
-        };
-        let limit =
-            |group| fs::read_to_string(Path::new(root).join(group).join(file)).ok()?.trim().parse().ok();
-        Path::new(path).ancestors().filter_map(limit).min()
-    });
-    limits.fold(machine, u64::min)
 }

@@ -4,10 +4,16 @@ use super::dialogue::{Disk, Facts};
 use super::findings::{Findings, Topic};
 use super::visits::Machine;
 use crate::words::count;
+use crate::words::units::duration;
 use bytesize::ByteSize;
 use regrow_control::deal_ranks;
 use regrow_job::Description;
+use regrow_job::tuning::{
+    FIRST_INTERVAL, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET, LONGEST_INTERVAL, Room,
+    time_between_losses,
+};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A rank's share of its daemon, and its own inbox and outbox.
 const OVERHEAD: u64 = 32 << 20;
@@ -32,6 +38,7 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
     let mut computers = BTreeMap::<_, Vec<_>>::new();
     machines.iter().for_each(|machine| computers.entry(&machine.facts.computer).or_default().push(machine));
     let (hosted, mut roomiest_rank) = (ranks_to_host(job), u64::MAX);
+    let mut least_log = LARGEST_LOG_BUDGET;
     for sharers in computers.values() {
         let ranks =
             sharers.iter().map(|machine| hosted[machine.place]).sum::<u64>().clamp(1, job.ranks.into());
@@ -46,12 +53,14 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
             );
             findings.on(name).warn(Topic::Cpus, text);
         }
+        least_log = least_log.min(log_room(job, state.bytes, ranks, facts));
         check_memory(job, state.bytes, ranks, name, facts, findings);
         if let Some(disk) = facts.store.filter(|_| job.protection) {
             check_store(job, state, ranks, name, disk, findings);
             roomiest_rank = roomiest_rank.min(disk.free / (2 * u64::from(job.k) * ranks));
         }
-        let for_state = (facts.memory / ranks).saturating_sub(job.log_memory + OVERHEAD);
+        let for_state =
+            (facts.memory / ranks).saturating_sub(job.log_memory.unwrap_or(LEAST_LOG_BUDGET) + OVERHEAD);
         roomiest_rank = roomiest_rank.min(for_state / copies_in_memory(job, facts));
     }
     [Topic::Cpus, Topic::Memory, Topic::Store].into_iter().for_each(|topic| findings.pass(topic));
@@ -63,6 +72,35 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
         );
         findings.note(Topic::Memory, text);
     }
+    if job.protection && job.log_memory.is_none() {
+        let text = format!(
+            "Regrow will choose --log-memory: {} for a rank at first. There is room for {} each, which a machine's \
+             ranks share by their traffic",
+            ByteSize(least_log.min(FIRST_LOG_BUDGET)),
+            ByteSize(least_log)
+        );
+        findings.note(Topic::Memory, text);
+    }
+    if job.protection && job.checkpoint_every.is_none() {
+        let ms = |time: Duration| duration(time.as_millis() as u64);
+        let workers = job.hosts.iter().filter(|host| !host.spare).count();
+        let text = format!(
+            "Regrow will choose --checkpoint-every: {} at first, and then up to {}, from what a checkpoint costs and \
+             the losses that it sees. It expects one in {} to begin with",
+            ms(FIRST_INTERVAL),
+            ms(LONGEST_INTERVAL),
+            ms(time_between_losses(workers, 0, Duration::ZERO))
+        );
+        findings.note(Topic::Job, text);
+    }
+}
+
+/// What a daemon would allow each of its ranks' logs, if all were equally busy.
+fn log_room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> u64 {
+    let memory = facts.memory.saturating_sub((state + OVERHEAD).saturating_mul(ranks));
+    let disk = facts.store.filter(|disk| !disk.is_in_memory).map(|disk| disk.free);
+    let room = Room { memory, disk, k: job.k.into(), ranks, state, checkpoints: 0 };
+    (room.log_pool() / ranks).max(LEAST_LOG_BUDGET)
 }
 
 /// The rank itself, its capture, and two generations of checkpoints if the store is in memory.
@@ -83,7 +121,7 @@ fn check_memory(
     findings: &mut Findings,
 ) {
     let least = (copies_in_memory(job, facts) * state + OVERHEAD).saturating_mul(ranks);
-    let full = least.saturating_add(job.log_memory.saturating_mul(ranks));
+    let full = least.saturating_add(job.log_memory.unwrap_or(LEAST_LOG_BUDGET).saturating_mul(ranks));
     let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
     if facts.memory < least {
         let text = format!(
@@ -106,7 +144,7 @@ fn check_store(job: &Description, state: State, ranks: u64, name: &str, disk: Di
     let copies = u64::from(job.k) * ranks;
     let generation = copies.saturating_mul(state.bytes);
     let usually = generation.saturating_mul(2);
-    let tails = copies.saturating_mul(state.bytes + job.log_memory);
+    let tails = copies.saturating_mul(state.bytes + job.first_log_budget());
     let at_worst = usually.saturating_add(tails).saturating_add(job.log_spill.saturating_mul(ranks));
     let free = ByteSize(disk.free);
     if disk.free < usually {
@@ -123,7 +161,7 @@ fn check_store(job: &Description, state: State, ranks: u64, name: &str, disk: Di
         );
         findings.on(name).warn(Topic::Store, text);
     }
-    let needed = (generation as f64 / job.checkpoint_every.as_secs_f64()) as u64;
+    let needed = (generation as f64 / job.checkpoint_every.unwrap_or(LONGEST_INTERVAL).as_secs_f64()) as u64;
     if state.is_known && disk.rate < needed {
         let text = format!(
             "a short trial wrote {} a second, and checkpoints need {}. Raise --checkpoint-every, or name a \

@@ -143,7 +143,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
         store,
         has_own_store: old.has_own_store && options.store.is_none(),
         archive_every: options.archive_every.or(old.archive_every),
-        checkpoint_every: options.checkpoint_every.unwrap_or(old.checkpoint_every),
+        checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
         ..old.clone()
     })

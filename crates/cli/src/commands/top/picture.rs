@@ -132,7 +132,6 @@ impl Picture {
                 &status,
                 ranks_on.get(status.name).map_or(&[], Vec::as_slice),
                 rates,
-                job,
                 survey.end.is_some(),
             );
             readings.costs.extend((status.costs.age_ms > 0).then_some((key, status.costs)));
@@ -164,7 +163,8 @@ impl Picture {
             ranks: job.ranks,
             k: job.k,
             can_lose: view.can_lose,
-            checkpoint_every: job.checkpoint_every,
+            checkpoint_every: crate::words::tuning::shortest(survey.answered.values())
+                .map_or(job.first_interval(), |chosen| Duration::from_secs(chosen.ms / 1000)),
             archives: view.roster.archives.clone(),
             machines,
             recovery: Recovery::of(survey, &ranks, &chronicle),
@@ -177,19 +177,15 @@ impl Picture {
 }
 
 impl Machine {
-    fn of(
-        status: &MachineStatus,
-        ranks: &[&RankStatus],
-        rates: Option<Rates>,
-        job: &Description,
-        has_ended: bool,
-    ) -> Machine {
+    fn of(status: &MachineStatus, ranks: &[&RankStatus], rates: Option<Rates>, has_ended: bool) -> Machine {
         let reported = Vec::from_iter(ranks.iter().filter(|rank| rank.pid.is_some()));
         // One that has exited will never need another checkpoint.
         let running = || reported.iter().filter(|rank| rank.exit.is_none());
         let logs = (!reported.is_empty()).then(|| Logs {
-            fill: reported.iter().map(|rank| rank.log_bytes).max().unwrap_or(0) as f64
-                / job.log_memory as f64,
+            fill: reported
+                .iter()
+                .map(|rank| rank.log_bytes as f64 / rank.log_budget_bytes.max(1) as f64)
+                .fold(0.0, f64::max),
             spilled_bytes: reported.iter().map(|rank| rank.spilled_bytes).sum(),
             checkpoint_age_ms: running().try_fold(0, |oldest, rank| {
                 (rank.checkpoints > 0).then_some(rank.checkpoint_age_ms.max(oldest))

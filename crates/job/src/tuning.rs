@@ -1,0 +1,198 @@
+//! The rules by which the interval between checkpoints and the sender logs' budgets are chosen, where the user has
+//! given none. Daemons apply them to what they measure, and `regrow doctor` to what it finds.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Until a checkpoint has been timed, and for as long as checkpoints cost next to nothing.
+pub const FIRST_INTERVAL: Duration = Duration::from_secs(30);
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
+/// A loss stalls the job for up to one interval.
+pub const LONGEST_INTERVAL: Duration = Duration::from_secs(300);
+/// Once checkpoints take less than one part in this many of the time, a longer stall buys nothing worth having.
+const NEGLIGIBLE: u32 = 200;
+/// How long one machine is expected to last: 512 of them lose one in six hours.
+const MACHINE_LIFE: Duration = Duration::from_secs(512 * 6 * 3600);
+/// That expectation weighs as much as watching the job for this long.
+const PRIOR_WEIGHT: Duration = Duration::from_secs(6 * 3600);
+
+/// However little memory is left.
+pub const LEAST_LOG_BUDGET: u64 = 64 << 20;
+/// What a rank's log may take before it has shown that it needs more.
+pub const FIRST_LOG_BUDGET: u64 = 1 << 30;
+/// The size of the mapping, which a restored rank must find again on any machine.
+pub const LARGEST_LOG_BUDGET: u64 = 4 << 30;
+
+/// What one daemon has chosen. A part is `None` if the user gave it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tuning {
+    pub interval: Option<Interval>,
+    /// The memory that the sender logs of the machine's ranks may share.
+    pub log_pool_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interval {
+    pub ms: u64,
+    pub reason: IntervalReason,
+    /// The time that the ranks lose to one checkpoint.
+    pub cost_ms: u64,
+    pub between_losses_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IntervalReason {
+    Unmeasured,
+    /// Checkpoints and replays cost the same, which makes their sum least.
+    Balanced,
+    /// The balance is at a longer interval, but checkpoints cost next to nothing already.
+    Cheap,
+    /// The balance is at a longer interval than a loss may stall the job for.
+    Longest,
+}
+
+impl Interval {
+    /// Checkpoints take `cost / T` of the time, and losses `T / 2M` if replay is no faster than the first run.
+    /// The sum is least at `T = sqrt(2 cost M)`, which is Young's formula.
+    pub fn choose(cost: Option<Duration>, between_losses: Duration) -> Interval {
+        let (interval, reason) = cost.map_or((FIRST_INTERVAL, IntervalReason::Unmeasured), |cost| {
+            let best = (2.0 * cost.as_secs_f64() * between_losses.as_secs_f64()).sqrt();
+            let bounds = [
+                (Duration::from_secs_f64(best).max(SHORTEST_INTERVAL), IntervalReason::Balanced),
+                (cost.saturating_mul(NEGLIGIBLE).max(FIRST_INTERVAL), IntervalReason::Cheap),
+                (LONGEST_INTERVAL, IntervalReason::Longest),
+            ];
+            bounds.into_iter().min_by_key(|&(interval, _)| interval).expect("there are three")
+        });
+        let ms = |time: Duration| time.as_millis() as u64;
+        Interval {
+            ms: ms(interval),
+            reason,
+            cost_ms: ms(cost.unwrap_or_default()),
+            between_losses_ms: ms(between_losses),
+        }
+    }
+}
+
+/// The expected time between losses, after `losses` were seen in the time `watched`.
+pub fn time_between_losses(machines: usize, losses: u32, watched: Duration) -> Duration {
+    let expected = PRIOR_WEIGHT.div_duration_f64(MACHINE_LIFE) * machines.max(1) as f64;
+    (PRIOR_WEIGHT + watched).div_f64(expected + f64::from(losses))
+}
+
+/// What a machine has, and what its ranks have yet to take of that. Sizes are in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// The memory that is free, with what the logs hold already.
+    pub memory: u64,
+    /// The free space of the store, or `None` if the store is in memory.
+    pub disk: Option<u64>,
+    pub k: u64,
+    pub ranks: u64,
+    /// The memory of the largest rank.
+    pub state: u64,
+    /// How many checkpoints every rank has had. Staging is whole after one, and the store after two.
+    pub checkpoints: u64,
+}
+
+impl Room {
+    /// What the logs may share.
+    pub fn log_pool(&self) -> u64 {
+        let states = self.ranks * self.state;
+        let staging = if self.checkpoints == 0 { states } else { 0 };
+        let generations = 2u64.saturating_sub(self.checkpoints) * self.k * states;
+        // A survivor may be given more ranks: each with its memory, its staging and the checkpoint that it starts from.
+        let guests = self.ranks.div_ceil(4) * 3 * self.state;
+        // A quarter is slack, for a program that grows.
+        let usable = self.memory.saturating_sub(staging + guests);
+        // Around a failure the store gets k copies of logs that are three quarters full.
+        match self.disk {
+            None => usable.saturating_sub(generations) / (4 + 3 * self.k) * 3,
+            Some(free) => {
+                let for_tails = free.saturating_sub(generations) / (2 * self.k);
+                (usable / 4 * 3).min(for_tails.max(self.ranks * FIRST_LOG_BUDGET))
+            }
+        }
+    }
+}
+
+/// What one log would like of the pool.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// The most that it has lately held.
+    pub peak: u64,
+    pub wanted: u64,
+}
+
+/// Divides `pool` in proportion to the logs' traffic, so that all fill at the same time. Each gets `least`, even if the
+/// pool is too small for that, and otherwise no more than it wants.
+pub fn share_pool(pool: u64, least: u64, claims: &[Claim]) -> Vec<u64> {
+    let weight = |at: usize| u128::from(claims[at].peak + least / 16 + 1);
+    let extra = |at: usize| claims[at].wanted.saturating_sub(least);
+    // Those that are most easily satisfied go first, and leave the rest to the others.
+    let mut order = Vec::from_iter(0..claims.len());
+    order.sort_by(|&a, &b| (u128::from(extra(a)) * weight(b)).cmp(&(u128::from(extra(b)) * weight(a))));
+    let mut left = pool.saturating_sub(least * claims.len() as u64);
+    let mut weights: u128 = order.iter().map(|&at| weight(at)).sum();
+    let mut budgets = vec![least; claims.len()];
+    for at in order {
+        let share = extra(at).min((u128::from(left) * weight(at) / weights) as u64);
+        (left, weights) = (left - share, weights - weight(at));
+        budgets[at] += share;
+    }
+    budgets
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+    const GIB: u64 = 1 << 30;
+
+    fn chosen(cost_ms: u64, between_losses: Duration) -> (u64, IntervalReason) {
+        let interval = Interval::choose(Some(Duration::from_millis(cost_ms)), between_losses);
+        (interval.ms / 1000, interval.reason)
+    }
+
+    #[test]
+    fn the_interval_balances_checkpoints_against_losses_within_its_bounds() {
+        assert_eq!(Interval::choose(None, HOUR).ms, 30_000);
+        assert_eq!(chosen(1200, 6 * HOUR), (227, IntervalReason::Balanced));
+        assert_eq!(chosen(1200, HOUR / 60), (12, IntervalReason::Balanced));
+        assert_eq!(chosen(1200, 600 * HOUR), (240, IntervalReason::Cheap));
+        assert_eq!(chosen(10, 600 * HOUR), (30, IntervalReason::Cheap));
+        assert_eq!(chosen(60_000, 6 * HOUR), (300, IntervalReason::Longest));
+    }
+
+    #[test]
+    fn the_losses_that_are_seen_outweigh_the_prior() {
+        assert_eq!(time_between_losses(512, 0, Duration::ZERO), 6 * HOUR);
+        assert_eq!(time_between_losses(512, 0, 18 * HOUR), 24 * HOUR);
+        assert!((HOUR..2 * HOUR).contains(&time_between_losses(5, 24, 24 * HOUR)));
+    }
+
+    #[test]
+    fn full_logs_leave_room_for_everything_that_is_still_to_come() {
+        let room = Room { memory: 100 * GIB, disk: None, k: 3, ranks: 8, state: GIB, checkpoints: 0 };
+        let (staging, generations, guests) = (8 * GIB, 48 * GIB, 6 * GIB);
+        let pool = room.log_pool();
+        assert!(pool > 8 * GIB && staging + generations + guests + pool + pool * 9 / 4 < room.memory);
+        let later = Room { memory: room.memory - staging - generations, checkpoints: 2, ..room };
+        assert_eq!(later.log_pool(), pool);
+        assert_eq!(Room { memory: GIB, ..room }.log_pool(), 0);
+        assert_eq!(Room { disk: Some(6000 * GIB), ..room }.log_pool(), 86 * GIB / 4 * 3);
+        assert_eq!(Room { disk: Some(GIB), ..room }.log_pool(), 8 * FIRST_LOG_BUDGET);
+    }
+
+    #[test]
+    fn a_busy_rank_gets_what_quiet_ones_do_not_need() {
+        let claim = |peak, wanted| Claim { peak, wanted };
+        let claims = [claim(0, 1000), claim(700, 4000), claim(0, 1000)];
+        assert_eq!(share_pool(9000, 10, &claims), [1000, 4000, 1000]);
+        assert_eq!(share_pool(5000, 10, &claims), [500, 4000, 500]);
+        assert!(matches!(share_pool(1500, 10, &claims)[..], [10..20, 1460..=1480, 10..20]));
+        assert_eq!(share_pool(0, 10, &claims), [10; 3]);
+    }
+}

@@ -1,0 +1,53 @@
+//! How much memory one sender log may take. Unless the user has given that, it changes while the rank runs.
+
+use regrow_job::Description;
+use regrow_job::tuning::{Claim, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET};
+use regrow_shm::Setup;
+
+/// A budget that is chosen has pages of the size that a fixed one of this much would have.
+const PAGED_FOR: u64 = 256 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Budget {
+    pub bytes: u64,
+    pub least: u64,
+    most: u64,
+    wanted: u64,
+    /// The most that the log has held. It fades with each checkpoint.
+    peak: u64,
+}
+
+impl Budget {
+    pub fn fixed(bytes: u64) -> Budget {
+        Budget { bytes, least: bytes, most: bytes, wanted: bytes, peak: 0 }
+    }
+
+    /// With the size and the number of the pages, which are the same for every incarnation.
+    pub fn of(job: &Description) -> (Budget, u32, u32) {
+        let (page_size, pages) = Setup::paging(job.log_memory.unwrap_or(PAGED_FOR), job.ranks);
+        let page = u64::from(page_size);
+        if job.log_memory.is_some() {
+            return (Budget::fixed(u64::from(pages) * page), page_size, pages);
+        }
+        // Each stream may have a page open, which cannot be spilled.
+        let least = LEAST_LOG_BUDGET.max(4 * u64::from(job.ranks) * page);
+        let (first, most) = (FIRST_LOG_BUDGET.max(least), LARGEST_LOG_BUDGET.max(least));
+        (Budget { least, most, ..Budget::fixed(first) }, page_size, (most / page) as u32)
+    }
+
+    pub fn note_backlog(&mut self, backlog: u64) {
+        self.peak = self.peak.max(backlog);
+    }
+
+    pub fn claim(&self) -> Claim {
+        Claim { peak: self.peak, wanted: self.wanted }
+    }
+
+    /// A checkpoint has become durable. A log asks for one at up to three quarters, so one that did about doubles.
+    pub fn end_cycle(&mut self, may_grow: bool) {
+        if may_grow {
+            self.wanted = (3 * self.peak).clamp(self.wanted, self.most);
+        }
+        self.peak -= self.peak / 4;
+    }
+}

@@ -1,0 +1,76 @@
+//! Measures the time that a machine's ranks lose to one checkpoint.
+//!
+//! The pause is only part of it: storing the checkpoint takes cores and links from the program. So the rate of deliveries
+//! meanwhile is compared with the rate since the checkpoint before.
+
+use regrow_protocol::Time;
+use std::time::Duration;
+
+/// A machine's totals at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub at: Time,
+    pub deliveries: u64,
+    /// How long the average rank has been paused for captures.
+    pub paused: Duration,
+}
+
+pub struct Sample {
+    pub cost: Duration,
+    /// From the end of the checkpoint before to the end of this one.
+    pub cycle: Duration,
+}
+
+#[derive(Default)]
+pub struct CostMeter {
+    calm_since: Option<Progress>,
+    storing_since: Option<Progress>,
+}
+
+impl CostMeter {
+    /// Gives a sample when a checkpoint has just become durable.
+    pub fn read(&mut self, now: Progress, is_storing: bool) -> Option<Sample> {
+        if is_storing {
+            self.storing_since.get_or_insert(now);
+            return None;
+        }
+        let began = self.storing_since.take();
+        if began.is_none() && self.calm_since.is_some() {
+            return None;
+        }
+        let (before, began) = self.calm_since.replace(now).zip(began)?;
+        let (calm, storing) = (began.at - before.at, now.at - began.at);
+        let expected = (began.deliveries - before.deliveries) as f64 * storing.div_duration_f64(calm);
+        let lost = match (now.deliveries - began.deliveries) as f64 {
+            // Checkpoints that follow each other leave nothing to compare with, and are too frequent in any case.
+            _ if calm <= storing / 8 => storing,
+            made if made < expected => storing.mul_f64(1.0 - made / expected),
+            _ => Duration::ZERO,
+        };
+        let cycle = calm + storing;
+        Some(Sample { cost: (now.paused.saturating_sub(before.paused) + lost).min(cycle), cycle })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cost in ms of a pause of 100 ms and 4 s of storing, given the deliveries in the time before and meanwhile.
+    fn cost(calm_s: u64, before: u64, meanwhile: u64) -> u128 {
+        let mut meter = CostMeter::default();
+        let mut read = |s, deliveries, paused, is_storing| {
+            let (at, paused) = (Time::from_secs(s), Duration::from_millis(paused));
+            meter.read(Progress { at, deliveries, paused }, is_storing)
+        };
+        assert!(read(0, 0, 0, false).is_none() && read(calm_s, before, 100, true).is_none());
+        read(calm_s + 4, before + meanwhile, 100, false).unwrap().cost.as_millis()
+    }
+
+    #[test]
+    fn a_checkpoint_costs_its_pause_and_the_progress_that_was_lost_while_it_was_stored() {
+        assert_eq!([400, 900, 300, 0].map(|made| cost(30, 3000, made)), [100, 100, 1100, 4100]);
+        assert_eq!(cost(30, 0, 0), 100);
+        assert_eq!(cost(0, 0, 400), 4000);
+    }
+}

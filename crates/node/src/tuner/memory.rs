@@ -1,0 +1,80 @@
+//! How much memory and store a machine has left.
+
+use crate::blocking::Blocking;
+use std::path::Path;
+
+#[derive(Clone, Copy)]
+pub struct Free {
+    pub memory: u64,
+    /// `None` if the store is in memory.
+    pub disk: Option<u64>,
+}
+
+impl Free {
+    pub fn find(store: &Path, _: &Blocking) -> Free {
+        let disk = match rustix::fs::statfs(store) {
+            Ok(it) if it.f_type == libc::TMPFS_MAGIC => None,
+            Ok(it) => Some(it.f_bavail.saturating_mul(it.f_bsize as u64)),
+            Err(_) => Some(0),
+        };
+        Free { memory: available_memory(), disk }
+    }
+}
+
+/// What is available on the machine, and within every control group that this process is in.
+pub fn available_memory() -> u64 {
+    available_under(Path::new("/"))
+}
+
+#[expect(clippy::disallowed_methods, reason = "the kernel answers this from memory")]
+fn available_under(root: &Path) -> u64 {
+    let read = |path: &Path| std::fs::read_to_string(root.join(path)).unwrap_or_default();
+    let field = |text: &str, name: &str| {
+        text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse::<u64>().ok())
+    };
+    let machine = field(&read(Path::new("proc/meminfo")), "MemAvailable:").map_or(u64::MAX, |kib| kib << 10);
+
+    let groups = read(Path::new("proc/self/cgroup"));
+    let left = groups.lines().filter_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let (mount, limit, usage, prefix) = match controllers {
+            "" => ("sys/fs/cgroup", "memory.max", "memory.current", ""),
+            "memory" => ("sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+            _ => return None,
+        };
+        let left = |group| {
+            let read = |file| read(&Path::new(mount).join(group).join(file));
+            let (limit, stat) = (field(&read(limit), "")?, read("memory.stat"));
+            // The kernel takes cached files back before it kills anything. Those on tmpfs are not among these.
+            let cached = ["active", "inactive"].map(|list| field(&stat, &format!("{prefix}{list}_file ")));
+            let used = field(&read(usage), "").unwrap_or(0).saturating_sub(cached.iter().flatten().sum());
+            Some(limit.saturating_sub(used))
+        };
+        Path::new(path).ancestors().filter_map(left).min()
+    });
+    left.fold(machine, u64::min)
+}
+
+#[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "a test has no event loop")]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_control_group_counts_without_its_cached_files() {
+        let root = tempfile::tempdir().unwrap();
+        let write = |path: &str, text: &str| {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+        };
+        write("proc/meminfo", "MemTotal: 900 kB\nMemAvailable:   100 kB\n");
+        write("proc/self/cgroup", "0::/job/step\n");
+        write("sys/fs/cgroup/job/step/memory.max", "max\n");
+        assert_eq!(available_under(root.path()), 102_400);
+        write("sys/fs/cgroup/job/memory.max", "9000\n");
+        write("sys/fs/cgroup/job/memory.current", "8000\n");
+        write("sys/fs/cgroup/job/memory.stat", "shmem 4000\ninactive_file 2000\nactive_file 500\n");
+        assert_eq!(available_under(root.path()), 3500);
+    }
+}

@@ -1,0 +1,58 @@
+//! What Regrow chooses when `--checkpoint-every` and `--log-memory` are left out.
+
+use regrow_tests::{Cluster, Job, Program};
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn the_interval_follows_the_first_checkpoint_and_is_explained() {
+    let mut job = Job::run("-n 5 --machines 5", &Program::new("orphans.c", "10+"));
+    job.wait_for_warning(", or when a log fills: one costs");
+    job.wait_for_checkpoints(1);
+    let status = job.regrow("status job");
+    assert!(
+        status.contains("chose a checkpoint every") && status.contains("of sender log for a rank"),
+        "{status}"
+    );
+    job.stop();
+}
+
+#[test]
+fn options_that_are_given_are_left_alone() {
+    let options = "-n 5 --machines 5 --checkpoint-every 1s --log-memory 16MiB";
+    let mut job = Job::run(options, &Program::new("orphans.c", "10+"));
+    let status = job.wait_for_checkpoints(3).status();
+    assert!(status.ranks.iter().all(|rank| rank.log_budget_bytes == 16 * MIB), "{status:?}");
+    assert!(!job.regrow("status job").contains("chose"));
+    job.stop();
+}
+
+#[test]
+fn a_busy_log_gets_most_of_the_pool_and_gives_memory_back_when_the_machine_runs_short() {
+    let options = "-n 10 --machines 5 --spares 1 --checkpoint-every 1h --log-spill 16MiB";
+    let mut cluster = Cluster::init(options, &Program::new("flood.c", "slow 100+"));
+    let leave = |cluster: &Cluster, mib: u64| {
+        cluster.shell(&format!("printf 'MemAvailable: %12d kB\\n' {} 1<>meminfo", mib << 10))
+    };
+    leave(&cluster, 1024);
+    for name in ["m0", "m1", "m2", "m3", "m4", "m5"] {
+        cluster.boot_after(name, "mount --bind meminfo /proc/meminfo");
+    }
+    let status = cluster.attach().wait_until("rank 0 to use what rank 1 does not need", |status| {
+        status.ranks[0].log_bytes > 192 * MIB && status.ranks[1].log_budget_bytes < 128 * MIB
+    });
+
+    leave(&cluster, 0);
+    let memory = format!("/proc/{}/status", status.ranks[0].pid.unwrap());
+    cluster.wait_until("the log to give its memory back", |status| {
+        let text = std::fs::read_to_string(&memory).unwrap();
+        let kib = text.lines().find_map(|line| line.strip_prefix("RssShmem:")?.split_whitespace().next());
+        status.ranks[0].log_budget_bytes == 64 * MIB && kib.unwrap().parse::<u64>().unwrap() << 10 < 96 * MIB
+    });
+
+    // The receiver replays from pages that have been given back and taken again, and checks every byte.
+    leave(&cluster, 1024);
+    cluster.wait_until("the log to grow again", |status| status.ranks[0].log_bytes > 128 * MIB);
+    cluster.kill_machines(&["m4"]).wait_for_recovery();
+    cluster.stop().assert_passed();
+}
