@@ -54,14 +54,12 @@ fn wait_for_archive_without_it(job: &mut Job) -> u64 {
         let is_written = |rank| job.path(&format!("job/archives/{number}.0/{rank}")).exists();
         ((0..ABSENT).all(is_written) && !is_written(ABSENT)).then_some(number)
     };
-    loop {
+    job.wait("an archive that stays without the absent rank", |job| {
         let number = job.wait("the others' parts of an archive", has_the_others);
         wait_for_checkpoints_of_the_others(job.wait_for_progress(), 2);
         // The cut of an earlier one may have come just before the rank left.
-        if has_the_others(job) == Some(number) {
-            return number;
-        }
-    }
+        has_the_others(job).filter(|&latest| latest == number)
+    })
 }
 
 /// The archive is cut before `end_absence`, and the job goes on from it.

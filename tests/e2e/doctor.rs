@@ -1,6 +1,6 @@
 //! `regrow doctor`, with each fault really there: in a program, or on one of five computers behind an ssh.
 
-use regrow_tests::{Program, repository, shared_library, staged_build, succeed};
+use regrow_tests::{Program, output_of, repository, shared_library, staged_build, succeed};
 use std::fs;
 use std::process::Command;
 use tempfile::TempDir;
@@ -41,7 +41,7 @@ impl Clinic {
     fn assert_finds(&self, options: &str, expected: &[(&str, &str)]) -> String {
         let mut doctor = Command::new(repository().join("tests/programs/hosts.sh"));
         doctor.arg(staged_build().join("bin/regrow")).arg("doctor").args(options.split_whitespace());
-        let output = doctor.args(["--", "./model"]).current_dir(&self.0).output().unwrap();
+        let output = output_of(doctor.args(["--", "./model"]).current_dir(&self.0));
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         let lines =
             Vec::from_iter(said.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")));

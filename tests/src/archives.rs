@@ -1,7 +1,7 @@
 //! Ending a job early in every way, and going on with it.
 
 use crate::process::Process;
-use crate::{Job, Status};
+use crate::{Job, Status, output_of};
 use rustix::process::Signal;
 use std::path::PathBuf;
 use std::process::Command;
@@ -9,7 +9,7 @@ use std::process::Command;
 impl Job {
     /// A `regrow` command's exit code and stderr. The job's directory is called `job`.
     pub fn command(&self, args: &str) -> (i32, String) {
-        let output = self.workspace.regrow(args).output().unwrap();
+        let output = output_of(&mut self.workspace.regrow(args));
         (output.status.code().expect("it was not killed"), String::from_utf8_lossy(&output.stderr).into())
     }
 

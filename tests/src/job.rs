@@ -3,7 +3,7 @@
 use crate::cores::Reservation;
 use crate::process::Process;
 use crate::workspace::Workspace;
-use crate::{Outcome, Program, Status, staged_build, succeed};
+use crate::{Outcome, Program, Status, output_of, staged_build, succeed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
@@ -250,7 +250,7 @@ impl Job {
             }
             assert!(!ended, "the job ended while the test was waiting for {what}");
             if Instant::now() > deadline {
-                let status = self.workspace.regrow("status job").output().unwrap();
+                let status = output_of(&mut self.workspace.regrow("status job"));
                 self.workspace.processes().iter().for_each(|process| eprintln!("{}", process.describe()));
                 panic!("gave up waiting for {what}\n{}", String::from_utf8_lossy(&status.stdout));
             }
@@ -260,7 +260,7 @@ impl Job {
 
     /// One `regrow status`, which may fail while the job starts. Every look checks survivors' pids.
     pub(crate) fn look(&mut self) -> Option<Status> {
-        let output = self.workspace.regrow("status job --json").output().unwrap();
+        let output = output_of(&mut self.workspace.regrow("status job --json"));
         let status: Status =
             output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())?;
         for rank in status.ranks.iter().filter(|rank| rank.incarnation == 0) {

@@ -15,6 +15,7 @@
 mod archives;
 pub mod chaos;
 mod cluster;
+mod commands;
 mod cores;
 mod elsewhere;
 mod faults;
@@ -35,12 +36,13 @@ mod user;
 mod workspace;
 
 pub use cluster::{Cluster, DiskCall, Way};
+pub use commands::{output_of, succeed};
 pub use cores::cores;
 pub use job::Job;
 pub use lanes::InLane;
 pub use orders::Order;
 pub use outcome::{Outcome, assert_no_orphans};
-pub use program::{Program, shared_library, succeed};
+pub use program::{Program, shared_library};
 pub use slurm::Slurm;
 pub use sshd::Sshd;
 pub use status::{Archive, Lateness, Machine, Rank, Status};

@@ -1,8 +1,9 @@
 //! Commands that act on a running job.
 
+use crate::commands::{start, wait_for_end};
 use crate::process::Process;
 use crate::{Job, Machine};
-use std::process::{Child, Output, Stdio};
+use std::process::{Child, Output};
 
 /// A `regrow` command that is under way.
 pub struct Order(Child);
@@ -10,8 +11,7 @@ pub struct Order(Child);
 impl Job {
     /// Starts `regrow ARGS`. The job's directory is called `job`.
     pub fn order(&self, args: &str) -> Order {
-        let mut command = self.workspace.regrow(args);
-        Order(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+        Order(start(&mut self.workspace.regrow(args)))
     }
 
     /// Says that an order is about to end the present incarnations of `ranks`.
@@ -40,7 +40,7 @@ impl Order {
     /// Gives its stdout, and then its stderr.
     #[track_caller]
     pub fn ends_with(self, code: i32) -> String {
-        let Output { status, stdout, stderr } = self.0.wait_with_output().unwrap();
+        let Output { status, stdout, stderr } = wait_for_end(self.0);
         let said = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
         assert_eq!(status.code(), Some(code), "{said}");
         said

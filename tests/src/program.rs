@@ -1,7 +1,7 @@
 //! The MPI programs that tests run. They are built against MPICH, and know nothing of Regrow.
 
 use crate::cores::Reservation;
-use crate::{repository, staged_build};
+use crate::{repository, staged_build, succeed};
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Read;
@@ -123,14 +123,6 @@ pub fn shared_library(source: &str) -> PathBuf {
         succeed(Command::new("gcc").arg(repository().join(&source)).args(flags).current_dir(scratch));
         scratch.join("library")
     })
-}
-
-/// Runs a command that has to work, and returns its stdout.
-pub fn succeed(command: &mut Command) -> String {
-    let output = command.output().unwrap_or_else(|error| panic!("{command:?} did not start: {error}"));
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success(), "{command:?} ended with {}:\n{stdout}{stderr}", output.status);
-    stdout.into()
 }
 
 fn build_coast(mpifort: &Path, directory: &Path) -> PathBuf {

@@ -4,7 +4,7 @@
 
 use crate::namespaces::Namespaces;
 use crate::workspace::MARK;
-use crate::{Job, repository, staged_build};
+use crate::{Job, output_of, repository, staged_build};
 use rustix::process::Signal;
 use std::fs;
 use std::process::{Child, Command};
@@ -41,7 +41,7 @@ impl Sshd {
 
     /// Runs `line`, which must be refused and leave nothing running. Returns its stderr.
     pub fn refusal(&self, job: &Job, line: &str) -> String {
-        let output = shell(job, line).output().unwrap();
+        let output = output_of(&mut shell(job, line));
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert_eq!(output.status.code(), Some(2), "{stderr}");
         job.assert_nothing_left_running();

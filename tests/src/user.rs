@@ -45,7 +45,10 @@ impl User {
         static INSTALLED: OnceLock<PathBuf> = OnceLock::new();
         self.copy(INSTALLED.get_or_init(|| {
             let environment = staged_build().join("python");
-            succeed(Command::new(repository().join("scripts/install-python-packages")).arg(&environment));
+            // Downloads take as long as the network does, so this has no time limit.
+            let mut install = Command::new(repository().join("scripts/install-python-packages"));
+            let output = install.arg(&environment).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
             environment
         }))
     }

@@ -4,7 +4,7 @@ use super::batch::Batch;
 use super::{Class, Feature, Settings, Tally};
 use crate::process::Process;
 use crate::workspace::Workspace;
-use crate::{Program, Status};
+use crate::{Program, Status, output_of};
 use fastrand::Rng;
 use rustix::process::Signal;
 use std::collections::VecDeque;
@@ -187,7 +187,7 @@ impl Striker<'_> {
     fn status(&self, condition: impl Fn(&Status) -> bool) -> Option<Status> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let output = self.workspace.regrow("status job --json").output().unwrap();
+            let output = output_of(&mut self.workspace.regrow("status job --json"));
             let status = serde_json::from_slice(&output.stdout).ok();
             if status.as_ref().is_some_and(&condition) || Instant::now() > deadline {
                 return status;

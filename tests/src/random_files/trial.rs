@@ -6,7 +6,7 @@ use super::model::Expected;
 use super::{Class, Tally};
 use crate::process::Process;
 use crate::workspace::Workspace;
-use crate::{Program, Status, staged_build};
+use crate::{Program, Status, output_of, staged_build};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
@@ -248,7 +248,7 @@ impl Trial<'_> {
                     latest = latest.max(before);
                 }
             } else if latest.elapsed() > patience {
-                let status = self.workspace.regrow("status job").output().unwrap().stdout;
+                let status = output_of(&mut self.workspace.regrow("status job")).stdout;
                 self.record_hang();
                 console.kill().and_then(|()| console.wait()).unwrap();
                 break Err(format!("the job did not end\n{}", String::from_utf8_lossy(&status)));
@@ -264,7 +264,7 @@ impl Trial<'_> {
 
     /// Whether a rank is at a later line than it has ever been seen at. Lines are finite, so a job that never ends fails this.
     fn has_got_further(&self, furthest: &mut [usize]) -> bool {
-        let status = self.workspace.regrow("status job --json").output().unwrap().stdout;
+        let status = output_of(&mut self.workspace.regrow("status job --json")).stdout;
         let Ok(Status { ranks, .. }) = serde_json::from_slice(&status) else { return false };
         let line = |pid| Process::find(pid)?.read("comm").trim().strip_prefix("line ")?.parse().ok();
         let before = furthest.to_vec();
@@ -282,7 +282,7 @@ impl Trial<'_> {
             let printed = printed.unwrap_or_else(|error| error.to_string().into());
             writeln!(text, "$ {command:?}\n{}", String::from_utf8_lossy(&printed)).unwrap();
         };
-        let status = self.workspace.regrow("status job --json").output().unwrap().stdout;
+        let status = output_of(&mut self.workspace.regrow("status job --json")).stdout;
         let ranks = serde_json::from_slice(&status).map_or(Vec::new(), |status: Status| status.ranks);
         // A restored rank may have lost the mark by which the workspace knows its processes.
         let mut processes = BTreeSet::from_iter(self.workspace.processes());
