@@ -147,6 +147,7 @@ fn a_rank_that_is_out_of_pages_hears_of_one() {
         |daemon| {
             assert!(daemon.give_page(1));
             assert_eq!(await_record(daemon), Record::Report(Report::Hold(1)));
+            assert!(matches!(await_record(daemon), Record::Held(hold) if hold.needs.holds == 1));
             let Record::Appended { span, .. } = await_record(daemon) else { panic!("it appends") };
             assert_eq!(daemon.pages().bytes(span), b"tide");
         },
