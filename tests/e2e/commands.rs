@@ -84,6 +84,13 @@ fn status_and_events_tell_the_story_during_the_job_and_after_it() {
     let outcome = job.stop();
     let sent = &outcome.status.machine("m0").unwrap().sent;
     assert!(![sent.payloads, sent.receipts, sent.notices, sent.images].contains(&0), "{sent:?}");
+    assert!(
+        outcome
+            .status
+            .machines
+            .iter()
+            .any(|it| (1..=it.stored_bytes_uncompressed).contains(&it.stored_bytes))
+    );
     assert!(outcome.status.ranks[8].restored_deliveries > 0, "{:?}", outcome.status);
     assert_eq!(outcome.status.machine("m4").unwrap().state, "lost");
     assert!(outcome.status.ranks.iter().all(|rank| rank.checkpoints > 0), "{:?}", outcome.status);

@@ -23,6 +23,8 @@ pub struct Machine {
     pub state: String,
     pub address: std::net::SocketAddr,
     pub sent: Sent,
+    pub stored_bytes: u64,
+    pub stored_bytes_uncompressed: u64,
     /// Microseconds, and how many receipts took up to that long.
     pub time_to_saved: Vec<(u64, u64)>,
     pub most_logger_bytes: u64,

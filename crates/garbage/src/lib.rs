@@ -38,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     },
     Target { name: "gossip", feed: regrow_control::fuzz::gossip, samples: || vec![vec![2, 0, 1, 0, 1]] },
     Target { name: "vault", feed: regrow_vault::fuzz::message, samples: || vec![vec![5, 9, 2, 7, 7]] },
+    Target { name: "block", feed: regrow_vault::fuzz::block, samples: regrow_vault::fuzz::block_samples },
     Target { name: "checkpoint", feed: regrow_node::fuzz::checkpoint, samples: messages::checkpoint_samples },
     Target { name: "image", feed: regrow_snapshot::fuzz::manifest, samples: regrow_snapshot::fuzz::samples },
     Target { name: "link", feed: regrow_shm::fuzz::link, samples: messages::link_samples },

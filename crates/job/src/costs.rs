@@ -15,6 +15,9 @@ pub struct Costs {
     pub deliveries: u64,
     pub waits: Waits,
     pub sent: Sent,
+    /// The copies of checkpoints that it has written to its store, and what they would have been without compression.
+    pub stored_bytes: u64,
+    pub stored_bytes_uncompressed: u64,
     /// From the writing of each receipt that holds sends, for the ranks on this machine.
     pub time_to_saved: Delays,
     /// The receipts that it keeps as a logger: now, and the most so far.
@@ -33,7 +36,7 @@ pub struct Sent {
     pub receipts: u64,
     /// Every other message of the protocol, flow control included.
     pub notices: u64,
-    /// The two parts of the checkpoints that it has begun to deposit. Tails that a vault had already are not sent.
+    /// The two parts of the checkpoints that it has deposited or forwarded, after compression. Tails that a vault had already are not sent.
     pub images: u64,
     pub tails: u64,
 }

@@ -25,7 +25,7 @@ const TAIL_PAGE: u64 = 64 << 10;
 pub struct Pinned {
     bytes: Extents,
     /// The bytes before the image.
-    pub head_len: u64,
+    head_len: u64,
     /// The file that most of them are in, and where it lies among them.
     bulk: (Arc<LargeFile>, Range<u64>),
     tails: Vec<regrow_vault::Tail>,
@@ -120,6 +120,10 @@ impl Source for Pinned {
     fn stretch(&self) -> Option<Stretch> {
         let (file, range) = &self.bulk;
         Some(Stretch { range: range.clone(), file: file.file().try_clone().ok()? })
+    }
+
+    fn head_len(&self) -> u64 {
+        self.head_len
     }
 
     fn tails(&self) -> &[regrow_vault::Tail] {

@@ -6,11 +6,14 @@ use regrow_protocol::machine::{Machine, RankStatus};
 
 pub fn costs(machine: &Machine, state: &DaemonState) -> Costs {
     let logger_bytes = machine.logger_bytes();
+    let traffic = state.vault.traffic();
     Costs {
         age_ms: state.clock.now().as_millis() as u64,
         deliveries: state.totals.deliveries,
         waits: state.totals.waits,
-        sent: Sent { tails: state.sent.tails + state.vault.tails_sent(), ..state.sent },
+        sent: Sent { images: traffic.images_sent, tails: traffic.tails_sent, ..state.sent },
+        stored_bytes: traffic.stored,
+        stored_bytes_uncompressed: traffic.stored_uncompressed,
         time_to_saved: state.time_to_saved.delays(),
         logger_bytes,
         most_logger_bytes: state.most_logger_bytes.max(logger_bytes),

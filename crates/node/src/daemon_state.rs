@@ -346,14 +346,9 @@ impl Vaults for DaemonIo<'_> {
 
     fn deposit(&mut self, id: CheckpointId, to: MachineId) {
         let state = &mut *self.state;
-        if let Some(RankProcess { pinned: Some(pinned), image_len, .. }) = state.rank_processes.get(&id.rank)
+        if let Some(RankProcess { pinned: Some(pinned), .. }) = state.rank_processes.get(&id.rank)
             && let Some(place) = state.place(to)
         {
-            if place != Place::Here {
-                state.sent.images += image_len;
-                // The vault counts the rest, since it sends only what the other lacks.
-                state.sent.tails += pinned.head_len;
-            }
             state.vault.deposit(id, pinned.clone(), place);
         }
     }

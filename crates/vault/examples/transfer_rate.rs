@@ -13,15 +13,15 @@ use std::time::Instant;
 const MIB: u64 = 256;
 const AT_ONCE: u32 = 4;
 
-struct Ones;
+struct Noise(Vec<u8>);
 
-impl Source for Ones {
+impl Source for Noise {
     fn len(&self) -> u64 {
         MIB << 20
     }
 
     fn read_at(&self, buf: &mut [u8], _: u64) -> io::Result<()> {
-        buf.fill(1);
+        buf.copy_from_slice(&self.0[..buf.len()]);
         Ok(())
     }
 }
@@ -30,6 +30,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let dir =
         tempfile::tempdir_in(std::env::args().nth(1).ok_or("name a directory on the disk to measure")?)?;
     let rate = |count: u32, start: Instant| (u64::from(count) * MIB) as f64 / start.elapsed().as_secs_f64();
+    let noise = Arc::new(Noise((0..1 << 20).map(|_| fastrand::u8(..)).collect()));
     for encrypt in [false, true].repeat(3) {
         let (start, mut file, block) = (Instant::now(), tempfile::tempfile_in(&dir)?, vec![1; 1 << 20]);
         (0..u64::from(AT_ONCE) * MIB).try_for_each(|_| file.write_all(&block))?;
@@ -49,7 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let id = |rank| CheckpointId { rank, incarnation: 0, number: 1, basis: Basis::SelfContained };
 
         let start = Instant::now();
-        (0..AT_ONCE).for_each(|rank| near.deposit(id(rank), Arc::new(Ones), there));
+        (0..AT_ONCE).for_each(|rank| near.deposit(id(rank), noise.clone(), there));
         assert!(events.iter().take(AT_ONCE as usize).all(|event| matches!(event, Event::Arrived(_))));
         let deposit = rate(AT_ONCE, start);
 

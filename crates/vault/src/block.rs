@@ -1,7 +1,8 @@
 //! The unit in which checkpoints are read, checked, sent and written.
 //!
 //! A block's checksum is computed where the checkpoint is first deposited. It travels with the
-//! block, and is checked on every arrival and every read from disk.
+//! block, and is checked on every arrival and every read from disk. A block may be compressed there too. The
+//! checksum is then of the compressed bytes, so nothing but a fetch has to expand them.
 
 use crate::Failure;
 use crate::message::Channel;
@@ -12,7 +13,9 @@ pub const BLOCK: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
+    /// In the checkpoint, before any compression.
     pub offset: u64,
+    /// They are compressed if they are fewer than were asked for.
     pub bytes: &'a [u8],
     pub checksum: u32,
 }
@@ -31,7 +34,7 @@ impl<'a> Block<'a> {
 pub trait Blocks {
     fn length(&self) -> u64;
 
-    /// The block at `offset`, checked, and of exactly `size` bytes.
+    /// The block at `offset`, checked. It stands for exactly `size` bytes.
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure>;
 
     fn send_block(&mut self, offset: u64, size: usize, channel: &mut Channel) -> Result<(), Failure> {
@@ -39,9 +42,9 @@ pub trait Blocks {
         channel.send_block(checksum, Bare::Memory(bytes))
     }
 
-    /// Hands every block to `sink`.
-    fn pour(&mut self, mut sink: impl FnMut(Block<'_>) -> Result<(), Failure>) -> Result<(), Failure> {
-        each_block(self.length(), |offset, size| sink(self.block(offset, size)?))
+    /// Hands every block to `sink`, with the size that it stands for.
+    fn pour(&mut self, mut sink: impl FnMut(Block<'_>, usize) -> Result<(), Failure>) -> Result<(), Failure> {
+        each_block(self.length(), |offset, size| sink(self.block(offset, size)?, size))
     }
 }
 

@@ -28,6 +28,7 @@ mod tails;
 mod throttle;
 mod transfer;
 mod vault;
+mod window;
 
 pub use vault::Vault;
 
@@ -51,6 +52,11 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// How many of its first bytes describe it. They are counted with the tails.
+    fn head_len(&self) -> u64 {
+        0
+    }
+
     /// What its last bytes are, in order. A vault is not sent those that it has from an earlier checkpoint.
     fn tails(&self) -> &[Tail] {
         &[]
@@ -68,6 +74,17 @@ pub struct Tail {
 pub struct Stretch {
     pub range: Range<u64>,
     pub file: File,
+}
+
+/// What a vault has moved, in bytes as they were on the wire and on the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// The two parts of the checkpoints that it has deposited on other machines, or forwarded to them.
+    pub images_sent: u64,
+    pub tails_sent: u64,
+    /// The copies that it has written, and what they would have been without compression.
+    pub stored: u64,
+    pub stored_uncompressed: u64,
 }
 
 /// Which machine's vault.
@@ -133,6 +150,8 @@ enum Failure {
     Unreadable(io::Error),
     #[error("the checkpoint was damaged on its way")]
     Garbled,
+    #[error("the checkpoint cannot be decompressed")]
+    Malformed,
     #[error("the other vault sent something unexpected")]
     Unexpected,
     #[error("the transfer was abandoned")]

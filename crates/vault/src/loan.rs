@@ -1,25 +1,24 @@
 //! A checkpoint's source, lent to one deposit.
 //!
-//! The deposits of one source share its checksums. So only the first to reach a block has to read it,
-//! and the kernel sends it to the other vaults straight from the source's file.
+//! The deposits of one source share a [window](crate::window). So only the first to reach a block has to read it,
+//! and the kernel sends one that is not compressed to the other vaults straight from the source's file.
 
-use crate::block::{BLOCK, Block, Blocks};
+use crate::block::{Block, Blocks};
 use crate::message::Channel;
 use crate::tails::{self, LEAST_SHARED, MOST_LISTED};
+use crate::window::{Cursor, Prepared, Preparer};
 use crate::{Failure, Source, Stretch, Tail};
 use regrow_transport::Bare;
-use std::sync::{Arc, Mutex, OnceLock};
-
-type Checksums = Arc<[OnceLock<u32>]>;
+use std::sync::{Arc, Mutex};
 
 /// It can be taken back at any moment, whatever its transfer is stuck in.
 #[derive(Default)]
 pub struct Loan {
     source: Mutex<Option<Arc<dyn Source>>>,
-    checksums: Checksums,
+    cursor: Cursor,
     /// Empty if they are so short, or so many, that they are sent and stored with the rest.
     pub tails: Vec<Tail>,
-    /// The bytes of the tails that are.
+    /// The bytes of the tails that are, and of the head.
     pub unshared: u64,
     /// The bytes before `tails`.
     length: u64,
@@ -27,10 +26,6 @@ pub struct Loan {
 
 impl Loan {
     pub fn of<'a>(source: Arc<dyn Source>, mut others: impl Iterator<Item = &'a Loan>) -> Loan {
-        let checksums = match others.find(|other| other.source().is_ok_and(|it| Arc::ptr_eq(&it, &source))) {
-            Some(other) => Arc::clone(&other.checksums),
-            None => (0..source.len().div_ceil(BLOCK as u64)).map(|_| OnceLock::new()).collect(),
-        };
         let bytes =
             tails::total(source.tails().iter().map(|tail| &tail.range)).expect("they are in the source");
         let (tails, unshared) = if bytes < LEAST_SHARED || source.tails().len() > MOST_LISTED {
@@ -39,10 +34,14 @@ impl Loan {
             (source.tails().to_vec(), 0)
         };
         let length = source.len() - (bytes - unshared);
-        Loan { source: Mutex::new(Some(source)), checksums, tails, unshared, length }
+        let unshared = unshared + source.head_len();
+        let sibling = others.find(|other| other.source().is_ok_and(|it| Arc::ptr_eq(&it, &source)));
+        let cursor = sibling.map_or_else(|| Cursor::first(length), |other| other.cursor.sibling());
+        Loan { source: Mutex::new(Some(source)), cursor, tails, unshared, length }
     }
 
     pub fn take_back(&self) -> Option<Arc<dyn Source>> {
+        self.cursor.leave();
         self.source.lock().unwrap().take()
     }
 
@@ -52,7 +51,12 @@ impl Loan {
 
     /// All but the [`tails`](Self::tails).
     pub fn blocks(&self) -> Result<Borrowed<'_>, Failure> {
-        Ok(Borrowed { loan: self, stretch: self.source()?.stretch(), buffer: Vec::new() })
+        Ok(Borrowed {
+            loan: self,
+            stretch: self.source()?.stretch(),
+            preparer: self.cursor.preparer(),
+            compressed: Arc::default(),
+        })
     }
 
     pub fn read_tails(&self, buffer: &mut [u8], offset: u64) -> Result<(), Failure> {
@@ -68,17 +72,14 @@ impl Loan {
     fn source(&self) -> Result<Arc<dyn Source>, Failure> {
         self.source.lock().unwrap().clone().ok_or(Failure::Abandoned)
     }
-
-    fn checksum(&self, offset: u64) -> &OnceLock<u32> {
-        &self.checksums[offset as usize / BLOCK]
-    }
 }
 
 /// Holds its source only while reading a block, and ends the loan when dropped.
 pub struct Borrowed<'a> {
     loan: &'a Loan,
     stretch: Option<Stretch>,
-    buffer: Vec<u8>,
+    preparer: Preparer<'a>,
+    compressed: Arc<[u8]>,
 }
 
 impl Blocks for Borrowed<'_> {
@@ -87,23 +88,33 @@ impl Blocks for Borrowed<'_> {
     }
 
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        self.buffer.resize(size, 0);
-        self.loan.read(&mut self.buffer, offset)?;
-        let known = self.loan.checksum(offset);
-        let checksum = known.get().copied().unwrap_or_else(|| Block::new(offset, &self.buffer).checksum);
-        let _ = known.set(checksum);
-        Ok(Block { offset, bytes: &self.buffer, checksum })
+        self.loan.source()?;
+        let read = |buffer: &mut [u8], at| self.loan.read(buffer, at);
+        match self.preparer.prepare(offset, size, read)? {
+            Prepared::AsItIs { checksum } => {
+                Ok(Block { offset, bytes: self.preparer.original(offset, size, read)?, checksum })
+            }
+            Prepared::Compressed { checksum, bytes } => {
+                self.compressed = bytes;
+                Ok(Block { offset, bytes: &self.compressed, checksum })
+            }
+        }
     }
 
     /// A checksum is of bytes that were read before any cancelling. If the file is reused while the
     /// kernel still has its pages to send, they no longer match, and the other vault refuses them.
     fn send_block(&mut self, offset: u64, size: usize, channel: &mut Channel) -> Result<(), Failure> {
         self.loan.source()?;
-        let checksum = match self.loan.checksum(offset).get() {
-            Some(&known) if self.in_file(offset, size).is_some() => known,
-            _ => self.block(offset, size)?.checksum,
-        };
-        channel.send_block(checksum, self.in_file(offset, size).unwrap_or(Bare::Memory(&self.buffer)))
+        let read = |buffer: &mut [u8], at| self.loan.read(buffer, at);
+        match self.preparer.prepare(offset, size, read)? {
+            Prepared::Compressed { checksum, bytes } => channel.send_block(checksum, Bare::Memory(&bytes)),
+            Prepared::AsItIs { checksum } => match self.in_file(offset, size) {
+                Some(bytes) => channel.send_block(checksum, bytes),
+                None => {
+                    channel.send_block(checksum, Bare::Memory(self.preparer.original(offset, size, read)?))
+                }
+            },
+        }
     }
 }
 

@@ -39,8 +39,10 @@ pub enum Message<'a> {
     Sending {
         length: u64,
     },
+    /// `len` bytes follow, which are fewer than the block's size if it is compressed.
     Block {
         checksum: u32,
+        len: usize,
     },
     Failed {
         reason: &'a str,
@@ -54,11 +56,13 @@ pub struct Channel {
     pub patience: Duration,
     /// For blocks that nobody is waiting for.
     pub throttle: Option<Throttle>,
+    /// The bytes of the blocks that have been sent.
+    pub sent: u64,
 }
 
 impl Channel {
     pub fn new(connection: Connection, patience: Duration, calls: &Calls) -> Channel {
-        Channel { listing: calls.list(&connection), connection, patience, throttle: None }
+        Channel { listing: calls.list(&connection), connection, patience, throttle: None, sent: 0 }
     }
 
     /// Gives a way to ask, from any thread, whether the other vault may still be there.
@@ -78,7 +82,12 @@ impl Channel {
 
     pub fn send_block(&mut self, checksum: u32, bytes: Bare<'_>) -> Result<(), Failure> {
         self.throttle.iter_mut().for_each(|throttle| throttle.adjust(&self.connection));
-        self.queue(&Message::Block { checksum });
+        let len = match bytes {
+            Bare::Memory(bytes) => bytes.len(),
+            Bare::File { len, .. } => len,
+        };
+        self.sent += len as u64;
+        self.queue(&Message::Block { checksum, len });
         self.connection.send_bare(bytes, self.patience).map_err(|error| self.explain(error))
     }
 
@@ -139,12 +148,13 @@ impl Blocks for Arriving<'_> {
     }
 
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        let Message::Block { checksum } = self.channel.receive()? else {
-            return Err(Failure::Unexpected);
+        let (checksum, len) = match self.channel.receive()? {
+            Message::Block { checksum, len } if (1..=size).contains(&len) => (checksum, len),
+            _ => return Err(Failure::Unexpected),
         };
-        self.buffer.resize(size, 0);
-        self.channel.connection.recv_bare(&mut self.buffer, self.channel.patience)?;
-        let block = Block::new(offset, &self.buffer);
+        self.buffer.resize(self.buffer.len().max(len), 0);
+        self.channel.connection.recv_bare(&mut self.buffer[..len], self.channel.patience)?;
+        let block = Block::new(offset, &self.buffer[..len]);
         if block.checksum == checksum { Ok(block) } else { Err(Failure::Garbled) }
     }
 }

@@ -1,6 +1,5 @@
 //! Writes blocks into a file, in the way that is cheapest where the file lives.
 
-use crate::block::Block;
 use crate::huge::{BATCH, HUGE, Mapped};
 use crate::room::is_in_memory;
 use std::fs::File;
@@ -21,16 +20,27 @@ pub struct Pen<'a> {
     mapped: Option<Mapped<'a>>,
     /// Below this the file has pages already.
     backed: u64,
+    /// How much has been written.
+    pub end: u64,
 }
 
 impl Pen<'_> {
     pub fn new(file: &File, length: u64) -> io::Result<Pen<'_>> {
         let mapped = is_in_memory(file)?.then(|| Mapped::new(file, length).ok()).flatten();
-        Ok(Pen { file, mapped, backed: file.metadata()?.blocks() * 512 })
+        Ok(Pen { file, mapped, backed: file.metadata()?.blocks() * 512, end: 0 })
     }
 
-    /// Blocks must come in order.
-    pub fn write(&mut self, Block { offset, bytes, .. }: Block<'_>) -> io::Result<()> {
+    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let (piece, rest) = bytes.split_at(bytes.len().min((STRIDE - self.end % STRIDE) as usize));
+            self.write(self.end, piece)?;
+            (self.end, bytes) = (self.end + piece.len() as u64, rest);
+        }
+        Ok(())
+    }
+
+    /// The bytes lie within one stride.
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let Some(mapped) = &mut self.mapped else {
             self.file.write_all_at(bytes, offset)?;
             return self.write_back(offset + bytes.len() as u64);

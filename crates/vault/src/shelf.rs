@@ -1,8 +1,8 @@
 //! The vault's directory, and the copies in it.
 //!
-//! A file is its checkpoint's bytes and nothing else, except that long tails are in files of their own.
+//! A file is its checkpoint's blocks, some of them compressed, and nothing else. Long tails are in files of their own.
 //! Lengths and checksums stay in memory, because
-//! no daemon ever trusts what an earlier one left: so nothing that is read from disk is parsed, and
+//! no daemon ever trusts what an earlier one left: so nothing that is read from disk is parsed before it is checked, and
 //! a file that was swapped for an old one fails like any other damage.
 
 use crate::Failure;
@@ -11,6 +11,7 @@ use crate::block::{BLOCK, Block, Blocks};
 use crate::pen::Pen;
 use crate::room::reserve;
 use crate::tails::{Pieces, TailReader};
+use regrow_compress::Codec;
 use regrow_protocol::{Basis, CheckpointId};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::Errno;
@@ -115,6 +116,7 @@ impl Shelf {
     }
 
     /// Makes room for a checkpoint, so that a full disk fails before anything is sent.
+    /// Nobody knows yet how well it will compress.
     pub fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
         let reused = self.blanks.take(id.rank).and_then(|blank| self.reuse(blank, id, length).ok());
         self.make_room(reused.map_or_else(|| self.create(id), Ok), length, COMPLETE)
@@ -200,22 +202,27 @@ pub struct Partial<'a> {
 impl Partial<'_> {
     /// The only way to make a [`Synced`].
     pub fn fill(mut self, mut blocks: impl Blocks) -> Result<Synced, Failure> {
-        let (length, mut checksums) = (blocks.length(), Vec::new());
+        let (length, mut checksums, mut starts) = (blocks.length(), Vec::new(), vec![0]);
         let mut pen = Pen::new(&self.file, length).map_err(Failure::Write)?;
-        blocks.pour(|block| {
+        blocks.pour(|block, _| {
             if self.shelf.is_closed() {
                 return Err(Failure::Abandoned);
             }
             checksums.push(block.checksum);
-            pen.write(block).map_err(Failure::Write)
+            pen.append(block.bytes).map(|()| starts.push(pen.end)).map_err(Failure::Write)
         })?;
+        let end = pen.end;
         // Its source need not wait for the disk.
         drop((blocks, pen));
+        if end < length {
+            self.file.set_len(end).map_err(Failure::Write)?;
+        }
         self.sync().map_err(Failure::Write)?;
         Ok(Synced {
             name: self.name,
             length,
             checksums,
+            starts,
             tails: Pieces::default(),
             is_handed_out: false.into(),
             is_in_doubt: false.into(),
@@ -232,8 +239,11 @@ impl Partial<'_> {
 /// A copy whose bytes and name are on the disk. The file goes with the last reference to this.
 pub struct Synced {
     name: Name,
+    /// What its own file stands for.
     length: u64,
     checksums: Vec<u32>,
+    /// Where each block starts in the file, and then where the last one ends.
+    starts: Vec<u64>,
     /// What follows the bytes of its own file.
     pub tails: Pieces,
     /// Someone outside the vault may have the file open, so it must never be written again.
@@ -251,18 +261,40 @@ impl Synced {
         self.length + self.tails.length()
     }
 
+    /// The length of its own file.
+    pub fn stored(&self) -> u64 {
+        self.starts[self.checksums.len()]
+    }
+
     pub fn open(&self) -> Result<File, Failure> {
         let file = File::open(&self.name.0).map_err(blame)?;
-        if file.metadata().map_err(blame)?.len() != self.length {
+        if file.metadata().map_err(blame)?.len() != self.stored() {
             return Err(Failure::Damaged(io::Error::other("its length is wrong")));
         }
         Ok(file)
     }
 
-    /// Reads and checks one block of its own file, and gives the checksum.
-    pub fn read(&self, file: &File, offset: u64, buffer: &mut [u8]) -> Result<u32, Failure> {
-        file.read_exact_at(buffer, offset).map_err(blame)?;
-        self.check(offset, buffer)
+    /// Reads and checks one block of its own file.
+    pub fn block<'a>(&self, file: &File, offset: u64, buffer: &'a mut Vec<u8>) -> Result<Block<'a>, Failure> {
+        let Range { start, end } = self.in_file(offset..offset + 1);
+        buffer.resize(buffer.len().max((end - start) as usize), 0);
+        let bytes = &mut buffer[..(end - start) as usize];
+        file.read_exact_at(bytes, start).map_err(blame)?;
+        Ok(Block { offset, checksum: self.check(offset, bytes)?, bytes })
+    }
+
+    /// The same, expanded.
+    pub fn original(&self, file: &File, offset: u64) -> Result<Vec<u8>, Failure> {
+        let (size, mut bytes) = ((self.length - offset).min(BLOCK as u64) as usize, Vec::new());
+        if self.block(file, offset, &mut bytes)?.bytes.len() == size {
+            return Ok(bytes);
+        }
+        Codec::default().expand(&bytes, size).map(<[u8]>::to_vec).map_err(|_| Failure::Malformed)
+    }
+
+    /// Where the file has the blocks that `range` touches.
+    fn in_file(&self, range: Range<u64>) -> Range<u64> {
+        self.starts[range.start as usize / BLOCK]..self.starts[(range.end as usize).div_ceil(BLOCK)]
     }
 
     fn check(&self, offset: u64, bytes: &[u8]) -> Result<u32, Failure> {
@@ -273,30 +305,35 @@ impl Synced {
         Ok(checksum)
     }
 
-    /// Checks the blocks in a `range` of its own file as the disk has them, and says how many bytes they have.
+    /// Checks the blocks in a `range` of its own file as the disk has them, and says how many bytes they stand for.
     /// The page cache is neither trusted nor disturbed, where the file system allows that.
     pub fn check_on_disk(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> Result<u64, Failure> {
-        let len = range.end.min(self.length).saturating_sub(range.start) as usize;
-        if len == 0 {
+        let range = range.start..range.end.min(self.length);
+        if range.is_empty() {
             return Ok(0);
         }
+        let stored = self.in_file(range.clone());
+        let first = stored.start - stored.start % SECTOR as u64;
+        let len = (stored.end - first) as usize;
         let file = self.open()?;
         buffer.resize(len.next_multiple_of(SECTOR) + SECTOR, 0);
         let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR;
         let aligned = &mut buffer[start..][..len.next_multiple_of(SECTOR)];
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
-        let is_read = match file.read_at(aligned, range.start) {
-            Ok(read) => read == len,
+        let is_read = match file.read_at(aligned, first) {
+            Ok(read) => read >= len,
             Err(error) if error.kind() == ErrorKind::InvalidInput => false,
             Err(error) => return Err(blame(error)),
         };
         if !is_read {
             let _ = fcntl_setfl(&file, OFlags::empty());
-            file.read_exact_at(&mut aligned[..len], range.start).map_err(blame)?;
+            file.read_exact_at(&mut aligned[..len], first).map_err(blame)?;
         }
-        let mut blocks = (range.start..).step_by(BLOCK).zip(aligned[..len].chunks(BLOCK));
-        blocks.try_for_each(|(offset, bytes)| self.check(offset, bytes).map(drop))?;
-        Ok(len as u64)
+        for offset in range.clone().step_by(BLOCK) {
+            let Range { start, end } = self.in_file(offset..offset + 1);
+            self.check(offset, &aligned[(start - first) as usize..(end - first) as usize])?;
+        }
+        Ok(range.end - range.start)
     }
 
     /// Lends the files of the copy by their numbers: its own, and then its segments. Gives `None` after the last.
@@ -339,13 +376,14 @@ impl Reading {
         Ok(Reading { file: copy.open()?, copy, tails: TailReader::default(), buffer: Vec::new() })
     }
 
-    pub fn is_one_file(&self) -> bool {
-        self.copy.tails.length() == 0
+    /// Whether its own file is the whole checkpoint, with nothing compressed.
+    pub fn is_plain_file(&self) -> bool {
+        self.copy.stored() == self.copy.length() && self.copy.tails.length() == 0
     }
 
-    /// Only for a copy that is one file.
+    /// Only for a copy that is a plain file.
     pub fn into_verified_file(mut self) -> Result<File, Failure> {
-        self.pour(|_| Ok(()))?;
+        self.pour(|_, _| Ok(()))?;
         self.copy.is_handed_out.store(true, SeqCst);
         Ok(self.file)
     }
@@ -361,13 +399,15 @@ impl Blocks for Reading {
     }
 
     fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        self.buffer.resize(size, 0);
-        let in_own_file = self.copy.length.saturating_sub(offset).min(size as u64);
-        let (own, tails) = self.buffer.split_at_mut(in_own_file as usize);
-        let checksum = (!own.is_empty()).then(|| self.copy.read(&self.file, offset, own)).transpose()?;
-        if let Some(checksum) = checksum.filter(|_| tails.is_empty()) {
-            return Ok(Block { offset, bytes: &self.buffer, checksum });
+        let in_own_file = self.copy.length.saturating_sub(offset) as usize;
+        if in_own_file >= size {
+            return self.copy.block(&self.file, offset, &mut self.buffer);
         }
+        if in_own_file > 0 {
+            self.buffer = self.copy.original(&self.file, offset)?;
+        }
+        self.buffer.resize(size, 0);
+        let tails = &mut self.buffer[in_own_file..];
         self.tails.read(&self.copy.tails, offset.saturating_sub(self.copy.length), tails)?;
         Ok(Block::new(offset, &self.buffer))
     }

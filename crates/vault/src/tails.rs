@@ -195,8 +195,7 @@ impl TailReader {
 
 impl Segment {
     fn block(&self, offset: u64) -> Result<Vec<u8>, Failure> {
-        let mut bytes = vec![0; (self.file.length() - offset).min(BLOCK as u64) as usize];
-        self.lend(|segment| segment.read(&segment.open()?, offset, &mut bytes)).map(|_| bytes)
+        self.lend(|segment| segment.original(&segment.open()?, offset))
     }
 
     pub fn lend<T>(&self, read: impl FnOnce(&Synced) -> Result<T, Failure>) -> Result<T, Failure> {

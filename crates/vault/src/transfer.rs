@@ -1,6 +1,6 @@
 //! Each transfer from start to end. Everything here blocks, and runs on a crew's thread.
 
-use crate::block::{Blocks, each_block};
+use crate::block::{Block, Blocks, each_block};
 use crate::calls::Calls;
 use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
@@ -9,13 +9,13 @@ use crate::scrub::Waiting;
 use crate::shelf::{Partial, Reading, Shelf, Synced};
 use crate::tails::{self, Missing, Pieces, Plan};
 use crate::throttle::Throttles;
-use crate::{Event, Failure, Place, Tail};
+use crate::{Event, Failure, Place, Tail, Traffic};
+use regrow_compress::{Codec, is_zeroes};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_transport::{Credentials, dial};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -30,8 +30,7 @@ pub struct Store {
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
     pub scrubber: Waiting,
     pub calls: Calls,
-    /// The bytes of tails that deposits have sent to other machines.
-    pub tails_sent: AtomicU64,
+    pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
     pub credentials: Credentials,
     pub patience: Duration,
@@ -66,17 +65,25 @@ impl Store {
         let gather = |missing| Missing::new(&loan.tails, missing, |buffer, at| loan.read_tails(buffer, at));
         let Place::There(machine, address) = to else {
             let Room { plan, segment, rest } = self.begin(id, length, &loan.tails)?;
-            let segment = segment.map(|(segment, _)| segment.fill(gather(plan.missing())?)).transpose()?;
-            return Ok(Some(rest.fill(blocks)?.with_tails(plan.complete(segment))));
+            let segment =
+                segment.map(|(segment, _)| self.fill(segment, gather(plan.missing())?)).transpose()?;
+            return Ok(Some(self.fill(rest, blocks)?.with_tails(plan.complete(segment))));
         };
         let mut channel = self.call(machine, address, self.patience)?;
         channel.send(&Message::Deposit { id, length, tails: loan.tails.clone() })?;
         let Message::Ready { missing } = channel.receive()? else { return Err(Failure::Unexpected) };
         let mut missing = gather(missing)?;
-        self.tails_sent.fetch_add(missing.length() + loan.unshared, Relaxed);
         channel.throttle = Some(self.throttles.join(machine));
-        self.send_blocks(&mut missing, &mut channel)?;
-        self.send_blocks(&mut blocks, &mut channel)?;
+        let sent = self
+            .send_blocks(&mut missing, &mut channel)
+            .and_then(|()| self.send_blocks(&mut blocks, &mut channel));
+        let mut traffic = self.traffic.lock().unwrap();
+        // The head and short tails are in the same blocks as the image, and count at their full length.
+        let tails = channel.sent.min(missing.length() + loan.unshared);
+        traffic.tails_sent += tails;
+        traffic.images_sent += channel.sent - tails;
+        drop(traffic);
+        sent?;
         // Its source need not wait for the other machine's disk, which has many blocks to go.
         drop((blocks, channel.throttle.take()));
         channel.patience *= 4;
@@ -92,16 +99,17 @@ impl Store {
     ) -> Result<(), Failure> {
         let Room { plan, segment, rest } = self.begin(id, length, tails)?;
         channel.send(&Message::Ready { missing: plan.missing() })?;
-        let segment =
-            segment.map(|(segment, length)| segment.fill(Arriving::new(channel, length))).transpose()?;
-        self.hold(id, rest.fill(Arriving::new(channel, length))?.with_tails(plan.complete(segment)));
+        let segment = segment
+            .map(|(segment, length)| self.fill(segment, Arriving::new(channel, length)))
+            .transpose()?;
+        self.hold(id, self.fill(rest, Arriving::new(channel, length))?.with_tails(plan.complete(segment)));
         channel.send(&Message::Stored)
     }
 
     pub fn fetch(&self, id: CheckpointId, from: Place) -> Result<File, Failure> {
         let Place::There(machine, address) = from else {
             return self.read(id, |copy| {
-                if copy.is_one_file() { copy.into_verified_file() } else { self.assemble(id, copy) }
+                if copy.is_plain_file() { copy.into_verified_file() } else { self.assemble(id, copy) }
             });
         };
         // The job is stalled meanwhile, and there are other copies to try.
@@ -113,7 +121,16 @@ impl Store {
 
     fn assemble(&self, id: CheckpointId, mut blocks: impl Blocks) -> Result<File, Failure> {
         let mut scratch = Scratch::create(&self.shelf, id, blocks.length()).map_err(Failure::Write)?;
-        blocks.pour(|block| self.while_open().and_then(|()| scratch.write(block).map_err(Failure::Write)))?;
+        let mut codec = Codec::default();
+        blocks.pour(|Block { offset, bytes, .. }, size| {
+            self.while_open()?;
+            if is_zeroes(bytes, size) {
+                return Ok(());
+            }
+            scratch
+                .write(offset, codec.expand(bytes, size).map_err(|_| Failure::Malformed)?)
+                .map_err(Failure::Write)
+        })?;
         Ok(scratch.into_file())
     }
 
@@ -196,6 +213,14 @@ impl Store {
             (id.rank, id.incarnation) == (like.rank, like.incarnation) && copy.tails.length() > 0
         });
         related.max_by_key(|&(id, _)| id).map(|(&id, copy)| (id, Arc::clone(copy)))
+    }
+
+    fn fill(&self, file: Partial<'_>, blocks: impl Blocks) -> Result<Synced, Failure> {
+        file.fill(blocks).inspect(|file| {
+            let mut traffic = self.traffic.lock().unwrap();
+            traffic.stored += file.stored();
+            traffic.stored_uncompressed += file.length();
+        })
     }
 
     fn send_blocks(&self, blocks: &mut impl Blocks, channel: &mut Channel) -> Result<(), Failure> {

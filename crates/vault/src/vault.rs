@@ -10,14 +10,13 @@ use crate::shelf::Shelf;
 use crate::staging::warm;
 use crate::throttle::Throttles;
 use crate::transfer::Store;
-use crate::{Event, Failure, Place, Source};
+use crate::{Event, Failure, Place, Source, Traffic};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_transport::{Connection, Credentials};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -83,7 +82,7 @@ impl Vault {
                 superseded: Mutex::default(),
                 scrubber: Waiting::default(),
                 calls: Calls::default(),
-                tails_sent: 0.into(),
+                traffic: Mutex::default(),
                 throttles: Throttles::default(),
                 credentials,
                 patience,
@@ -140,9 +139,8 @@ impl Vault {
         self.send(id, to, Outgoing { loan, is_forward: false });
     }
 
-    /// The bytes of tails that deposits have sent to other machines.
-    pub fn tails_sent(&self) -> u64 {
-        self.0.store.tails_sent.load(Relaxed)
+    pub fn traffic(&self) -> Traffic {
+        *self.0.store.traffic.lock().unwrap()
     }
 
     /// Stores this vault's copy at `to`, unless `id` is on its way there already.
@@ -238,6 +236,8 @@ impl Vault {
                 true => store.read(id, |copy| store.deposit(id, copy, &loan, to)),
                 false => store.deposit(id, loan.blocks()?, &loan, to),
             });
+            // It may never have begun, and its siblings must not wait for it.
+            loan.take_back();
             // It is over before its event is out, so that whoever hears the event can try again.
             let mut outgoing = inner.outgoing.lock().unwrap();
             let wanted = outgoing.get(&name).is_some_and(|current| Arc::ptr_eq(&current.loan, &loan));

@@ -1,24 +1,28 @@
 //! One rank's file in an archive.
 //!
 //! ```text
-//! | the checkpoint, as a vault holds it | label (`checked`) | length of that, u8 |
+//! | length of a chunk, u32 | the chunk | ... | label (`checked`) | length of that, u8 |
 //! ```
 //!
+//! Each chunk stands for [`CHUNK`] bytes of the checkpoint, or for its rest, and is compressed if it is shorter than that.
 //! The label comes last, so a file that was cut short has none.
 
 use super::{Archive, ArchiveName, checked, damaged};
 use crate::files;
+use regrow_compress::Codec;
 use regrow_protocol::Rank;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use xxhash_rust::xxh3::Xxh3Default;
 
-const CHUNK: u64 = 1 << 20;
+const CHUNK: u64 = 128 << 10;
+/// How much is read or written at a time.
+const BUFFER: u64 = 1 << 20;
 /// The room that an archive leaves on its disk, for the job's output and the program's own files.
-/// Every machine may be about to write a chunk, so it grows with them. It is a twentieth of the disk at most.
+/// Every machine may be about to write a buffer, so it grows with them. It is a twentieth of the disk at most.
 const RESERVE: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +35,9 @@ pub struct Label {
     pub number: u64,
     /// The positions that the rank's stdout and stderr had reached.
     pub printed: [u64; 2],
+    /// The bytes before the label, which the digest is of, and those of the checkpoint.
     pub len: u64,
+    original_len: u64,
     digest: u64,
 }
 
@@ -51,17 +57,39 @@ impl Archive {
             .try_for_each(files::private_directory)?;
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.part(rank))?;
-        let len = checkpoint.metadata()?.len();
-        let digest = pour(checkpoint, len, |chunk| {
+        let original_len = checkpoint.metadata()?.len();
+        let (mut codec, mut digest, mut len) = (Codec::default(), Xxh3Default::new(), 0);
+        let (mut writer, mut buffer) =
+            (BufWriter::with_capacity(BUFFER as usize, &file), vec![0; CHUNK as usize]);
+        for at in (0..original_len).step_by(CHUNK as usize) {
             if !is_wanted() {
                 return Err(io::Error::other("it was given up"));
             }
-            self.check_room(&file, chunk.len() as u64)?;
-            file.write_all(chunk)
-        })?;
+            if at.is_multiple_of(BUFFER) {
+                self.check_room(&file, (original_len - at).min(BUFFER))?;
+            }
+            let chunk = &mut buffer[..(original_len - at).min(CHUNK) as usize];
+            checkpoint.read_exact_at(chunk, at)?;
+            let chunk = codec.compress(chunk).unwrap_or(chunk);
+            for bytes in [&(chunk.len() as u32).to_le_bytes(), chunk] {
+                digest.update(bytes);
+                len += bytes.len() as u64;
+                writer.write_all(bytes)?;
+            }
+        }
+        writer.into_inner()?;
+        let digest = digest.digest();
         let job = self.job.description().id;
-        let mut label =
-            checked::encode(&Label { job, archive: self.name, rank, number, printed, len, digest });
+        let mut label = checked::encode(&Label {
+            job,
+            archive: self.name,
+            rank,
+            number,
+            printed,
+            len,
+            original_len,
+            digest,
+        });
         label.push(label.len().try_into().expect("a label is a few integers"));
         file.write_all(&label)?;
         file.sync_all()?;
@@ -73,7 +101,11 @@ impl Archive {
     /// Hands a rank's checkpoint to `sink`. Only success says that what it got was right.
     pub fn read_part(&self, rank: Rank, sink: &mut impl Write) -> io::Result<Label> {
         let (file, label) = self.open_part(rank)?;
-        verify(&file, &label, |chunk| sink.write_all(chunk)).map(|()| label)
+        let mut codec = Codec::default();
+        verify(&file, &label, |chunk, size| {
+            sink.write_all(codec.expand(chunk, size).map_err(|_| mismatch(&label))?)
+        })?;
+        Ok(label)
     }
 
     /// Reads it only to check it, and leaves none of it in the page cache, so that the next check reads the disk too.
@@ -81,7 +113,7 @@ impl Archive {
     pub fn check_part(&self, rank: Rank, mut pace: impl FnMut(usize) -> io::Result<()>) -> io::Result<()> {
         let (file, label) = self.open_part(rank)?;
         let mut read = 0;
-        verify(&file, &label, |chunk| {
+        verify(&file, &label, |chunk, _| {
             // What has been read ahead stays, or it would be read twice.
             read += chunk.len() as u64;
             let _ = rustix::fs::fadvise(&file, 0, NonZeroU64::new(read), rustix::fs::Advice::DontNeed);
@@ -120,7 +152,7 @@ impl Archive {
         let Ok(disk) = rustix::fs::fstatvfs(file) else { return Ok(()) };
         let (size, room) =
             (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
-        let reserve = (RESERVE + CHUNK * self.job.description().hosts.len() as u64).min(size / 20);
+        let reserve = (RESERVE + BUFFER * self.job.description().hosts.len() as u64).min(size / 20);
         if size > 0 && room < len + reserve {
             return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
         }
@@ -128,21 +160,29 @@ impl Archive {
     }
 }
 
-fn verify(file: &File, label: &Label, sink: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-    if pour(file, label.len, sink)? != label.digest {
-        return Err(damaged(format!("the checkpoint of rank {} does not match its checksum", label.rank)));
+/// Hands each chunk to `sink` as it is stored, with the size that it stands for. `file` must not have been read from.
+fn verify(
+    file: &File,
+    label: &Label,
+    mut sink: impl FnMut(&[u8], usize) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut reader = BufReader::with_capacity(BUFFER as usize, file.take(label.len));
+    let (mut buffer, mut digest) = (vec![0; CHUNK as usize], Xxh3Default::new());
+    let mut read = |bytes: &mut [u8]| match reader.read_exact(bytes) {
+        Err(cause) if cause.kind() == ErrorKind::UnexpectedEof => Err(mismatch(label)),
+        outcome => outcome.map(|()| digest.update(bytes)),
+    };
+    for at in (0..label.original_len).step_by(CHUNK as usize) {
+        let (size, mut len) = ((label.original_len - at).min(CHUNK) as usize, [0; 4]);
+        read(&mut len)?;
+        let chunk =
+            buffer[..size].get_mut(..u32::from_le_bytes(len) as usize).ok_or_else(|| mismatch(label))?;
+        read(chunk)?;
+        sink(chunk, size)?;
     }
-    Ok(())
+    if digest.digest() == label.digest { Ok(()) } else { Err(mismatch(label)) }
 }
 
-/// Hands the first `len` bytes of `file` to `sink`, and gives their digest.
-fn pour(file: &File, len: u64, mut sink: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<u64> {
-    let (mut buffer, mut digest) = (vec![0; len.min(CHUNK) as usize], Xxh3Default::new());
-    for at in (0..len).step_by(CHUNK as usize) {
-        let chunk = &mut buffer[..(len - at).min(CHUNK) as usize];
-        file.read_exact_at(chunk, at)?;
-        digest.update(chunk);
-        sink(chunk)?;
-    }
-    Ok(digest.digest())
+fn mismatch(label: &Label) -> io::Error {
+    damaged(format!("the checkpoint of rank {} does not match its checksum", label.rank))
 }

@@ -68,6 +68,11 @@ fn of_machine(Reading { me, name, view, costs, ranks, .. }: &Reading) -> Vec<Met
             "kind",
             sent.map(|(kind, bytes)| (kind, bytes as f64)),
         ),
+        counter(
+            "stored_bytes_total",
+            "Bytes of checkpoints written to the store.",
+            costs.stored_bytes as f64,
+        ),
         counter("rank_seconds_total", "Time that ranks have run here.", seconds(costs.waits.running_us)),
         counters(
             "rank_wait_seconds_total",

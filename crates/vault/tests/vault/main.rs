@@ -1,5 +1,6 @@
 //! Vaults on real disks and loopback sockets.
 
+mod compression;
 mod damage;
 mod full_disk;
 mod keeping;
@@ -56,9 +57,10 @@ impl Source for Blob {
     }
 }
 
-/// No two of its blocks are alike.
+/// It does not compress, so its files and transfers are as long as it is. No byte is 0xff.
 fn blob(size: usize) -> Arc<Blob> {
-    Arc::new(Blob((0..size).map(|at| ((at + size) % 251) as u8).collect()))
+    let mut rng = fastrand::Rng::with_seed(size as u64);
+    Arc::new(Blob((0..size).map(|_| rng.u8(..251)).collect()))
 }
 
 struct Machine {

@@ -3,14 +3,14 @@ use std::io::Write;
 use std::net::{Shutdown, TcpListener, TcpStream};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Fault {
+pub enum Fault {
     Cut,
     Hang,
     Garble,
 }
 
 /// A way to `machine` on which `fault` strikes in the middle of the third block, either way.
-fn faulty_route(machine: &Machine, fault: Fault) -> Place {
+pub fn faulty_route(machine: &Machine, fault: Fault) -> Place {
     let Place::There(id, target) = machine.place else { unreachable!() };
     let listener = TcpListener::bind(any_port()).unwrap();
     let place = Place::There(id, listener.local_addr().unwrap());

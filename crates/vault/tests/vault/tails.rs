@@ -28,9 +28,9 @@ impl Source for WithTails {
     }
 }
 
-/// An image that is its own, and these ranges of the streams to ranks 0, 1 and so on.
+/// An image that is its own and compresses, and these ranges of the streams to ranks 0, 1 and so on.
 fn checkpoint(id: CheckpointId, ranges: &[Range<u64>]) -> Arc<WithTails> {
-    let (mut bytes, mut tails) = (blob(150_000 + id.number as usize).0.clone(), Vec::new());
+    let (mut bytes, mut tails) = (compression::field(150_000 + id.number as usize), Vec::new());
     for (to, range) in (0..).zip(ranges) {
         let salt = u64::from(7 * to + 100 * id.incarnation);
         bytes.extend(range.clone().map(|position| ((position + position / 253 + salt) % 251) as u8));
@@ -42,13 +42,13 @@ fn checkpoint(id: CheckpointId, ranges: &[Range<u64>]) -> Arc<WithTails> {
 /// Stores a checkpoint in place of the one before, and says how many bytes of tails were sent.
 #[track_caller]
 fn supersede(from: &Machine, to: &Machine, id: CheckpointId, ranges: &[Range<u64>]) -> u64 {
-    let (before, checkpoint) = (from.vault.tails_sent(), checkpoint(id, ranges));
+    let (before, checkpoint) = (from.vault.traffic().tails_sent, checkpoint(id, ranges));
     let place = if std::ptr::eq(from, to) { Place::Here } else { to.place };
     from.vault.deposit(id, checkpoint.clone(), place);
     assert_eq!(to.arrival(), id);
     to.vault.remove(CheckpointId { number: id.number - 1, ..id });
     from.assert_fetches(id, place, &checkpoint.bytes);
-    from.vault.tails_sent() - before
+    from.vault.traffic().tails_sent - before
 }
 
 fn segments(machine: &Machine) -> Vec<PathBuf> {
@@ -126,10 +126,8 @@ fn a_segment_is_scrubbed_although_every_copy_is_replaced_before_it_has_been_read
     let machine = Machine::new();
     // Scrubbing so large an image takes a second.
     let WithTails { bytes, tails } = &*checkpoint(ID, &[0..500 * KIB, 0..1]);
-    let large = Arc::new(WithTails {
-        bytes: Blob([&vec![0; 16 * MIB], &bytes.0[..]].concat()),
-        tails: tails.clone(),
-    });
+    let large =
+        Arc::new(WithTails { bytes: Blob([&blob(16 * MIB).0, &bytes.0[..]].concat()), tails: tails.clone() });
     machine.vault.deposit(id(3, 1), large.clone(), Place::Here);
     assert_eq!(machine.arrival(), id(3, 1));
     let segment = fs::File::options().write(true).open(&segments(&machine)[0]).unwrap();
