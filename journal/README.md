@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
+| [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
 | [Disks and the event loop](blocking.md) | whatever may wait needs a token that the loop never has, and the protocol asks again later |
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
