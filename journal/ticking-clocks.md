@@ -80,3 +80,22 @@ unpaid in octaves that seldom came again, and 6 to 11% of a short timer in two r
 A reading that has not moved leaves no trace, so nothing says how many a predecessor made after its last receipt, and its messages may
 depend on them. Each receipt therefore permits a number of them, and a successor shows as many unmoved until it is proved to be on new ground.
 `tests/programs/sent_timings.c` sends the readings of every kind of clock, while ranks and two machines at once are killed.
+
+The first proof of new ground was wrong. It was the end of replay, which shows only that no *message* left beyond that point. But a write that continues a file
+ends replay and makes no receipt, so a predecessor may have gone on reading the clock, writing and printing. An independent review found that a rank which
+stamps the lines of its own log halted after six of seven kills. The proof is now a send, or a look outside that needs a receipt (`Engine::may_trail_predecessor`).
+A predecessor could let nothing out after either without a receipt that the successor would have had. `tests/programs/stamps.c` is killed at such lines.
+
+## Names made from the time
+
+The same review named 300 files by `gettimeofday` in a timed loop, with no fault, and was left with 290. The clock crept by nanoseconds, which that call drops.
+Three rules replace that. The alternatives were reasoned about, and not built.
+
+- **The calendar is a clock of its own.** Most programs time with another clock and seldom ask for the date, which is then exact.
+- **A ticking calendar creeps by a microsecond for each reading,** and a reading waits until a microsecond has passed since the last. Without the wait a short timer
+  would be overpaid, and the clock could run ahead. Creeping for each call or send, as the other clocks do, would let replay take more or fewer readings,
+  but a poll or a send can be much shorter than a microsecond.
+- **After a rank makes a name, no reading is silent** for a second of the calendar, or a millisecond of another clock. Regrow cannot see how much of a reading
+  the program keeps. Making only the next reading exact would not do, since that is usually a timer's, and the one for the next name is stale again. And a jump to the true
+  time would give one timer what all are owed. So each place is paid its own debt, and the totals stay right. The span is counted in the time that is shown,
+  so a successor keeps to it too. Writes to a file that is already open do not count, or a program that keeps a log would never tick.

@@ -102,3 +102,17 @@ fn a_program_that_sends_the_readings_of_ticking_clocks_outlasts_ranks_and_two_ma
         job.stop().assert_passed();
     }
 }
+
+#[test]
+fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_right_log() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("stamps.c", "log"));
+    for kill in 1..=5 {
+        job.wait_for_file(&format!("held.{kill}")).kill_rank(1);
+    }
+    job.finish().assert_passed();
+}
+
+#[test]
+fn files_that_are_named_by_ticking_clocks_have_different_names() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("stamps.c", "names")).finish().assert_passed();
+}

@@ -35,6 +35,9 @@ pub trait Recorder {
     /// Whether the rank has been restarted, and a predecessor may have got further than this, by its forecasts.
     fn is_in_replay(&self) -> bool;
 
+    /// Whether a predecessor may have got further than this in any way: by its forecasts, or by calls that ended in `pass`.
+    fn may_trail_predecessor(&self) -> bool;
+
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;
 

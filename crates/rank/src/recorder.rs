@@ -68,6 +68,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.is_in_replay()
     }
 
+    fn may_trail_predecessor(&self) -> bool {
+        self.engine.may_trail_predecessor()
+    }
+
     fn has_joined(&self) -> bool {
         self.has_joined
     }

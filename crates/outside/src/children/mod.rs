@@ -212,6 +212,7 @@ impl Session<'_> {
             regrow_shm::Board::inherited().inspect(|board| board.note_script());
             return Start::Unrecorded;
         }
+        self.outside.clocks.note_naming();
         let unseen = self.intend(Question::about(START, 0), |session| {
             pipes::has_unrecorded(Given::Any) || shares_memory(is_a_copy, &session.scratch_inodes())
         });

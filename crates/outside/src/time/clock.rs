@@ -5,9 +5,13 @@
 //! ticks carries a *permit* for a number of silent readings. A successor that has run out of receipts shows those
 //! unmoved too, until the permit ends or it is proved that no predecessor got further.
 //!
+//! Programs name files by the time, and two names that came out the same would lose one file. So a silent reading still
+//! *creeps* on from the one before, and after a rank has made a name its clocks show every interval for a while.
+//!
 //! All times are in nanoseconds.
 
 use super::call_sites::CallSite;
+use super::readings::Source;
 use super::resolution;
 use super::ticks::{Budget, Ledger, Must, Reading};
 use regrow_protocol::receipt::{Call, GLANCE_BITS, is_glance};
@@ -28,6 +32,21 @@ const GREATEST_PERMIT: u32 = 1 << 20;
 /// Replay may take more or fewer readings between two other calls, so each such call counts as this many.
 const CREEP_PER_CALL: u64 = 32;
 
+const MICROSECOND: u64 = 1000;
+const MILLISECOND: u64 = 1000 * MICROSECOND;
+const SECOND: u64 = 1000 * MILLISECOND;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Creep {
+    /// For each reading and each send.
+    #[default]
+    Nanosecond,
+    /// For each reading, since that is the unit of dates. A reading waits until so much time has passed.
+    Microsecond,
+    /// The kernel counts processor time in microseconds, so that to creep would be to run ahead.
+    Never,
+}
+
 /// A receipt's contents.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Advance {
@@ -37,6 +56,8 @@ pub struct Advance {
     pub permit: u32,
     /// The binary logarithm of the resolution, if there is a permit.
     pub resolution: u8,
+    /// How many sends the rank had begun, if there is a permit.
+    pub sends: u64,
 }
 
 /// What a live rank knows at a reading.
@@ -61,8 +82,10 @@ pub struct Clock {
     has_slept: bool,
     readings_since_advance: u32,
     readings_since_send: u32,
-    /// It is set if the kernel counts in microseconds, so that to creep would be to run ahead.
-    is_coarse: bool,
+    creep: Creep,
+    /// The coarsest unit of this clock in which names are kept apart, and what it must show before it may be silent again.
+    unit_of_names: u64,
+    ticks_from: u64,
 
     // These matter only to a live rank.
     /// The processor time, in the program and in the kernel, that earlier incarnations used.
@@ -76,8 +99,28 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn coarse() -> Clock {
-        Clock { is_coarse: true, ..Clock::default() }
+    pub fn new(source: Source) -> Clock {
+        let (creep, unit_of_names) = match source {
+            Source::Calendar => (Creep::Microsecond, SECOND),
+            Source::Usage => (Creep::Never, MILLISECOND),
+            Source::Job | Source::Process | Source::Thread => (Creep::Nanosecond, MILLISECOND),
+        };
+        Clock { creep, unit_of_names, ..Clock::default() }
+    }
+
+    pub fn note_naming(&mut self) {
+        self.ticks_from = self.shown + self.unit_of_names;
+    }
+
+    fn follows_naming(&self) -> bool {
+        self.shown.max(self.latest.time) < self.ticks_from
+    }
+
+    /// Whether a live reading at `now` would creep further than time has gone.
+    pub fn is_too_soon(&self, now: u64) -> bool {
+        self.creep == Creep::Microsecond
+            && self.latest.permit > 0
+            && (self.read_at..self.read_at + MICROSECOND).contains(&now)
     }
 
     /// Every reading starts with this.
@@ -100,6 +143,7 @@ impl Clock {
 
     fn is_permitted(&self, margin: u32) -> bool {
         !self.has_slept
+            && !self.follows_naming()
             && self.readings_since_advance < margin * self.latest.permit
             && self.readings_since_send < margin * PATIENCE
     }
@@ -133,8 +177,14 @@ impl Clock {
     fn unmoved(&self, call: Call) -> u64 {
         let place =
             |call: Call| call / (GLANCE_BITS + 1) * CREEP_PER_CALL + (call & GLANCE_BITS).min(CREEP_PER_CALL);
-        let creeps = self.latest.permit > 0 && !self.is_coarse;
-        let creep = if creeps { place(call).saturating_sub(place(self.advanced_in)) } else { 0 };
+        let creep = match self.creep {
+            _ if self.latest.permit == 0 => 0,
+            Creep::Nanosecond => {
+                (place(call) + self.sends).saturating_sub(place(self.advanced_in) + self.latest.sends)
+            }
+            Creep::Microsecond => u64::from(self.readings_since_advance) * MICROSECOND,
+            Creep::Never => 0,
+        };
         self.shown.max(self.latest.time + creep)
     }
 
@@ -175,6 +225,7 @@ impl Clock {
             hold,
             resolution: resolution::current(),
             must: match () {
+                () if is_ticking && self.follows_naming() => Must::Both,
                 () if !is_ticking || site.is_new || self.has_slept => Must::Interval,
                 () if !self.may_be_silent(call) => Must::Debt,
                 () => Must::Nothing,
@@ -190,6 +241,7 @@ impl Clock {
             system,
             permit: if is_ticking { permit.clamp(LEAST_PERMIT, GREATEST_PERMIT) } else { 0 },
             resolution: resolution.max(1).ilog2() as u8,
+            sends: if is_ticking { self.sends } else { 0 },
         })
     }
 

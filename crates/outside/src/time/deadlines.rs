@@ -9,18 +9,18 @@ use rustix::time::{ClockId, Timespec};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-/// The latest reading in nanoseconds, if it was replayed. Otherwise zero.
-static REPLAYED: AtomicU64 = AtomicU64::new(0);
+/// For each source of elapsed time: the latest reading in nanoseconds, if it was replayed. Otherwise zero.
+static REPLAYED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
 /// How far the latest reading was behind the true time, in nanoseconds.
-static LAG: AtomicU64 = AtomicU64::new(0);
+static LAG: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 /// Counts the recorded thread's sleeps, and its waits that ran to their deadlines. The next reading must show each in full.
 static SLEEPS: AtomicU64 = AtomicU64::new(0);
 
 /// `lag` is `None` if the reading was replayed.
-pub fn note_reading(time: u64, lag: Option<u64>) {
-    REPLAYED.store(if lag.is_none() { time } else { 0 }, Relaxed);
-    LAG.store(lag.unwrap_or(0), Relaxed);
+pub fn note_reading(source: Source, time: u64, lag: Option<u64>) {
+    REPLAYED[source as usize].store(if lag.is_none() { time } else { 0 }, Relaxed);
+    LAG[source as usize].store(lag.unwrap_or(0), Relaxed);
 }
 
 pub fn sleeps() -> u64 {
@@ -39,16 +39,15 @@ pub fn wait(call: Syscall) -> Option<Returned> {
         libc::SYS_futex => (futex_clock(call.int(1))?, 3),
         _ => return None,
     };
-    let (Source::Job, zero) = source_of(clock)? else { return None };
+    let (source, zero) = source_of(clock).filter(|(source, _)| source.is_elapsed_time())?;
     let deadline = Duration::try_from(call.input::<Timespec>(argument)?).ok()?;
 
     // In replay every deadline is long past. A sleep may as well end at once, but a wait for another
     // thread must last as long as it could the first time.
-    let now = match REPLAYED.load(Relaxed) {
+    let now = match REPLAYED[source as usize].load(Relaxed) {
         replayed @ 1.. if call.number == libc::SYS_futex && is_recorded => Duration::from_nanos(replayed),
-        _ if is_recorded => {
-            timeline::now_for_any_thread().saturating_sub(Duration::from_nanos(LAG.load(Relaxed)))
-        }
+        _ if is_recorded => timeline::now_for_any_thread()
+            .saturating_sub(Duration::from_nanos(LAG[source as usize].load(Relaxed))),
         _ => timeline::now_for_any_thread(),
     };
     let kernel_now = machine_clock(match clock {

@@ -57,7 +57,7 @@ impl Session<'_> {
 fn source_of(clock: c_int) -> Option<(Source, Duration)> {
     let &[monotonic, raw, boot] = UPTIMES.get()?;
     match clock {
-        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => Some((Source::Job, timeline::created())),
+        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => Some((Source::Calendar, timeline::created())),
         libc::CLOCK_MONOTONIC | libc::CLOCK_MONOTONIC_COARSE => Some((Source::Job, monotonic)),
         libc::CLOCK_MONOTONIC_RAW => Some((Source::Job, raw)),
         libc::CLOCK_BOOTTIME => Some((Source::Job, boot)),
@@ -71,7 +71,7 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
 fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
     let recorded = if_recorded(|session| session.read_clock(source, zero, grain, caller));
-    Some(zero + recorded.or_else(|| (source == Source::Job).then(timeline::now_for_any_thread))?)
+    Some(zero + recorded.or_else(|| source.is_elapsed_time().then(timeline::now_for_any_thread))?)
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {

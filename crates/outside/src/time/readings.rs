@@ -14,6 +14,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     Job,
+    /// The job's time too. It is kept apart so that a program's timers do not make its dates tick.
+    Calendar,
     // The rest measure processor time.
     Process,
     Thread,
@@ -21,7 +23,13 @@ pub enum Source {
     Usage,
 }
 
-const SOURCES: [Source; 4] = [Source::Job, Source::Process, Source::Thread, Source::Usage];
+impl Source {
+    pub fn is_elapsed_time(self) -> bool {
+        matches!(self, Source::Job | Source::Calendar)
+    }
+}
+
+const SOURCES: [Source; 5] = [Source::Job, Source::Calendar, Source::Process, Source::Thread, Source::Usage];
 
 type Counters = [i64; 14];
 
@@ -75,8 +83,7 @@ impl Clocks {
     pub fn new(created: Option<Duration>) -> Clocks {
         timeline::start(created);
         Clocks {
-            clocks: SOURCES
-                .map(|source| if source == Source::Usage { Clock::coarse() } else { Clock::default() }),
+            clocks: SOURCES.map(Clock::new),
             call_sites: CallSites::default(),
             counters: [0; 14],
             reaped: Used::default(),
@@ -86,6 +93,11 @@ impl Clocks {
 
     pub fn note_restore(&mut self) {
         self.clocks.iter_mut().for_each(Clock::note_replay);
+    }
+
+    /// The rank is about to make a name, or a child that may. Any reading so far may be a part of it.
+    pub fn note_naming(&mut self) {
+        self.clocks.iter_mut().for_each(Clock::note_naming);
     }
 
     fn apply(&mut self, call: Call, change: Change) {
@@ -133,14 +145,15 @@ impl Session<'_> {
     ) -> Duration {
         self.outside.clocks.clocks[source as usize].count(self.recorder.position().1, deadlines::sleeps());
         let glance = self.glance();
-        let (call, is_in_replay) = (self.recorder.position().0, self.recorder.is_in_replay());
+        let (call, may_trail) = (self.recorder.position().0, self.recorder.may_trail_predecessor());
         let Clocks { clocks, call_sites, .. } = &mut self.outside.clocks;
         let clock = &mut clocks[source as usize];
         let mut live_at = None;
-        if glance == Glance::Replayed || is_in_replay && clock.may_have_been_silent() {
+        if glance == Glance::Replayed || may_trail && clock.may_have_been_silent() {
             clock.note_replay();
         } else {
-            let now = *live_at.insert(nanoseconds(timeline::now()));
+            let mut times = std::iter::repeat_with(|| nanoseconds(timeline::now()));
+            let now = *live_at.insert(times.find(|&now| !clock.is_too_soon(now)).expect("time goes on"));
             let look = Look {
                 now,
                 measured: measure(source, now),
@@ -159,8 +172,8 @@ impl Session<'_> {
             }
         }
         let time = self.outside.clocks.clocks[source as usize].show(call);
-        if source == Source::Job {
-            deadlines::note_reading(time, live_at.map(|now| now.saturating_sub(time)));
+        if source.is_elapsed_time() {
+            deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
                 timeline::reach(Duration::from_nanos(time));
             }
@@ -208,7 +221,7 @@ fn nanoseconds(time: Duration) -> u64 {
 /// could say how much of it each interval is owed.
 fn measure(source: Source, now: u64) -> [u64; 2] {
     match source {
-        Source::Job => [now, 0],
+        Source::Job | Source::Calendar => [now, 0],
         Source::Process => [nanoseconds(machine_clock(ClockId::ProcessCPUTime)), 0],
         Source::Thread => [nanoseconds(machine_clock(ClockId::ThreadCPUTime)), 0],
         Source::Usage => {

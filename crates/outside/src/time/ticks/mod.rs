@@ -59,6 +59,8 @@ pub enum Must {
     Interval,
     /// All that such intervals are owed.
     Debt,
+    /// The greater of those two.
+    Both,
 }
 
 /// Whether readings hold sends too often to be exact. It is a leaky bucket.
@@ -137,7 +139,9 @@ impl Ledger {
         site.count(now, length, due);
         self.owed += due;
 
-        let payment = if reading.must == Must::Interval || interval >= LONG * hold * self.rate {
+        let payment = if reading.must == Must::Both {
+            site.owed_to(length).max(due)
+        } else if reading.must == Must::Interval || interval >= LONG * hold * self.rate {
             due
         } else if lag < 0 || lag as u64 > reading.resolution - reading.resolution / 16 {
             site.take_over_rare(length);

@@ -41,6 +41,8 @@ pub struct Engine<B> {
     replay_log: ReplayLog,
     /// Set from a restart until [`Report::NewGround`].
     replay: Option<Replay>,
+    /// Whether replay ended at a look outside, and all such looks since have been passed, with no send.
+    has_only_passed: bool,
     timing: Timing,
     evidence: u32,
     named: Named,
@@ -76,6 +78,7 @@ impl<B: Buffer> Engine<B> {
             mailbox: Mailbox::new(ranks, slack(EVIDENCE)),
             replay_log: ReplayLog::default(),
             replay: None,
+            has_only_passed: false,
             timing: Timing::After,
             evidence: EVIDENCE,
             named: Named::new(),
@@ -125,7 +128,7 @@ impl<B: Buffer> Engine<B> {
     pub fn start_send(&mut self, address: Address, len: usize, synchronous: bool) -> Sending {
         let Address { to, context, tag } = address;
         self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
-        self.has_sent = true;
+        (self.has_sent, self.has_only_passed) = (true, false);
         self.choices.note_send();
         self.polls.note_work();
         let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode();

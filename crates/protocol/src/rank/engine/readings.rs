@@ -27,7 +27,10 @@ impl<B: Buffer> Engine<B> {
 
     /// The first half of `poll_read`. If the call is live, `note` or `pass` must come next.
     pub fn poll_recall(&mut self, port: &mut impl Port) -> Result<Recalled, Stall> {
-        match self.recorded(port)? {
+        let was_in_replay = self.is_in_replay();
+        let recorded = self.recorded(port);
+        self.has_only_passed |= was_in_replay && !self.is_in_replay();
+        match recorded? {
             Recorded::Missed => Ok(Recalled::Missed),
             Recorded::Decided(outcome @ (Outcome::Number(_) | Outcome::Bytes(_))) => {
                 self.pop_and_replay(port)?;
@@ -45,6 +48,7 @@ impl<B: Buffer> Engine<B> {
 
     pub(super) fn note_for(&mut self, occasion: Occasion, port: &mut impl Port, found: Option<Outcome>) {
         port.explain(occasion);
+        self.has_only_passed &= is_glance(self.call);
         match found {
             Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
             None => self.miss(port),
@@ -59,6 +63,12 @@ impl<B: Buffer> Engine<B> {
     /// The outcomes of the glances that replay has left out since this was last asked. Later ones may build on them.
     pub fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)> {
         std::mem::take(&mut self.skipped_glances)
+    }
+
+    /// Whether a predecessor may have got further than this, and let something out there. No message can have left beyond
+    /// the end of replay. But output and writes to files do not wait for a [`pass`](Self::pass), so those can have.
+    pub fn may_trail_predecessor(&self) -> bool {
+        self.is_in_replay() || self.has_only_passed
     }
 
     /// A miss that timing did not decide, so that nothing need wait for it to be saved.
