@@ -62,11 +62,12 @@ receipt holds a send for 125 us. The sampling clock has as many holds. The cost 
 | four loops that take turns | 6% | 1.1% | 0.8% |
 | kernels of 300 and 1,500 us, chosen at random and timed at one place | 18% | 1.0% | 0.8% |
 | such kernels of 100, 200 and 600 us | 15% | 4.5% | 1.0% |
+| the same, with holds of 1,125 us, as they are counted where daemons have no cores | 52% | **25%** | 1.6% |
 | the same, with holds of 2 ms | 50% | **23%** | 2.8% |
 | two such kernels of equal length | 14% | **12%** | 0.8% |
 | ten such kernels of equal length | 32% | **41%** | 0.8% |
 
-The last three rows miss the aim. Nothing but the lengths of their intervals tells those timers apart.
+The last four rows miss the aim. Nothing but the lengths of their intervals tells those timers apart.
 
 A place is the return addresses near the top of the stack. At first that was all, and the test had to unroll its ten exchanges to pass. But
 a loop over fields may have a timer for each pass, and they all take equally long. So a place is also split by a register or word of the stack that cycles,

@@ -119,9 +119,12 @@ fn so_have_kernels_that_are_chosen_at_random_and_timed_at_one_place() {
 /// These miss the aim of 5%, as `docs/limits.md` says.
 #[test]
 fn such_kernels_are_only_sampled_if_they_take_equally_long_or_are_short_beside_a_hold() {
-    for (lengths, hold, percent) in
-        [(&[200; 2][..], 125, 12.0), (&[200; 10], 125, 41.0), (&[100, 200, 600], 2000, 23.0)]
-    {
+    for (lengths, hold, percent) in [
+        (&[200; 2][..], 125, 12.0),
+        (&[200; 10], 125, 41.0),
+        (&[100, 200, 600], 2000, 23.0),
+        (&[100, 200, 600], 1125, 25.0),
+    ] {
         let (error, _) = run_kernels(lengths, hold * US, false);
         assert!((error * 100.0).round() <= percent, "{lengths:?}: {error}");
     }
