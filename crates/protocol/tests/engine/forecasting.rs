@@ -259,6 +259,31 @@ fn a_probe_that_names_its_source_needs_no_receipt() {
     assert_eq!(rank.receipts().filter(|it| it.holds_sends()).count(), 0);
 }
 
+/// The wildcard's receipt is replayed as soon as it is posted. That needs the named receive's message, which
+/// came within reach of its forecast only after the program had taken the many that were sent before it.
+#[test]
+fn a_match_that_a_receipt_proves_is_repeated_before_it_is_within_reach() {
+    const BETWEEN: usize = 200;
+    let mut sender = Solo::plain();
+    for _ in 0..2 {
+        let mut sending = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, 0, false);
+        sender.engine.poll_send(&mut sender.link, &mut sending, &[]).unwrap();
+    }
+    let run = |rank: &mut Solo| {
+        rank.hear_from([1; BETWEEN]);
+        rank.hear(1, &sender.link.appended);
+        let requests = [from(1), ANY].map(|pattern| rank.post(Pattern { tag: Some(1), ..pattern }));
+        (0..BETWEEN).for_each(|_| _ = rank.receive(Pattern { tag: Some(0), ..from(1) }));
+        requests.map(|request| rank.wait(request).map(|status| status.source))
+    };
+
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Named { count: 1000 });
+    assert_eq!(run(&mut first), [Ok(1), Ok(1)]);
+    assert_eq!(first.receipts().filter(|it| matches!(it, Receipt::Delivery { .. })).count(), 1);
+    assert_eq!(run(&mut first.successor()), [Ok(1), Ok(1)]);
+}
+
 #[test]
 fn a_send_is_held_for_forecasts_as_its_own_incarnation_counts_them() {
     let exchange = |rank: &mut Solo| {
