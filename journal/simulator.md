@@ -239,6 +239,18 @@ roster has replaced, which the stream refuses too.
   links that carry 30 bytes at a time.
 - A congested rank and its daemon woke each other without pause, which used up a run's allowance of events.
 - The real daemon records a missed poll before a rank's exit, and before an effect. The stand-in did not.
+- The checker of windows kept one record of what was on a lane for all incarnations of a sender (`--lanes --seed 26315`, at e09e920). When a
+  successor sent those bytes again, they counted against a zombie, which had sent exactly its window of 23 bytes, to a receiver that drops them.
+  Each incarnation now has its own record, and the case is a test in `checkers/memory.rs`. Both versions were run at that commit, with `--lanes`
+  and these bugs, and failed equally many seeds:
+
+  | Bug | Seeds | Failed |
+  |---|--:|--:|
+  | `--bug ignore-windows` | 100 | 29 |
+  | the window that moves on with a lane grows by one byte | 1,000 | 38 |
+  | the same, only for a restarted sender | 1,000 | 22 |
+  | that window is refilled without an ack | 1,000 | 9 |
+  | what is sent again gets a share of it | 1,000 | 70 |
 
 ## How sharp it is
 
