@@ -46,3 +46,23 @@ that goes between the script's capture and the rank's look at it.
 
 **A command that cannot be watched.** A static command is refused, but a static interpreter after `#!` was not. Nothing saw its `exec`, so the rank had no
 script as far as anybody knew, and a restart ran it again. Such a command now counts as a script from the start.
+
+**Locks.** An independent review had each script hold `flock -s` until its part was written, and merge under `flock -x`. After one kill a script merged two parts
+of three, and the job exited with 0. Nothing held the lock between the failure and the end of the program. Only the option that was chosen was built.
+
+| Option | Verdict |
+|---|---|
+| Halt if such a rank fails | `flock FILE ./model` could then never be stopped and resumed |
+| Have the restored rank take the locks | leaves a gap during recovery, and a POSIX lock cannot be handed to another process |
+| **Write them down as a rank's are, and have scripts read the records** | chosen. The price is that a process outside the job does not see them |
+
+Either process can release a lock on a description that both have, so the rank counts that as its own until it closes the description. As it exits it
+locks the reopened descriptions and removes their records. From then on only the kernel knows when the script lets go, so a failure halts the job.
+A restored process takes its POSIX locks itself. Images no longer restore locks on named files, because an outer shell would take back one that an inner shell had released.
+
+What else can be seen of a script that is not running? A FIFO or a socket prevents its capture, and so does a process beside the rank, so those halt. Its process id
+is gone, which is [an assumption](../docs/limits.md#what-regrow-has-to-assume). Reading the code for this showed that a restored program which called `exec` never restored its script. That now halts.
+
+**A lost link.** Python's `subprocess` closes inherited descriptors, so each copy of the program ran as rank 0 of 1. The link could have been kept open, as the board is. But then
+any tool that is linked with MPI, and that a Python rank runs before `MPI_Init`, would take the rank's place. So `MPI_Init` fails, as under MPICH. It knows such a
+process by the board or, in an unprotected job, by its nearest ancestor that has a link.

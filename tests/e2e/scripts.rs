@@ -376,3 +376,97 @@ fn a_launcher_is_replayed_after_a_kill_before_mpi_init() {
     let names = std::fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("prepared.")).count(), 1);
 }
+
+/// Both scripts hold a shared lock, and a checkpoint has been taken since the program last touched that.
+fn locking(how: &str) -> Job {
+    let script = if matches!(how, "posix" | "ofd") { "locking.py" } else { "locking.sh" };
+    let mut job =
+        Job::run("-n 2 --checkpoint-every 500ms", &Program::new("staggered.c", how).through(script));
+    let count = job.wait_for_file("joined").status().ranks[1].checkpoints;
+    job.wait_for_checkpoints(count + 2);
+    job
+}
+
+fn assert_lock_was_held(job: Job, how: &str) {
+    let outcome = job.stop();
+    assert_eq!([outcome.read("probed"), outcome.read("final")], ["held\n", "2\n"], "{how}");
+}
+
+const LOCKS: [&str; 6] = ["inherited", "private", "closes", "command", "posix", "ofd"];
+
+#[test]
+fn scripts_take_turns_by_locks() {
+    LOCKS.into_iter().for_each(|how| assert_lock_was_held(locking(how), how));
+}
+
+#[test]
+fn a_lock_of_a_script_outlives_a_failure() {
+    for how in LOCKS {
+        let mut job = locking(how);
+        job.kill_rank(1).wait_for_recovery();
+        assert_lock_was_held(job, how);
+    }
+}
+
+#[test]
+fn a_lock_of_a_script_outlives_a_stop() {
+    for how in LOCKS {
+        let mut job = locking(how);
+        job.stop_with_archive();
+        job.resume("");
+        assert_lock_was_held(job, how);
+    }
+}
+
+#[test]
+fn a_lock_that_the_program_has_released_for_its_script_does_not_come_back() {
+    let mut job = locking("unlocks");
+    job.kill_rank(1).wait_for_recovery();
+    assert_eq!(job.stop().read("probed"), "free\n");
+}
+
+#[test]
+fn lines_after_the_program_that_have_lost_a_lock_do_not_run_again() {
+    let mut job = locking("lingers");
+    job.kill_rank(0).wait_for_recovery();
+    job.tell("stop").wait_for_file("parts").kill_rank(0);
+    job.assert_halts(&["have lost their lock on", "/lock"]);
+}
+
+#[test]
+fn a_script_that_has_a_fifo_open_halts_the_job() {
+    let mut job = early("fifo", "around.sh");
+    job.tell("go").wait_for_warning("no checkpoint can bring back").wait_for_file("joined").kill_rank(0);
+    job.assert_halts(&["a pipe to another process"]);
+}
+
+#[test]
+fn a_restored_program_that_calls_exec_does_not_skip_the_rest_of_its_script() {
+    let mut job = locking("execs");
+    job.kill_rank(0).wait_for_recovery();
+    job.tell("stop");
+    job.assert_halts(&["because the program calls `exec`"]);
+}
+
+#[test]
+fn a_program_that_has_lost_its_link_does_not_run_alone() {
+    let program = Program::new("nested.c", "inner").through("closing.py");
+    assert_eq!(Job::run("-n 2", &program).assert_halts(&["close_fds=False"]).stdout, "");
+    let outcome = Job::run("-n 2 --protection off", &program).finish();
+    assert!(outcome.stdout.is_empty() && outcome.stderr.contains("close_fds=False"), "{}", outcome.stderr);
+}
+
+#[test]
+fn nor_does_a_second_program_of_a_restored_script() {
+    let mut job = restored_within("twice");
+    job.tell("stop");
+    job.assert_halts(&["a second MPI program"]);
+}
+
+#[test]
+fn a_program_that_a_rank_starts_runs_alone() {
+    for options in ["-n 2", "-n 2 --protection off"] {
+        let program = Program::new("nested.c", "outer").through("harmless.sh");
+        assert_eq!(Job::run(options, &program).finish().stdout.matches("one of 1\n").count(), 2);
+    }
+}

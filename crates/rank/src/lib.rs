@@ -11,6 +11,7 @@ mod guest;
 mod heap;
 mod hold_out;
 mod link;
+mod lost_link;
 mod owner_lock;
 mod poll_patience;
 mod recorder;

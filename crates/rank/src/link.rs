@@ -68,7 +68,7 @@ impl Link {
 }
 
 /// Ends the process, when there is no daemon to report to.
-fn die(reason: &str) -> ! {
+pub fn die(reason: &str) -> ! {
     eprintln!("regrow: {reason}");
     // SAFETY: ending the process is always sound.
     unsafe { libc::_exit(70) }

@@ -197,7 +197,10 @@ impl Runtime {
     /// Tells the daemon that this process is the rank for good.
     fn join(&mut self) {
         self.has_joined = true;
-        let Some(daemon) = self.link.daemon() else { return crate::foreign_launcher::refuse() };
+        let Some(daemon) = self.link.daemon() else {
+            crate::lost_link::refuse();
+            return crate::foreign_launcher::refuse();
+        };
         // If a script stands between this process and its daemon, it must not outlive the script.
         let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
         for fd in fd::ALL {

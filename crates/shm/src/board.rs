@@ -29,6 +29,7 @@ const RANK: u64 = 52;
 const HAS_SCRIPT: u64 = 56;
 const HAS_CHECKPOINT: u64 = 60;
 const WITNESS: u64 = 64;
+const AWAITED_RANKS: u64 = 68;
 const CLAIMS: u64 = 72;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
@@ -103,6 +104,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_witness(&self, incarnation: Option<u32>) {
         self.set_word(WITNESS, incarnation.map_or(0, |it| it + 1));
+    }
+
+    /// The number of ranks in a resumed job, whose locks are known only once all have started. Otherwise zero.
+    pub fn awaited_ranks(&self) -> u32 {
+        self.word(AWAITED_RANKS)
+    }
+
+    pub fn set_awaited_ranks(&self, ranks: u32) {
+        self.set_word(AWAITED_RANKS, ranks);
     }
 
     pub fn note_script(&self) {

@@ -253,6 +253,7 @@ impl Session<'_> {
                     .into(),
             );
         }
+        self.leave_script_behind();
         // `execvp` tries one path after another, and the loan for the last must not end this one.
         self.outside.children.loan = None;
         self.outside.children.loan = self.await_lease_for_child();

@@ -310,6 +310,11 @@ impl Log {
         Ok(self.parts()?.range(..CHILDREN).count() < self.ranks as usize)
     }
 
+    /// For a child or a script that reads the records of locks.
+    pub fn of_rank(board: &regrow_shm::Board<std::os::fd::BorrowedFd>) -> Log {
+        Log { directory: board.claims(), ..Log::new((board.rank(), board.awaited_ranks())) }
+    }
+
     pub fn of_children(directory: Vec<u8>) -> Log {
         Log { directory, rank: CHILDREN | super::own_disk::this_host(), ..Log::default() }
     }

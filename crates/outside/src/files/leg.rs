@@ -35,6 +35,9 @@ impl Session<'_> {
         if last != board.claims() {
             self.enter_leg(&board, !last.is_empty());
         }
+        if self.outside.files.leg.has_unknown_locks {
+            board.set_awaited_ranks(self.outside.files.claims.ranks);
+        }
         self.outside.files.run.made_here = board.writes_made();
         // A rank that changes no file can do without the directory.
         let _ = self.outside.files.claims.begin(board.incarnation());

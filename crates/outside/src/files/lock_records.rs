@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! claims/locks/1f3a.7     all that rank 7 holds on the file whose key is 1f3a
+//! claims/locks/1f3a.N     the same for a script, where N is from `script_holder`
 //! claims/locks/wait-7     the lock that rank 7 has long been waiting for
 //! ```
 //!
@@ -9,6 +10,7 @@
 //! the kernel's lock, and finds another rank's record in the way, knows that that rank is recovering.
 
 use super::claims::{Key, Log};
+use regrow_shm::Board;
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -51,9 +53,39 @@ impl Lock {
     }
 }
 
+const SCRIPT: u32 = 1 << 31;
+const RANK_BITS: u32 = 24;
+
+/// Stands for a rank's script in a record's name: for the process at `place` among its ancestors, or for its descriptions.
+pub fn script_holder(rank: u32, place: Option<usize>) -> u32 {
+    SCRIPT | place.map_or(0, |place| place as u32 + 1) << RANK_BITS | rank
+}
+
 impl Log {
     pub fn record_locks(&self, file: Key, locks: &[Lock]) -> Result<()> {
-        self.replace_record(&format!("locks/{file:x}.{}", self.rank), (!locks.is_empty()).then_some(locks))
+        self.record_locks_of(self.rank, file, locks)
+    }
+
+    pub fn record_locks_of(&self, holder: u32, file: Key, locks: &[Lock]) -> Result<()> {
+        self.replace_record(&format!("locks/{file:x}.{holder}"), (!locks.is_empty()).then_some(locks))
+    }
+
+    pub fn is_own_script(&self, holder: u32) -> bool {
+        holder & SCRIPT != 0 && holder % (1 << RANK_BITS) == self.rank
+    }
+
+    /// Each record's file and holder.
+    fn records(&self) -> Result<Vec<(Key, u32)>> {
+        let parse = |name: &String| {
+            let (file, holder) = name.split_once('.')?;
+            Some((Key::from_str_radix(file, 16).ok()?, holder.parse().ok()?))
+        };
+        Ok(self.list(b"locks")?.iter().filter_map(parse).collect())
+    }
+
+    pub fn remove_records(&self, is_picked: impl Fn(Key, u32) -> bool) -> Result<()> {
+        let mut picked = self.records()?.into_iter().filter(|&(file, holder)| is_picked(file, holder));
+        picked.try_for_each(|(file, holder)| self.record_locks_of(holder, file, &[]))
     }
 
     fn replace_record(&self, name: &str, record: Option<impl Serialize>) -> Result<()> {
@@ -105,15 +137,20 @@ impl Log {
         record.map_or(Ok(Vec::new()), |(bytes, _)| postcard::from_bytes(&bytes).map_err(|_| Errno::BADMSG))
     }
 
-    /// A lock of another rank's that stands in the way of `wanted`.
+    /// A lock of another rank's, or of a script's, that stands in the way of `wanted`.
     pub fn obstacle(&self, file: Key, wanted: &Lock) -> Result<Option<Lock>> {
         Ok(self.obstacles(file, wanted, self.rank)?.pop().map(|(_, held)| held))
     }
 
     fn obstacles(&self, file: Key, wanted: &Lock, asker: u32) -> Result<Vec<(u32, Lock)>> {
-        let (prefix, names, mut found) = (format!("{file:x}."), self.list(b"locks")?, Vec::new());
-        let holders = names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
-        for rank in holders.filter(|&rank: &u32| rank != asker) {
+        // Before `MPI_Init`, a record of the rank's own script is left from an earlier run of that.
+        let is_stale = |holder| {
+            self.is_own_script(holder) && Board::inherited().is_some_and(|it| it.rank_process().is_none())
+        };
+        let mut found = Vec::new();
+        for (_, rank) in
+            self.records()?.into_iter().filter(|it| it.0 == file && it.1 != asker && !is_stale(it.1))
+        {
             let held = self.recorded_locks(file, rank)?.into_iter().find(|held| held.excludes(wanted));
             found.extend(held.map(|held| (rank, held)));
         }

@@ -51,6 +51,16 @@ impl Held {
         Held { is_lapsed: true, ..self }
     }
 
+    pub fn add(&mut self, lock: Lock) {
+        self.cut(&lock);
+        self.locks.push(lock);
+    }
+
+    /// Those that every process with the description shares.
+    pub fn of_description(&self) -> impl Iterator<Item = &Lock> {
+        self.locks.iter().filter(|lock| lock.owner != Owner::Process)
+    }
+
     /// Cuts `range` out of the locks that `wanted` would replace, and returns the pieces.
     fn cut(&mut self, wanted: &Lock) -> Vec<Lock> {
         let met: Vec<_> =
@@ -199,50 +209,103 @@ fn origin(fd: RawFd, whence: i32) -> i64 {
     (if whence == SEEK_CUR { rustix::fs::tell(borrow(fd)) } else { size() }).unwrap_or(0) as i64
 }
 
-/// In a child: takes a lock, but not one that a recovering rank holds. `None` if the call is for something else.
+/// Whether the call takes, releases or asks about a lock.
+pub fn is_lock_call(call: Syscall) -> bool {
+    let commands = [F_SETLK, F_SETLKW, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_OFD_GETLK];
+    call.number == SYS_flock || call.number == SYS_fcntl && commands.contains(&call.int(1))
+}
+
+/// In a child or a script: takes a lock or asks about it, and respects those that only a record shows. `None` if the
+/// call is for something else.
 pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    let (fd, commands) = (call.int(0), [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW]);
-    if fd < 0 || call.number != SYS_flock && (call.number != SYS_fcntl || !commands.contains(&call.int(1))) {
-        return None;
-    }
+    let fd = Some(call.int(0)).filter(|&fd| fd >= 0 && is_lock_call(call))?;
     let flags = rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32;
     let wanted =
         request(call, flags, |whence| origin(fd, whence)).filter(|it| it.strength != Strength::None)?;
     let key = Location::of(borrow(fd)).ok()?.key();
     // Its own rank is alive, so the kernel knows that one's locks.
-    let mut log = Log::new((board.rank(), 0));
-    log.directory = board.claims();
+    let log = Log::of_rank(board);
+    if log.ranks > 0 && await_all_ranks(&log).is_ok() {
+        board.set_awaited_ranks(0);
+    }
+    let mut result = call.execute();
+    if call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK) {
+        if is_found_free(call, result)
+            && let Ok(Some(held)) = log.obstacle(key, &wanted)
+        {
+            call.output(2, flock { l_pid: -1, ..to_flock(&held) });
+        }
+        return Some(result);
+    }
+    let mut pauses = None;
     loop {
-        let result = call.execute();
-        if result != 0 || log.obstacle(key, &wanted) == Ok(None) {
+        if result == 0 && log.obstacle(key, &wanted) != Ok(None) {
+            set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
+            result = failure(EAGAIN);
+        }
+        if !is_taken(result) || !waits(call) {
             return Some(result);
+        } else if pauses.get_or_insert_with(Pauses::begin).pause() {
+            return Some(failure(EINTR));
         }
-        set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
-        if !waits(call) {
-            return Some(failure(EAGAIN));
-        }
-        sleep(RETRY);
+        result = set(fd, &wanted);
     }
 }
 
-/// The locks that the kernel shows on the description, which a child shares. Some file systems show none.
-fn shown_locks(fd: RawFd) -> Vec<Lock> {
+/// After `F_GETLK`.
+fn is_found_free(call: Syscall, result: Returned) -> bool {
+    result == 0 && call.input(2).is_some_and(|found: flock| i32::from(found.l_type) == F_UNLCK)
+}
+
+/// A rank that had finished before the archive never starts.
+fn await_all_ranks(log: &Log) -> rustix::io::Result<()> {
+    let deadline = clock() + RESUMING;
+    while log.lacks_a_rank()? && log.read(IMPATIENT, 0)?.is_none() {
+        if clock() > deadline {
+            log.open(IMPATIENT, OFlags::empty())?;
+        }
+        sleep(10 * RETRY);
+    }
+    Ok(())
+}
+
+/// Takes locks that were lost in a failure. False if another process keeps one for too long.
+pub(super) fn retake(fd: RawFd, locks: &[Lock], mut when_slow: impl FnMut()) -> bool {
+    let began = clock();
+    while locks.iter().any(|lock| is_taken(set(fd, lock))) {
+        if clock() > began + RETAKING {
+            return false;
+        } else if clock() > began + RETAKING / 30 {
+            when_slow();
+        }
+        sleep(RETRY);
+    }
+    true
+}
+
+/// The locks that the kernel shows as taken through a process's descriptor. Some file systems show none.
+pub fn locks_shown_by(process: impl std::fmt::Display, fd: RawFd) -> Vec<Lock> {
     let parse = |line: &str| {
         let words: Vec<_> = line.split_whitespace().collect();
-        let ["lock:", _, kind @ ("FLOCK" | "OFDLCK"), _, access, .., start, last] = words[..] else {
-            return None;
-        };
+        let ["lock:", _, kind, _, access, .., start, last] = words[..] else { return None };
         Some(Lock {
-            owner: if kind == "FLOCK" { Owner::Flock } else { Owner::Description },
+            owner: match kind {
+                "FLOCK" => Owner::Flock,
+                "OFDLCK" => Owner::Description,
+                "POSIX" => Owner::Process,
+                _ => return None,
+            },
             strength: if access == "READ" { Strength::Shared } else { Strength::Exclusive },
             range: start.parse().ok()?..last.parse().map_or(u64::MAX, |last: u64| last + 1),
         })
     };
-    std::fs::read_to_string(format!("/proc/self/fdinfo/{fd}"))
-        .unwrap_or_default()
-        .lines()
-        .filter_map(parse)
-        .collect()
+    let text = std::fs::read_to_string(format!("/proc/{process}/fdinfo/{fd}"));
+    text.unwrap_or_default().lines().filter_map(parse).collect()
+}
+
+/// Those on the rank's description, which a child shares.
+fn shown_locks(fd: RawFd) -> Vec<Lock> {
+    locks_shown_by("self", fd).into_iter().filter(|lock| lock.owner != Owner::Process).collect()
 }
 
 impl Session<'_> {
@@ -287,9 +350,7 @@ impl Session<'_> {
             self.renew_locks(call.int(0));
         }
         let result = self.ask(call, asked, Filled::Whole(2, size_of::<flock>()));
-        let is_free =
-            result == 0 && call.input(2).is_some_and(|found: flock| i32::from(found.l_type) == F_UNLCK);
-        if let Some(wanted) = wanted.filter(|_| is_free)
+        if let Some(wanted) = wanted.filter(|_| is_found_free(call, result))
             && let Some(held) =
                 self.remember(asked.question, |session| session.obstacle(call.int(0), &wanted))
         {
@@ -351,7 +412,7 @@ impl Session<'_> {
 
     /// `None` if the call has to go on waiting.
     fn acquire_or_wait(&mut self, call: Syscall, wanted: &Lock, attempt: &Attempt) -> Option<Returned> {
-        let (fd, key) = (call.int(0), self.outside.files.table[call.int(0)].found.at.key());
+        let (fd, key) = (call.int(0), self.key_of(call.int(0)));
         if attempt.misses == 0 {
             self.recorder.await_lease();
         }
@@ -375,7 +436,7 @@ impl Session<'_> {
     }
 
     fn acquire(&mut self, fd: RawFd, wanted: &Lock) -> Returned {
-        let key = self.outside.files.table[fd].found.at.key();
+        let key = self.key_of(fd);
         self.renew_locks(fd);
         let result = loop {
             let result = set(fd, wanted);
@@ -403,9 +464,9 @@ impl Session<'_> {
 
     fn obstacle(&mut self, fd: RawFd, wanted: &Lock) -> Option<Lock> {
         if std::mem::take(&mut self.outside.files.leg.has_unknown_locks) {
-            self.await_all_ranks();
+            self.in_job_directory(|log| await_all_ranks(log));
         }
-        let key = self.outside.files.table[fd].found.at.key();
+        let key = self.key_of(fd);
         self.in_job_directory(|log| log.obstacle(key, wanted))
     }
 
@@ -455,6 +516,7 @@ impl Session<'_> {
 
     fn release_description(&mut self, fd: RawFd) {
         if self.outside.files.table.duplicates(fd) == [fd] {
+            self.leave_locks_to_script(fd);
             [Owner::Description, Owner::Flock]
                 .into_iter()
                 .for_each(|owner| self.weaken(fd, &everything(owner), false));
@@ -470,16 +532,22 @@ impl Session<'_> {
         }
     }
 
-    /// The program is about to end.
+    /// The program is about to end. A process that goes on to restore its script keeps its descriptors meanwhile.
     pub(crate) fn release_all_locks(&mut self) {
+        let tells_kernel = matches!(self.outside.script, crate::script::Script::Lost(_));
         for fd in self.locked_files() {
+            self.leave_locks_to_script(fd);
             [Owner::Process, Owner::Description, Owner::Flock]
                 .into_iter()
-                .for_each(|owner| self.weaken(fd, &everything(owner), false));
+                .for_each(|owner| self.weaken(fd, &everything(owner), tells_kernel));
         }
     }
 
-    fn locked_files(&self) -> Vec<RawFd> {
+    pub(super) fn key_of(&self, fd: RawFd) -> super::claims::Key {
+        self.outside.files.table[fd].found.at.key()
+    }
+
+    pub(super) fn locked_files(&self) -> Vec<RawFd> {
         self.outside.files.table.select(|file| !file.locks.locks.is_empty())
     }
 
@@ -502,14 +570,15 @@ impl Session<'_> {
     }
 
     /// All that the rank holds on the file, through any description.
-    fn locks_on(&self, fd: RawFd) -> Vec<Lock> {
+    pub(super) fn locks_on(&self, fd: RawFd) -> Vec<Lock> {
         let table = &self.outside.files.table;
         self.owners(fd, Owner::Process).into_iter().flat_map(|fd| table[fd].locks.locks.clone()).collect()
     }
 
     fn record_locks(&mut self, fd: RawFd) {
-        let (key, locks) = (self.outside.files.table[fd].found.at.key(), self.locks_on(fd));
+        let (key, locks) = (self.key_of(fd), self.locks_on(fd));
         self.recorder.await_lease();
+        self.record_script_locks(Some(key));
         self.in_job_directory(|log| log.record_locks(key, &locks));
     }
 
@@ -548,18 +617,7 @@ impl Session<'_> {
                 file.state != State::Scratch && file.found.kind == Kind::Regular,
             );
             self.require_logs_of_all(at.host.is_none(), &doing);
-            let began = clock();
-            while locks.iter().any(|lock| is_taken(set(fd, lock))) {
-                if clock() > began + RETAKING {
-                    self.recorder
-                        .halt(format!("it failed while {doing}, and another process has had that since"));
-                } else if clock() > began + RETAKING / 30 {
-                    self.warn_once("lock", || {
-                        format!("failed while {doing}, and waits for another process to release it")
-                    });
-                }
-                sleep(RETRY);
-            }
+            self.retake_or_halt(fd, &locks, &doing);
             // Only ranks respect the record.
             let changes = [at.key(), key(&(at.id, TIMES))].map(|key| Claim::whole(key, Action::Write));
             if is_ordinary
@@ -574,36 +632,28 @@ impl Session<'_> {
         }
     }
 
+    pub(super) fn retake_or_halt(&mut self, fd: RawFd, locks: &[Lock], doing: &str) {
+        let warning = || format!("failed while {doing}, and waits for another process to release it");
+        if !retake(fd, locks, || self.warn_once("lock", warning)) {
+            self.recorder.halt(format!("it failed while {doing}, and another process has had that since"));
+        }
+    }
+
     /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
     pub(super) fn carry_locks_over(&mut self) {
         self.outside.files.table.files().for_each(|file| file.locks.seen.0 = 0);
         let locked = self.locked_files();
-        if locked.is_empty() || self.in_job_directory(|log| Ok(log.parts()?.contains_key(&log.rank))) {
+        let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
+        let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };
+        if self.in_job_directory(|log| Ok(log.parts()?.contains_key(&log.rank))) {
             return;
         }
-        for fd in locked {
-            self.require(fd);
-            let (key, locks) = (self.outside.files.table[fd].found.at.key(), self.locks_on(fd));
-            if self
-                .in_job_directory(|log| log.record_locks(key, &locks).and_then(|()| log.read(IMPATIENT, 0)))
-                .is_some()
-            {
-                let name = self.outside.files.table[fd].name();
-                self.recorder.halt(format!(
-                    "it held a lock on {name}, and came back so late that another rank may have taken it"
-                ));
-            }
-        }
-    }
-
-    /// A rank that had finished before the archive never starts.
-    fn await_all_ranks(&mut self) {
-        let deadline = clock() + RESUMING;
-        while self.in_job_directory(|log| Ok(log.lacks_a_rank()? && log.read(IMPATIENT, 0)?.is_none())) {
-            if clock() > deadline {
-                self.in_job_directory(|log| log.open(IMPATIENT, OFlags::empty()));
-            }
-            sleep(10 * RETRY);
+        locked.into_iter().for_each(|fd| self.require(fd));
+        self.record_all_locks();
+        if self.in_job_directory(|log| log.read(IMPATIENT, 0)).is_some() {
+            self.recorder.halt(format!(
+                "it held a lock on {name}, and came back so late that another rank may have taken it"
+            ));
         }
     }
 }

@@ -38,6 +38,7 @@ mod paths;
 pub mod pinned;
 mod read;
 mod scratch;
+mod script_locks;
 mod sync;
 mod table;
 mod write;
@@ -49,11 +50,12 @@ pub use descriptors::{
 };
 pub use lending::{Lent, sync_working_directory};
 pub use location::{path_of, reopen};
-pub use locks::lock_for_child;
+pub use locks::{is_lock_call, lock_for_child, locks_shown_by};
 pub use mapping::before_remapping;
 pub use mapping::has_file;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use paths::{Place, on_path, second_place};
+pub use script_locks::ProcessLocks;
 pub use table::Found;
 
 use crate::syscall::Returned;
@@ -79,6 +81,7 @@ pub struct Files {
     put_off: sync::PutOff,
     claims: claims::Log,
     leg: leg::Leg,
+    script_files: Vec<script_locks::ScriptFile>,
     own_disk: own_disk::OwnDisk,
 }
 
@@ -93,6 +96,7 @@ impl Files {
             has_learnt: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
+            script_files: Vec::new(),
             leg: leg::Leg::default(),
             own_disk: own_disk::OwnDisk::default(),
         }

@@ -60,7 +60,8 @@ fn may_change(call: Syscall, place: Option<Place>) -> bool {
         SYS_ioctl => call.args[1] as u64 == FICLONE,
         SYS_mmap => is_shared_and_writable(call) && is_named(4),
         SYS_execve => cannot_be_watched(call),
-        _ => false,
+        // Others may act on seeing a lock.
+        _ => crate::files::is_lock_call(call),
     }
 }
 

@@ -102,6 +102,7 @@ impl Session<'_> {
                  rank fails"
             ));
         }
+        self.record_all_locks();
         self.outside.script = Script::Kept(images);
     }
 
@@ -126,7 +127,12 @@ impl Session<'_> {
         let intent = self.intend(Question::about(libc::SYS_exit_group, 0), |_| witness::leave());
         let in_doubt = intent.in_doubt;
         self.await_lease_for_others();
-        if in_doubt && !witness::exists(intent.before) {
+        if let Some(name) = self.file_locked_by_script().filter(|_| in_doubt) {
+            self.recorder.halt(format!(
+                "it failed while the lines after the program were running, and they have lost their lock on \
+                 {name}. Run those after `regrow run`"
+            ));
+        } else if in_doubt && !witness::exists(intent.before) {
             self.recorder.halt(
                 "it failed while the lines after the program were running, and they may have changed files. \
                  Run those after `regrow run`"
@@ -139,11 +145,25 @@ impl Session<'_> {
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
         {
             let _lifted = crate::lift_limits();
-            let opened = images.named.iter().map(|it| self.open_named(it)).collect();
+            let opened = Vec::from_iter(images.named.iter().map(|it| self.open_named(it)));
+            self.return_locks_to_script(Some(&opened));
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
             let Err(errno) = finish(&images, opened);
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
+        self.return_locks_to_script(None);
+    }
+
+    /// Live. The rank is about to become another program, which cannot restore a script when it ends.
+    pub(crate) fn leave_script_behind(&mut self) {
+        if matches!(self.outside.script, Script::Lost(_)) {
+            self.recorder.halt(
+                "the script that started it cannot be brought back, because the program calls `exec`. Run that \
+                 with `system` instead"
+                    .into(),
+            );
+        }
+        self.return_locks_to_script(None);
     }
 }
 

@@ -80,6 +80,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
             changes::check(call, place)
                 .or_else(|| crate::undoing::others::keep_for(&board(), call))
                 .or_else(|| crate::files::writing_through::open(call))
+                .or_else(|| crate::files::lock_for_child(&board(), call))
         }
     }
 }

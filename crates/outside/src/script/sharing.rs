@@ -6,7 +6,7 @@
 
 use super::family;
 use crate::Session;
-use crate::files::{Found, show};
+use crate::files::{Found, locks_shown_by, show};
 use crate::syscall::{Syscall, borrow};
 use libc::AT_FDCWD;
 use regrow_shm::fd;
@@ -72,7 +72,12 @@ impl Session<'_> {
             let found = found.ok_or_else(|| unknown("the working directory"))?;
             all.push(Named { found, own: None, holders: vec![(place, AT_FDCWD)] });
             for fd in descriptors(pid) {
-                let Some((flags, offset)) = describe((pid, fd)) else { continue };
+                let Some((flags, offset)) = describe((pid, fd)) else {
+                    if locks_shown_by(pid, fd).is_empty() {
+                        continue;
+                    }
+                    return Err(unknown("a locked file"));
+                };
                 let found = self.identify_for_script(&format!("/proc/{pid}/fd/{fd}"), flags as i32, offset);
                 let found = found.ok_or_else(|| unknown("an open file"))?;
                 let own = own.iter().find(|&&own| is_shared_with_rank(own, (pid, fd)));
@@ -95,6 +100,10 @@ impl Session<'_> {
             let is_private = own.is_none() && holders.iter().all(|holder| holder.0 == holders[0].0);
             !(is_private && holders[0].1 != AT_FDCWD && found.at.path.starts_with(b"/proc/"))
         });
+        for Named { found, own, holders } in &all {
+            let holders = holders.iter().map(|&(place, fd)| (place, ancestors[place], fd));
+            self.note_script_file(found, *own, holders);
+        }
         Ok(all)
     }
 

@@ -1,7 +1,9 @@
 //! A process of the script that waits for the rank, or for another that does. It captures itself there, and the
 //! rank keeps the image. If the rank is restored and then ends, the image is restored too, and its wait returns.
 
+use super::sharing::descriptors;
 use super::{TURN, board, end_incarnation, family};
+use crate::files::ProcessLocks;
 use crate::syscall::{Returned, Syscall};
 use libc::*;
 use regrow_shm::fd;
@@ -73,14 +75,13 @@ fn leave_image() -> bool {
     // A busy daemon may be later than the rank in saying where the line of ancestors ends.
     let Some(rank) = board().first_process().and(board().rank_process()) else { return false };
     let own = crate::threads::real_pid() as u32;
-    if ENDED_CHILD.load(Relaxed) != 0 || !family::ancestors(rank).contains(&own) {
-        return true;
-    }
+    let place = family::ancestors(rank).iter().position(|&pid| pid == own);
+    let Some(place) = place.filter(|_| ENDED_CHILD.load(Relaxed) == 0) else { return true };
     // This may be a Python that was the rank until its child took over.
     crate::threads::close();
     let _lifted = crate::lift_limits();
     let published = match family::children(own)[..] {
-        [child] => capture(child as i32),
+        [child] => capture(child as i32, ProcessLocks::own(place, descriptors(own))),
         _ => refusal("it runs other programs beside the rank"),
     };
     if let Some(file) = published {
@@ -99,7 +100,7 @@ fn refusal(reason: &str) -> Option<OwnedFd> {
 }
 
 /// `None` in the restored process.
-fn capture(child: i32) -> Option<OwnedFd> {
+fn capture(child: i32, locks: ProcessLocks) -> Option<OwnedFd> {
     let file = rustix::fs::memfd_create(IMAGE, MemfdFlags::CLOEXEC).ok()?;
     regrow_snapshot::launcher_gave(fd::OUTPUTS);
     let options = Options { ignore_fds: &fd::UNCAPTURED, leaves_out_children: true, ..Options::default() };
@@ -109,6 +110,9 @@ fn capture(child: i32) -> Option<OwnedFd> {
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
+            if let Err(reason) = locks.retake(&board()) {
+                super::halt(&format!("the script that started it cannot be brought back: {reason}"));
+            }
             ENDED_CHILD.store(child, Relaxed);
             let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::CHILD);
             None

@@ -51,6 +51,8 @@ pub struct Descriptors<'a> {
     image: &'a Image<'a>,
     /// By the number that each is to have.
     opened: BTreeMap<RawFd, OwnedFd>,
+    /// The image's, but for those on files that the caller has given, which are its affair.
+    locks: Vec<&'a Lock>,
     /// All of ours that the restored process must not see, `opened` included.
     leftovers: Vec<RawFd>,
 }
@@ -65,7 +67,8 @@ impl<'a> Descriptors<'a> {
         locate: Locate,
         given: &[(RawFd, RawFd)],
     ) -> Result<Self, RestoreError> {
-        let mut this = Self { image, opened: BTreeMap::new(), leftovers: Vec::new() };
+        let locks = image.locks.iter().filter(|lock| given.iter().all(|(fd, _)| *fd != lock.fd)).collect();
+        let mut this = Self { image, locks, opened: BTreeMap::new(), leftovers: Vec::new() };
         let trusts_paths = given.iter().all(|(fd, _)| *fd != libc::AT_FDCWD);
         let locate = &|path: &[u8]| {
             let is_device =
@@ -82,7 +85,7 @@ impl<'a> Descriptors<'a> {
                 this.opened.insert(descriptor.fd, numbers.move_aside(fd)?);
             }
         }
-        for lock in &image.locks {
+        for lock in &this.locks {
             take_lock(&this.opened[&lock.fd], lock).map_err(file_error("lock", this.path_of(lock.fd)))?;
         }
         this.leftovers = leftovers(image).doing("list the open files")?;
@@ -177,7 +180,7 @@ impl<'a> Descriptors<'a> {
             script.attempt(libc::SYS_close, &[fd as u64]);
         }
         // Closing any descriptor of a file has dropped the process's POSIX locks on it.
-        for lock in self.image.locks.iter().filter(|lock| lock.kind == LockKind::Posix) {
+        for lock in self.locks.iter().filter(|lock| lock.kind == LockKind::Posix) {
             script.on_failure(&format!(
                 "another process took the lock on {}",
                 as_path(self.path_of(lock.fd)).display()

@@ -1,0 +1,24 @@
+#!/usr/bin/python3
+"""Like locking.sh, with a lock of `fcntl`: `posix` or `ofd`."""
+import fcntl, os, struct, subprocess, sys
+
+get, wait = (fcntl.F_GETLK, fcntl.F_SETLKW) if sys.argv[2] == "posix" else (fcntl.F_OFD_GETLK, fcntl.F_OFD_SETLKW)
+file = open("lock", "a+")
+
+
+def lock(command, kind):
+    return struct.unpack_from("h", fcntl.fcntl(file, command, struct.pack("hhqqq", kind, 0, 0, 0, 0)))[0]
+
+
+lock(wait, fcntl.F_RDLCK)
+subprocess.run(sys.argv[1:], close_fds=False)
+with open("parts", "a") as parts:
+    print("part", file=parts)
+if not os.path.exists("probed"):
+    lock(wait, fcntl.F_UNLCK)
+    answer = "free" if lock(get, fcntl.F_WRLCK) == fcntl.F_UNLCK else "held"
+    with open("probed", "w") as probed:
+        print(answer, file=probed)
+    lock(wait, fcntl.F_WRLCK)
+    with open("final", "w") as final:
+        print(len(open("parts").readlines()), file=final)

@@ -1,0 +1,16 @@
+/* Rank 0 ends once there is a file called `stop`, and rank 1 once there is one called `probed`. With `closes`, each closes
+ * descriptor 9 after `MPI_Init`, and with `unlocks` it releases the lock there. With `execs`, it ends by becoming `true`. */
+#include "testing.h"
+#include <sys/file.h>
+
+int main(int argc, char **argv) {
+    if (argc != 2) return 2;
+    start(&argc, &argv, 1, "closes|unlocks|execs|HOW");
+    if (!strcmp(argv[1], "closes")) REQUIRE(close(9) == 0, "a file is missing");
+    if (!strcmp(argv[1], "unlocks")) REQUIRE(flock(9, LOCK_UN) == 0, "a file is missing");
+    MPI_Barrier(MPI_COMM_WORLD);
+    fclose(fopen("joined", "w"));
+    while (access(rank == 0 ? "stop" : "probed", F_OK) != 0) usleep(2000);
+    MPI_Finalize();
+    if (!strcmp(argv[1], "execs")) execl("/bin/true", "true", NULL);
+}
