@@ -12,7 +12,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
-| [The data path](data-path.md) | through the daemon, and not ranks' own sockets; prepared pages; how long to spin |
+| [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
+| [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |

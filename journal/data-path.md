@@ -1,6 +1,7 @@
 # The data path
 
 **Decision:** payloads go through the daemon, which writes once to each peer in a round. Ranks own no sockets.
+Busy streams have since been moved to [lanes](lanes.md).
 
 Unless a section says otherwise, figures are from three alternating runs on a quiet 32-core virtual machine (AMD EPYC), in the
 desk shape, of `halo -s 8000 -w 40000 -m 8`, in which no checkpoint falls. They are seconds for the steps.

@@ -58,7 +58,7 @@ that have the option. The engine can still do without forecasts: with protection
 |---|---|---|
 | a receive that names its source | that it gets a message from there, for up to 8,192 receives. [MPI's rule](#a-rule-in-place-of-a-list) says which | a `Delivery` receipt |
 | wildcard receives whose sources repeat | a cycle of sources, for as many | the same |
-| `Waitany`, `Waitsome` | the first request, or all of them. The rank waits up to 2 ms for that | a `Decided` receipt |
+| `Waitany`, `Waitsome` | the first request, or all of them. The rank [waits a while](#how-long-to-hold-out) for that | a `Decided` receipt |
 | a test that does not follow a miss | [that it succeeds](#loops-of-polls), as the wait of its kind would | the same |
 | a probe that names its source | the message that a receive would get | the same |
 | `MPI_Wtime` | the intervals of a few steps ago, [since removed](forecast-clock.md) | the same |
@@ -181,6 +181,20 @@ whose usual task takes about 110 us.
 | `server` | 7 | 1.34, 0.62 |
 
 So the master and the server miss their target of 1.20 with tasks this short. Each answer depends on who was first, and must wait for the loggers.
+
+## How long to hold out
+
+On eight virtual machines, `estuary` took 1.75 times as long with protection as without at 7d0a127, with no checkpoint due, and about twice as long with lanes.
+It reads no clock, and completes its halos with `Waitsome`. The suspect was the fixed wait of 2 ms, which is about one round trip there. The counters that
+`regrow status` now has bore that out on a loaded computer: 4,701 missed choices in 10,000 steps. Each made the next sends wait for the loggers,
+so that neighbours were later still.
+
+The wait is now counted in corrections, whose cost the daemon measures. A program earns one for each set of requests that it uses up before it sends, up to 32.
+A wait that delays a send forfeits them all. So waiting in vain never costs much more than waiting has saved. Where the program works long on
+each request, it waits for one correction only.
+
+On the eight machines, one rank then missed 10 choices in 3,000 steps, and that run took 4.6 s. With protection off, four runs took 4.6 to 7.9 s.
+This replaces the penalty of the section above, which made a neighbour that is always late seldom waited for. That was the wrong way round.
 
 ## How far were the forecasts true?
 

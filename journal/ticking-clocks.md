@@ -76,6 +76,19 @@ which is the loop's counter. Finding it takes 64 readings. Those were at first p
 Intervals of over 262 us are owed their time apart, by octaves, so that kernels at one place get their own. On a loaded computer that left up to 4.8% of a timer
 unpaid in octaves that seldom came again, and 6 to 11% of a short timer in two runs. A stall among its first intervals does that in the simulation. Both are now paid sooner.
 
+## What a hold really costs
+
+The figures above count one rank's holds, each at its time to saved. On a quiet computer with a rank on every core, 70 holds a second cost the halo benchmark
+15 to 20%, though each was saved in about 200 us. A hold wakes every daemon several times, and each wake stops a rank. So a millisecond is now added to the cost of a hold where daemons have
+no cores. That left about 27 holds a second, and 5 to 11% (24.0 and 25.8 s against 22.9 and 23.2 with no clock, for 8 ranks).
+
+Most of those are payments out of turn, to bands of slow steps, which ranks do not share. A budget of one in the time of 1,000 holds cut them to a
+quarter in the simulation. But three timers then missed 5%, one by 17%, so it was not kept.
+
+On eight virtual machines, whose calendars were up to 67 ms apart, ticks are not shared either. There the benchmark took about twice as long with protection
+as without, and one rank had sends held for its clock in 577 of 4,000 steps. That was before the change above, and has not been measured since.
+**Ticks are therefore not yet nearly free.** Readings that travel deserve a second race, on a quiet computer.
+
 ## Replay
 
 A reading that has not moved leaves no trace, so nothing says how many a predecessor made after its last receipt, and its messages may
