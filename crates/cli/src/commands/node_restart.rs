@@ -7,11 +7,13 @@
 use crate::words::{Refusal, say};
 use regrow_job::JobDir;
 use serde::{Deserialize, Serialize};
-use std::env;
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::Command;
+use std::collections::BTreeMap;
+use std::ffi::{CString, OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::ptr::null;
 use std::time::Duration;
+use std::{env, io};
 
 /// The variables in which one try hands over to the next.
 const STATE: &str = "REGROW_RESTART";
@@ -89,11 +91,26 @@ impl Restart {
         // If the command names no relative path, it works from anywhere.
         let _ = env::set_current_dir(&self.directory);
         let state = serde_json::to_string(&self.state).expect("it has no maps");
-        let [cause, _] = [self.executable.as_path(), "/proc/self/exe".as_ref()].map(|executable| {
-            let (mut command, mut args) = (Command::new(executable), env::args_os());
-            command.arg0(args.next().unwrap_or_default()).args(args).env(STATE, &state);
-            command.env(EXECUTABLE, &self.executable).env(DIRECTORY, &self.directory).exec()
-        });
+        let mut variables = BTreeMap::from_iter(env::vars_os());
+        variables.insert(STATE.into(), state.into());
+        variables.insert(EXECUTABLE.into(), self.executable.clone().into());
+        variables.insert(DIRECTORY.into(), self.directory.clone().into());
+        let variables =
+            Vec::from_iter(variables.into_iter().map(|(name, value)| [name, value].join("=".as_ref())));
+        let [cause, _] =
+            [self.executable.as_path(), "/proc/self/exe".as_ref()].map(|it| execute(it, &variables));
         Refusal(format!("cannot run {}: {cause}.", self.executable.display()))
     }
+}
+
+/// `Command::exec` would first stop ignoring `SIGPIPE`, while the daemon's other threads may still write to dead connections.
+fn execute(executable: &Path, variables: &[OsString]) -> io::Error {
+    let in_c = |text: &OsStr| CString::new(text.as_bytes()).unwrap_or_default();
+    let lists = [&Vec::from_iter(env::args_os())[..], variables]
+        .map(|list| Vec::from_iter(list.iter().map(|it| in_c(it))));
+    let [args, variables] =
+        lists.each_ref().map(|list| Vec::from_iter(list.iter().map(|it| it.as_ptr()).chain([null()])));
+    // SAFETY: all the strings outlive the call, and both lists end with null.
+    unsafe { libc::execve(in_c(executable.as_os_str()).as_ptr(), args.as_ptr(), variables.as_ptr()) };
+    io::Error::last_os_error()
 }
