@@ -24,6 +24,9 @@ pub trait Recorder {
     /// How long a receipt usually holds a send. It is zero with protection off.
     fn hold(&mut self) -> Duration;
 
+    /// How long this incarnation has waited for messages. It is not the same in replay.
+    fn waited(&mut self) -> Duration;
+
     /// `None` means "nothing new", which costs no receipt of its own.
     fn note(&mut self, outcome: Option<Outcome>);
 

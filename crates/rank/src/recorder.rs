@@ -48,6 +48,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.take_skipped_glances()
     }
 
+    fn waited(&mut self) -> Duration {
+        self.link.daemon().map_or(Duration::ZERO, |daemon| daemon.waited_for_messages())
+    }
+
     fn hold(&mut self) -> Duration {
         self.link.daemon().map_or(Duration::ZERO, |daemon| daemon.cost_of_hold())
     }

@@ -318,6 +318,11 @@ impl RankEnd {
         crate::clock() < deadline && self.wait_at_most(deadline, awaited, is_ready)
     }
 
+    pub fn waited_for_messages(&self) -> Duration {
+        let waits = &self.header().waits;
+        waits[Awaited::Message].read(|| Duration::ZERO) + waits[Awaited::Choice].read(|| Duration::ZERO)
+    }
+
     pub fn note_held_out_in_vain(&self, time: Duration) {
         self.header().counts.in_vain.add(time.as_nanos() as u64);
     }

@@ -66,6 +66,7 @@ pub struct Look {
     /// The kernel's figures for [`Advance::time`] and [`Advance::system`], for this incarnation.
     pub measured: [u64; 2],
     pub hold: u64,
+    pub waited: u64,
     /// The caller will add `zero`, and then drop what is finer than `grain`.
     pub zero: u64,
     pub grain: u64,
@@ -223,6 +224,7 @@ impl Clock {
             site: site.key,
             sends: self.sends,
             hold,
+            waited: look.waited,
             resolution: resolution::current(),
             must: match () {
                 () if is_ticking && self.follows_naming() => Must::Both,

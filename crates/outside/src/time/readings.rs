@@ -158,6 +158,7 @@ impl Session<'_> {
                 now,
                 measured: measure(source, now),
                 hold: nanoseconds(self.recorder.hold()),
+                waited: nanoseconds(self.recorder.waited()),
                 zero: nanoseconds(zero),
                 grain: nanoseconds(grain),
             };

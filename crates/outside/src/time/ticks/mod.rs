@@ -46,6 +46,8 @@ pub struct Reading {
     pub sends: u64,
     /// How long a receipt holds a send.
     pub hold: u64,
+    /// How long the rank has waited for messages so far.
+    pub waited: u64,
     /// How far the clock may be behind.
     pub resolution: u64,
     pub must: Must,
@@ -91,6 +93,7 @@ pub struct Ledger {
     site: u64,
     truth: u64,
     lag: i64,
+    waited: u64,
 
     tick: u64,
     tick_wanted: u64,
@@ -135,7 +138,9 @@ impl Ledger {
         let key = std::mem::replace(&mut self.site, reading.site).rotate_left(17) ^ reading.site;
         let key = if self.sites.len() < MOST_SITES || self.sites.contains_key(&key) { key } else { 0 };
         let site = self.sites.entry(key).or_insert_with(|| Box::new(Site::new(now)));
-        let length = Length::of(interval);
+        // Waits are mostly noise, so it is the program's own work that tells timers apart.
+        let waited = reading.waited.saturating_sub(std::mem::replace(&mut self.waited, reading.waited));
+        let length = Length::of(interval.saturating_sub(waited * self.rate));
         site.count(now, length, due);
         self.owed += due;
 

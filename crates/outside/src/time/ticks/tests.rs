@@ -49,6 +49,7 @@ fn run(name: &str, hold: u64, is_told: bool, step: impl Fn(&mut Rng, u64) -> Vec
                     site,
                     sends,
                     hold,
+                    waited: 0,
                     resolution,
                     must,
                 });
