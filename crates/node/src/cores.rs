@@ -42,12 +42,12 @@ impl Cores {
         }
     }
 
-    /// Like `rank_spin`, for the event loop. It takes a core from a rank only if it `is_busy`, so that more is sure to come.
-    pub fn daemon_spin(self, is_busy: bool) -> Duration {
+    /// Like `rank_spin`, for the event loop.
+    pub fn daemon_spin(self) -> Duration {
         match self {
             Cores::ToSpare => Duration::from_millis(3),
-            Cores::OneForEachRank if !is_busy => Duration::ZERO,
-            Cores::OneForEachRank | Cores::Shared => Duration::from_micros(200),
+            Cores::OneForEachRank => Duration::ZERO,
+            Cores::Shared => Duration::from_micros(200),
         }
     }
 }

@@ -135,7 +135,6 @@ pub fn start(
         ),
         lanes: Lanes::new(credentials.clone()),
         has_had_work: true,
-        wakes: 0,
         ticker: Ticker::new(poll.registry())?,
         links: Links::new(me, description),
         clients: Clients::new(mesh(Channel::Client, CLIENTS)?),

@@ -35,9 +35,6 @@ const DOZE: Duration = Duration::from_millis(4);
 /// rank expected to send another at once, and did not.
 const CALM_TICK: Duration = TICK.saturating_mul(4);
 
-/// With this many `wakes`, the next is likely to come before a sleep would pay.
-const BUSY: u32 = 100;
-
 /// Receipts that nobody waits for may linger at least this long, before they get a write of their own.
 const LINGER: Duration = Duration::from_micros(600);
 
@@ -58,8 +55,6 @@ pub struct EventLoop {
     pub view: View,
     pub news: News,
     pub last_work: Time,
-    /// How often something has happened. It is halved at each tick.
-    pub wakes: u32,
     /// Whether anything but the traffic on lanes has needed the loop since the last tick.
     pub has_had_work: bool,
     /// When no frame was last lingering.
@@ -91,7 +86,6 @@ impl EventLoop {
     ) -> io::Result<()> {
         crate::watchdog::note_tick();
         let mut now = self.state.clock.now();
-        self.wakes /= 2;
         let has_routine_news = self.state.rank_processes.values_mut().any(|it| it.link.look());
         let mut is_calm = !std::mem::take(&mut self.has_had_work) && has_routine_news;
         let mut end = now + self.ticker.set(if is_calm { CALM_TICK } else { TICK });
@@ -135,7 +129,7 @@ impl EventLoop {
             let was_woken = self.wait(now, end, has_worked)?;
             now = self.state.clock.now();
             if was_woken {
-                (self.last_work, self.wakes) = (now, self.wakes + 1);
+                self.last_work = now;
             }
         }
         Ok(())
@@ -197,9 +191,7 @@ impl EventLoop {
         let has_backlog = self.peers.has_completions()
             || self.clients.mesh.has_backlog()
             || !self.state.loopback.is_empty();
-        let is_drowsy = !has_backlog
-            && now < end
-            && now >= self.last_work + self.state.cores.daemon_spin(self.wakes >= BUSY);
+        let is_drowsy = !has_backlog && now < end && now >= self.last_work + self.state.cores.daemon_spin();
         let most = self.flush_lingering(now, has_worked);
         let mut timeout = Duration::ZERO;
         // If one of those writes failed, its link has just been listed for reading.
