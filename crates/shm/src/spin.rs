@@ -13,8 +13,10 @@ const GAP: Duration = Duration::from_micros(15);
 /// The cores are crowded if gaps take one in this many parts of so much spinning. One gap alone never shows that.
 const CROWDED: u32 = 10;
 const SAMPLE: Duration = Duration::from_millis(10);
+/// That must be so this often in a row. Ranks that have slept may be sharing cores, until the scheduler has spread them out.
+const SAMPLES: u32 = 6;
 /// For this long a rank then spins only while it keeps its core. That doubles while the cores stay crowded.
-const RESPITE: std::ops::Range<Duration> = Duration::from_millis(50)..Duration::from_secs(3);
+const RESPITE: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_secs(3);
 const SHORTEST_SPIN: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,7 @@ pub struct Spin {
     looked: Duration,
     spun: Duration,
     lost: Duration,
+    crowded_samples: u32,
     respite: Duration,
     crowded_until: Duration,
 }
@@ -58,11 +61,13 @@ impl Spin {
         self.spun += gap;
         self.lost += if gap >= GAP { gap } else { Duration::ZERO };
         if self.spun >= SAMPLE {
-            if self.lost >= self.spun / CROWDED {
+            self.crowded_samples += 1;
+            if self.lost < self.spun / CROWDED {
+                (self.crowded_samples, self.respite) = (0, self.respite / 2);
+            } else if self.crowded_samples == SAMPLES {
+                self.crowded_samples = 0;
                 self.respite = (self.respite * 2).clamp(RESPITE.start, RESPITE.end);
                 self.crowded_until = now + self.respite;
-            } else {
-                self.respite -= self.respite / 16;
             }
             (self.spun, self.lost) = (Duration::ZERO, Duration::ZERO);
         }
