@@ -50,7 +50,7 @@ protection off, and ranks that spin for 50 us, the two could not be told apart. 
 
 ## Within a machine
 
-RINGLOG has a prototype of both sides, with a cold log and no checksums. These are microseconds one way, in three turns.
+Commit a551ea0 has a prototype of both sides, with a cold log and no checksums. These are microseconds one way, in three turns.
 
 | | 16 B | 1 KiB | 64 KiB | 4 MiB |
 |---|---|---|---|---|
@@ -97,8 +97,13 @@ The first guess was to choose by the least round trip, but the kernel gave that 
 measures just that: the gaps between its own looks (`crates/shm/src/spin.rs`). With it, 4,000 steps of `named` took 6.29 and 6.57 s, against 6.51 and 7.03 with the short spin.
 3,000 of `estuary` took 5.03 and 7.89 s against 4.57 and 4.69, so it is not as good everywhere.
 
+That rule fed on itself at first. A checkpoint crowds the cores, ranks that then sleep come to share cores, and so they crowd each other when they spin again.
+One run of 8 ranks took 37 s in place of 17. Now the cores must be crowded for 60 ms of spinning on end, and two runs with the rule took as long as two without.
+
 A daemon that never spins made a master with workers slower than before lanes, since each of its answers waits for the loggers: 2.85 and 2.57 s for
-`farm -r master -s 6000`, against 1.86. Spinning for 200 us gave 1.80 and 1.86. So it spins while it is woken very often. Open MPI took 0.88.
+`farm -r master -s 6000`, against 1.86. Spinning for 200 us gave 1.80 and 1.86. Open MPI took 0.88.
+Commit e01b137 had the daemon spin while it was woken very often. The halo benchmark then took 99 s in place of about 20 in its one run, so that was removed.
+The feedback above was not known yet, and may have been the real cause. **A master with workers is therefore slower than before lanes.**
 
 ## Known weaknesses
 

@@ -85,8 +85,12 @@ no cores. That left about 27 holds a second, and 5 to 11% (24.0 and 25.8 s again
 Most of those are payments out of turn, to bands of slow steps, which ranks do not share. A budget of one in the time of 1,000 holds cut them to a
 quarter in the simulation. But three timers then missed 5%, one by 17%, so it was not kept.
 
+Most slow steps are slow because the rank has waited, often for another's hold. So an interval's length now leaves out the time spent waiting for messages.
+`estuary -t` then had sends held in about a seventh as many steps. The halo benchmark took 13.3 and 13.8 s against 12.4 and 12.7 with no clock, in runs so
+short that half of their holds are the exact readings at the start.
+
 On eight virtual machines, whose calendars were up to 67 ms apart, ticks are not shared either. There the benchmark took about twice as long with protection
-as without, and one rank had sends held for its clock in 577 of 4,000 steps. That was before the change above, and has not been measured since.
+as without, and one rank had sends held for its clock in 577 of 4,000 steps. That was before the changes above, and has not been measured since.
 **Ticks are therefore not yet nearly free.** Readings that travel deserve a second race, on a quiet computer.
 
 ## Replay
