@@ -25,12 +25,15 @@ pub struct Sample {
 pub struct CostMeter {
     calm_since: Option<Progress>,
     storing_since: Option<Progress>,
+    paused: Option<Duration>,
 }
 
 impl CostMeter {
     /// Gives a sample when a checkpoint has just become durable.
     pub fn read(&mut self, now: Progress, is_storing: bool) -> Option<Sample> {
-        if is_storing {
+        // A small checkpoint can be captured and stored between two readings. Only its pause shows it then.
+        let has_paused = self.paused.replace(now.paused).is_some_and(|before| before < now.paused);
+        if is_storing || has_paused && self.storing_since.is_none() {
             self.storing_since.get_or_insert(now);
             return None;
         }
@@ -55,6 +58,16 @@ impl CostMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_checkpoint_between_two_readings_is_measured_by_its_pause() {
+        let (mut meter, ms) = (CostMeter::default(), Duration::from_millis);
+        let readings = [(0, 0), (29_990, 0), (30_000, 2), (30_010, 2), (30_020, 2)];
+        let costs = readings.into_iter().filter_map(|(at, paused)| {
+            Some(meter.read(Progress { at: ms(at), deliveries: 0, paused: ms(paused) }, false)?.cost)
+        });
+        assert_eq!(Vec::from_iter(costs), [ms(2)]);
+    }
 
     /// The cost in ms of a pause of 100 ms and 4 s of storing, given the deliveries in the time before and meanwhile.
     fn cost(calm_s: u64, before: u64, meanwhile: u64) -> u128 {
