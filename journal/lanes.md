@@ -99,6 +99,16 @@ measures just that: the gaps between its own looks (`crates/shm/src/spin.rs`). W
 
 That rule fed on itself at first. A checkpoint crowds the cores, ranks that then sleep come to share cores, and so they crowd each other when they spin again.
 One run of 8 ranks took 37 s in place of 17. Now the cores must be crowded for 60 ms of spinning on end, and two runs with the rule took as long as two without.
+That was too slow to notice the tunnel: `named` took 8.6 to 9.2 s on the eight machines, against 7.3 to 8.0 at 7d0a127. So gaps of a fortieth now count, but only where waits are long.
+
+| Eight virtual machines, 64 MiB a rank, no checkpoint due; seconds | `named`, 3,000 steps | `estuary`, 2,000 steps |
+|---|---|---|
+| 7d0a127, protection off | 5.58, 5.99, 8.11 | 4.30, 5.11, 6.02 |
+| lanes, protection off | 5.55, 5.73, 8.32 | 4.33, 4.62, 5.61 |
+| lanes, protection on | 7.70, 7.98, 8.46 | 4.29, 4.39, 5.60 |
+
+`named` reads a clock in every step, and `estuary` does not. On one computer the two rules took the same time, in eight pairs of runs. The second of a pair
+was always the quicker, by up to 14%, probably because the first had touched its memory.
 
 A daemon that never spins made a master with workers slower than before lanes, since each of its answers waits for the loggers: 2.85 and 2.57 s for
 `farm -r master -s 6000`, against 1.86. Spinning for 200 us gave 1.80 and 1.86. Open MPI took 0.88.

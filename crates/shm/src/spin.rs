@@ -11,12 +11,14 @@ const KEEPS_CORE: u32 = 100;
 /// A longer time between two looks means that something else has had the core.
 const GAP: Duration = Duration::from_micros(15);
 /// The cores are crowded if gaps take one in this many parts of so much spinning. One gap alone never shows that.
-const CROWDED: u32 = 10;
-const SAMPLE: Duration = Duration::from_millis(10);
+const CROWDED: u32 = 40;
+const SAMPLE: Duration = Duration::from_millis(30);
+/// Shorter waits are always worth spinning for. This is several times what it costs to be woken.
+const LONG_WAIT: Duration = Duration::from_micros(150);
 /// That must be so this often in a row. Ranks that have slept may be sharing cores, until the scheduler has spread them out.
-const SAMPLES: u32 = 6;
+const SAMPLES: u32 = 2;
 /// For this long a rank then spins only while it keeps its core. That doubles while the cores stay crowded.
-const RESPITE: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_secs(3);
+const RESPITE: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(3);
 const SHORTEST_SPIN: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,7 @@ pub enum Pause {
 #[derive(Default)]
 pub struct Spin {
     looked: Duration,
+    waits: u32,
     spun: Duration,
     lost: Duration,
     crowded_samples: u32,
@@ -41,9 +44,11 @@ impl Spin {
     #[inline]
     pub fn pause(&mut self, began: Duration, now: Duration, most: Duration) -> Pause {
         let waited = now.saturating_sub(began);
+        let is_new_wait = self.looked < began;
         let gap = now.saturating_sub(std::mem::replace(&mut self.looked, now).max(began));
         let is_crowded = now < self.crowded_until;
         if waited.saturating_sub(gap) < most && !is_crowded {
+            self.waits += u32::from(is_new_wait);
             self.note(gap, now);
         }
         if waited >= if is_crowded { most.min(SHORTEST_SPIN) } else { most } {
@@ -62,14 +67,14 @@ impl Spin {
         self.lost += if gap >= GAP { gap } else { Duration::ZERO };
         if self.spun >= SAMPLE {
             self.crowded_samples += 1;
-            if self.lost < self.spun / CROWDED {
+            if self.lost < self.spun / CROWDED || self.spun < LONG_WAIT * self.waits {
                 (self.crowded_samples, self.respite) = (0, self.respite / 2);
             } else if self.crowded_samples == SAMPLES {
                 self.crowded_samples = 0;
                 self.respite = (self.respite * 2).clamp(RESPITE.start, RESPITE.end);
                 self.crowded_until = now + self.respite;
             }
-            (self.spun, self.lost) = (Duration::ZERO, Duration::ZERO);
+            (self.spun, self.lost, self.waits) = (Duration::ZERO, Duration::ZERO, 0);
         }
     }
 }
