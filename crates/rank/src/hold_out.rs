@@ -45,3 +45,20 @@ impl HoldOut {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_counts_unless_the_work_that_is_put_off_is_long() {
+        let correction = Duration::from_millis(1);
+        for (work, corrections) in [(correction / 100, 32), (correction * 2, 1)] {
+            let mut hold_out = HoldOut { work, ..HoldOut::default() };
+            hold_out.begin_choice(8, false);
+            let span = hold_out.span(correction, 32);
+            assert_eq!(span.end - span.start, correction * corrections);
+            assert_eq!(hold_out.span(correction, 32), span, "mail must not put off the end");
+        }
+    }
+}

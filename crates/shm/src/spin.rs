@@ -85,7 +85,7 @@ mod tests {
 
     const US: fn(u64) -> Duration = Duration::from_micros;
 
-    /// How many of a thousand waits of a millisecond end in sleep, if every `nth` look comes `late`.
+    /// How many of ten thousand waits of a millisecond end in sleep, if every `nth` look comes `late`.
     fn sleeps(nth: u64, late: Duration) -> usize {
         let (mut spin, mut now, mut looks) = (Spin::default(), Duration::ZERO, 0);
         let mut sleeps = |_: &u32| {
@@ -100,12 +100,12 @@ mod tests {
             }
             false
         };
-        (0..1000).filter(&mut sleeps).count()
+        (0..10_000).filter(&mut sleeps).count()
     }
 
     #[test]
     fn a_rank_stops_spinning_only_if_others_often_need_its_core() {
         assert_eq!(sleeps(20_000, US(3000)), 0);
-        assert!(sleeps(200, US(100)) > 900);
+        assert!(sleeps(200, US(100)) > 9000);
     }
 }

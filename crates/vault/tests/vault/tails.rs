@@ -31,6 +31,8 @@ impl Source for WithTails {
 /// An image that is its own and compresses, and these ranges of the streams to ranks 0, 1 and so on.
 fn checkpoint(id: CheckpointId, ranges: &[Range<u64>]) -> Arc<WithTails> {
     let (mut bytes, mut tails) = (compression::field(150_000 + id.number as usize), Vec::new());
+    // No block may pass for the same block of another checkpoint.
+    bytes.iter_mut().step_by(8).for_each(|byte| *byte ^= id.number as u8);
     for (to, range) in (0..).zip(ranges) {
         let salt = u64::from(7 * to + 100 * id.incarnation);
         bytes.extend(range.clone().map(|position| ((position + position / 253 + salt) % 251) as u8));
