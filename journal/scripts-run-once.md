@@ -61,7 +61,11 @@ locks the reopened descriptions and removes their records. From then on only the
 A restored process takes its POSIX locks itself. Images no longer restore locks on named files, because an outer shell would take back one that an inner shell had released.
 
 What else can be seen of a script that is not running? A FIFO or a socket prevents its capture, and so does a process beside the rank, so those halt. Its process id
-is gone, which is [an assumption](../docs/limits.md#what-regrow-has-to-assume). Reading the code for this showed that a restored program which called `exec` never restored its script. That now halts.
+is gone, which is [a known defect](../docs/limits.md#known-defects). Reading the code for this showed that a restored program which called `exec` never restored its script. That now halts.
+
+A second review found two gaps, and each gave a wrong file. Locks were noted only when a script was captured, so one that came through `exec` was not. Now a rank
+notes every lock that it holds when it begins. And a script whose upgrade was refused because of a record lost its shared lock. Ranks and scripts now give
+back a refused lock with the same code, which never unlocks what was held.
 
 **A lost link.** Python's `subprocess` closes inherited descriptors, so each copy of the program ran as rank 0 of 1. The link could have been kept open, as the board is. But then
 any tool that is linked with MPI, and that a Python rank runs before `MPI_Init`, would take the rank's place. So `MPI_Init` fails, as under MPICH. It knows such a

@@ -379,7 +379,11 @@ fn a_launcher_is_replayed_after_a_kill_before_mpi_init() {
 
 /// Both scripts hold a shared lock, and a checkpoint has been taken since the program last touched that.
 fn locking(how: &str) -> Job {
-    let script = if matches!(how, "posix" | "ofd") { "locking.py" } else { "locking.sh" };
+    let script = match how {
+        "posix" | "ofd" | "heir-posix" => "locking.py",
+        "upgrade-posix" | "upgrade-ofd" => "upgrading.py",
+        _ => "locking.sh",
+    };
     let mut job =
         Job::run("-n 2 --checkpoint-every 500ms", &Program::new("staggered.c", how).through(script));
     let count = job.wait_for_file("joined").status().ranks[1].checkpoints;
@@ -415,6 +419,34 @@ fn a_lock_of_a_script_outlives_a_stop() {
         job.stop_with_archive();
         job.resume("");
         assert_lock_was_held(job, how);
+    }
+}
+
+#[test]
+fn a_lock_that_came_through_exec_outlives_a_failure() {
+    for how in ["heir-flock", "heir-posix"] {
+        let mut job = locking(how);
+        job.kill_rank(1).wait_for_recovery();
+        assert_eq!(job.stop().read("probed"), "held\n", "{how}");
+    }
+}
+
+#[test]
+fn a_lock_that_came_through_exec_outlives_a_stop() {
+    for how in ["heir-flock", "heir-posix"] {
+        let mut job = locking(how);
+        job.stop_with_archive();
+        job.resume("");
+        assert_eq!(job.stop().read("probed"), "held\n", "{how}");
+    }
+}
+
+#[test]
+fn a_script_that_is_refused_an_upgrade_keeps_its_shared_lock() {
+    for how in ["upgrade-posix", "upgrade-ofd"] {
+        let mut job = locking(how);
+        job.kill_rank(1).wait_for_recovery();
+        assert_eq!(job.stop().read("probed"), "READ 1 2\n", "{how}");
     }
 }
 

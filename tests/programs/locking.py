@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Like locking.sh, with a lock of `fcntl`: `posix` or `ofd`."""
+"""Like locking.sh, with a lock of `fcntl`: `posix`, `ofd` or `heir-posix`."""
 import fcntl, os, struct, subprocess, sys
 
-get, wait = (fcntl.F_GETLK, fcntl.F_SETLKW) if sys.argv[2] == "posix" else (fcntl.F_OFD_GETLK, fcntl.F_OFD_SETLKW)
+get, wait = (fcntl.F_GETLK, fcntl.F_SETLKW) if "posix" in sys.argv[2] else (fcntl.F_OFD_GETLK, fcntl.F_OFD_SETLKW)
 file = open("lock", "a+")
 
 
@@ -11,6 +11,11 @@ def lock(command, kind):
 
 
 lock(wait, fcntl.F_RDLCK)
+if sys.argv[2] == "heir-posix":
+    os.dup2(file.fileno(), 9)
+    # Were `exec` to close the first descriptor, that would release the lock.
+    os.set_inheritable(file.fileno(), True)
+    os.execv(sys.argv[1], sys.argv[1:])
 subprocess.run(sys.argv[1:], close_fds=False)
 with open("parts", "a") as parts:
     print("part", file=parts)

@@ -3,6 +3,7 @@
 # one, waits for the exclusive lock, and counts the parts.
 case $2 in
 command) [ "$INNER" ] || INNER=1 exec flock -s lock "$0" "$@"; "$@" ;;
+heir-flock) exec 9>>lock; flock -s 9; exec "$@" ;;
 private) exec 9>>lock; flock -s 9; "$@" 9>&- ;;
 *) exec 9>>lock; flock -s 9; "$@" ;;
 esac

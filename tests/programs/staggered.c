@@ -1,5 +1,6 @@
 /* Rank 0 ends once there is a file called `stop`, and rank 1 once there is one called `probed`. With `closes`, each closes
- * descriptor 9 after `MPI_Init`, and with `unlocks` it releases the lock there. With `execs`, it ends by becoming `true`. */
+ * descriptor 9 after `MPI_Init`, and with `unlocks` it releases the lock there. With `execs`, it ends by becoming `true`.
+ * With `heir-flock` or `heir-posix`, rank 0 says in `probed` whether another rank still holds the lock at descriptor 9. */
 #include "testing.h"
 #include <sys/file.h>
 
@@ -11,6 +12,12 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     fclose(fopen("joined", "w"));
     while (access(rank == 0 ? "stop" : "probed", F_OK) != 0) usleep(2000);
+    if (rank == 0 && !strncmp(argv[1], "heir", 4)) {
+        int refused = !strcmp(argv[1], "heir-flock") ? flock(9, LOCK_EX | LOCK_NB) : lockf(9, F_TLOCK, 0);
+        FILE *probed = fopen("probed", "w");
+        fputs(refused ? "held\n" : "free\n", probed);
+        fclose(probed);
+    }
     MPI_Finalize();
     if (!strcmp(argv[1], "execs")) execl("/bin/true", "true", NULL);
 }

@@ -9,6 +9,7 @@ use super::claims::{Action, Claim, Log, Tick, key};
 use super::descriptors::with_file;
 use super::location::Location;
 use super::lock_records::{Lock, Owner, Strength};
+use super::open::open_descriptors;
 use super::read::{Asked, Filled};
 use super::sleep;
 use super::table::{Kind, State, Version, version};
@@ -96,6 +97,19 @@ fn set(fd: RawFd, lock: &Lock) -> Returned {
         Owner::Description => (SYS_fcntl, F_OFD_SETLK),
     };
     Syscall { number, args: [fd as usize, command as usize, &raw const range as usize, 0, 0, 0] }.execute()
+}
+
+/// The kernel has granted `wanted`, but a record is in the way. Leaves what was `held` before, with no gap in between.
+fn give_back(fd: RawFd, wanted: &Lock, held: &[(RawFd, Lock)]) -> Returned {
+    let mut gained =
+        Held { locks: vec![Lock { strength: Strength::None, ..wanted.clone() }], ..Held::default() };
+    // A `flock` that fails to change its strength is lost, as in the kernel.
+    for (fd, lock) in held.iter().filter(|(_, it)| it.owner != Owner::Flock || it == wanted) {
+        set(*fd, lock);
+        gained.cut(lock);
+    }
+    gained.locks.iter().for_each(|lock| _ = set(fd, lock));
+    failure(EAGAIN)
 }
 
 fn is_taken(result: Returned) -> bool {
@@ -228,6 +242,7 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     if log.ranks > 0 && await_all_ranks(&log).is_ok() {
         board.set_awaited_ranks(0);
     }
+    let held = shown_locks_replaced_by(fd, &wanted);
     let mut result = call.execute();
     if call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK) {
         if is_found_free(call, result)
@@ -240,8 +255,7 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     let mut pauses = None;
     loop {
         if result == 0 && log.obstacle(key, &wanted) != Ok(None) {
-            set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
-            result = failure(EAGAIN);
+            result = give_back(fd, &wanted, &held);
         }
         if !is_taken(result) || !waits(call) {
             return Some(result);
@@ -250,6 +264,16 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
         }
         result = set(fd, &wanted);
     }
+}
+
+/// The kernel shows a process's lock only at the descriptor through which it was taken.
+fn shown_locks_replaced_by(fd: RawFd, wanted: &Lock) -> Vec<(RawFd, Lock)> {
+    let inode = |fd| rustix::fs::fstat(borrow(fd)).ok().map(|it| (it.st_dev, it.st_ino));
+    let listed = (wanted.owner == Owner::Process).then(|| open_descriptors().ok()).flatten();
+    let (file, owners) = (inode(fd), listed.unwrap_or(vec![fd]));
+    let of = |fd| locks_shown_by("self", fd).into_iter().map(move |lock| (fd, lock));
+    let all = owners.into_iter().filter(|&other| inode(other) == file).flat_map(of);
+    all.filter(|(_, held)| held.owner == wanted.owner && held.meets(wanted)).collect()
 }
 
 /// After `F_GETLK`.
@@ -317,6 +341,21 @@ impl Session<'_> {
                 origin(fd, whence)
             })
         })
+    }
+
+    /// The rank has held these since before it began, whoever took them.
+    pub(super) fn adopt_locks(&mut self, question: Question, locks: Vec<(RawFd, Lock)>) {
+        for (fd, lock) in locks {
+            self.add_lock(fd, lock);
+            self.outside.files.table[fd].locks.is_lapsed = self.outside.files.is_detached;
+        }
+        for fd in self.locked_files() {
+            self.outside.files.table[fd].locks.seen = self.remember(question, |session| {
+                session.renew_locks(fd);
+                session.record_locks(fd);
+                (session.read_tick(), version(borrow(fd)))
+            });
+        }
     }
 
     pub(super) fn lend_locks(&self) -> Vec<RawFd> {
@@ -441,11 +480,7 @@ impl Session<'_> {
         let result = loop {
             let result = set(fd, wanted);
             if result == 0 && self.obstacle(fd, wanted).is_some() {
-                set(fd, &Lock { strength: Strength::None, ..wanted.clone() });
-                for (fd, held) in self.locks_replaced_by(fd, wanted) {
-                    set(fd, &held);
-                }
-                break failure(EAGAIN);
+                break give_back(fd, wanted, &self.locks_replaced_by(fd, wanted));
             } else if !is_taken(result)
                 // If an earlier incarnation got it, whoever is in the way is about to find that out.
                 || !self.in_job_directory(|log| log.recorded_locks(key, log.rank)).contains(wanted)
@@ -496,6 +531,10 @@ impl Session<'_> {
         let held = &mut files.table[fd].locks;
         held.locks.extend(kept);
         held.is_lapsed |= files.is_detached;
+        // In replay the kernel may have them from a script that has run again. What is kept is retaken afterwards.
+        for lock in weakened.iter().filter(|_| tells_kernel && files.is_detached) {
+            set(fd, &Lock { strength: Strength::None, ..lock.clone() });
+        }
         self.remember(question, |session| {
             session.record_locks(fd);
             weakened.iter().filter(|_| tells_kernel).for_each(|lock| _ = set(fd, lock));

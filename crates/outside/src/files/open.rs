@@ -443,9 +443,13 @@ impl Session<'_> {
         let mut inodes = Vec::new();
         // A script that has run again may have found other files, and chosen other arguments.
         let question = Question::new(SYS_execve, &std::fs::read("/proc/self/cmdline").unwrap_or_default());
-        let inherited: Vec<(RawFd, Result<Found, RawFd>)> = self.remember(question, |session| {
+        let (inherited, locks) = self.remember(question, |session| {
             let mut inherited: Vec<(RawFd, Result<Found, RawFd>)> = Vec::new();
-            for fd in session.inherited_descriptors() {
+            let descriptors = session.inherited_descriptors();
+            // These come first, because describing a file may close a descriptor of it.
+            let of = |&fd: &RawFd| super::locks_shown_by("self", fd).into_iter().map(move |lock| (fd, lock));
+            let mut locks = Vec::from_iter(descriptors.iter().flat_map(of));
+            for fd in descriptors {
                 let Some((mut found, inode)) = session.describe(borrow(fd)) else { continue };
                 let tells_nothing = found.flags & O_ACCMODE == O_WRONLY
                     || matches!(&found.at.path[..], b"/dev/null" | b"/dev/zero" | b"/dev/full");
@@ -461,7 +465,8 @@ impl Session<'_> {
                 inherited.push((fd, original.map_or(Ok(found), |&(original, _)| Err(original))));
                 inodes.push(inode);
             }
-            inherited
+            locks.retain(|(fd, _)| inherited.iter().any(|it| it.0 == *fd));
+            (inherited, locks)
         });
         for (index, (fd, found)) in inherited.into_iter().enumerate() {
             match found {
@@ -474,5 +479,6 @@ impl Session<'_> {
             }
         }
         self.change_directory(None, Asked::plain(question));
+        self.adopt_locks(question, locks);
     }
 }
