@@ -89,6 +89,10 @@ Most slow steps are slow because the rank has waited, often for another's hold. 
 `estuary -t` then had sends held in about a seventh as many steps. The halo benchmark took 13.3 and 13.8 s against 12.4 and 12.7 with no clock, in runs so
 short that half of their holds are the exact readings at the start.
 
+On a loaded computer, the test of two kernels at one place then missed 5% in about one job of three, and did so without the change above too. A stall of the short kernel
+fell in a band that both share, and was paid to either. So a site that clearly has several timers now pays its stalls at once. Twelve such jobs then
+passed, with 3.2% at worst. In the simulation that raises the cost of three such kernels from 1.0 to 1.9%, and from 2.8 to 20% with holds of 2 ms.
+
 On eight virtual machines, whose calendars were up to 67 ms apart, ticks are not shared either. There the benchmark took about twice as long with protection
 as without, and one rank had sends held for its clock in 577 of 4,000 steps. After the changes above it took about 1.4 times as long.
 **Ticks are therefore not yet nearly free.** Readings that travel deserve a second race, on a quiet computer.

@@ -17,6 +17,8 @@ const LENGTHS_PER_OCTAVE: usize = 8;
 const MOST_PASSED: u64 = 8;
 const FEW_HOLDS: u64 = 4;
 
+const LEAST_STALL: i64 = 1_000_000;
+
 /// Each timer's total over this time must be right.
 const SPAN: u64 = 20_000_000_000;
 
@@ -129,9 +131,19 @@ impl Site {
         self.bands[band].count < self.whole.count / MOST_PASSED
     }
 
+    /// Whether two of its common bands are so far apart that they must be different timers'.
+    fn has_several_timers(&self) -> bool {
+        let mut common = (0..self.bands.len()).filter(|&band| !self.is_rare(band));
+        common.next().zip(common.next_back()).is_some_and(|(first, last)| last > first + 1)
+    }
+
     /// Whether its band is owed enough to be paid out of turn, which is 2.5% of the band's total. Rare bands are often
     /// only noise, so for those it is at least 0.2% of the site's. A site may have eight of them.
     pub fn has_neglected(&self, length: Length, resolution: u64) -> bool {
+        // A stall may strike any of several timers, and then only paying at once gives it to the right one.
+        if length.band() > 0 && self.is_rare(length.band()) && self.has_several_timers() {
+            return self.owed_to(length) > LEAST_STALL;
+        }
         let own = self.bands[length.band()].total / 40;
         let (share, most) = match self.is_rare(length.band()) {
             true => (own.max(self.whole.total / 500), resolution / 16),
