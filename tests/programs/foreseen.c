@@ -6,7 +6,7 @@
  *
  * It goes on until there is a file named `enough`.
  */
-#include "testing.h"
+#include "history.h"
 
 enum { PAUSE_US = 100, RACE_EVERY = 257, CLOCK_EVERY = 101, REPORT_EVERY = 200, RACE_TAG = 2 };
 
@@ -42,22 +42,11 @@ static void step(long number) {
     usleep(PAUSE_US);
 }
 
-/* Replay would find the file sooner, so it must not be made while rank 0 may still have to repeat this. */
-static int report(long number) {
-    static uint64_t printed;
-    int is_over = is_told("enough");
-    if (rank == 0) printf("step %ld\n", number);
-    printf("rank %d went from %" PRIx64 " to %" PRIx64 "\n", rank, printed, history);
-    fflush(stdout);
-    printed = history;
-    return is_over;
-}
-
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     REQUIRE(size >= 3, "a rank needs two neighbours");
     told = calloc(size, sizeof *told);
     heard = calloc(size, sizeof *heard);
-    for (long number = 1; step(number), number % REPORT_EVERY || !report(number); number++) {}
+    for (long number = 1; step(number), number % REPORT_EVERY || !report(number, history); number++) {}
     return pass("foreseen");
 }

@@ -6,7 +6,7 @@
  *
  * It goes on until there is a file named `enough`.
  */
-#include "testing.h"
+#include "history.h"
 
 enum { PAUSE_US = 100, REPORT_EVERY = 200, MOST = 48, TAGS = 3, ODD_EVERY = 53 };
 enum { WILDCARD, SYNCHRONOUS, CANCELLATION };
@@ -61,20 +61,10 @@ static void step(long number) {
     usleep(PAUSE_US);
 }
 
-static int report(long number) {
-    static uint64_t printed;
-    int is_over = is_told("enough");
-    if (rank == 0) printf("step %ld\n", number);
-    printf("rank %d went from %" PRIx64 " to %" PRIx64 "\n", rank, printed, history);
-    fflush(stdout);
-    printed = history;
-    return is_over;
-}
-
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     told = calloc(size, sizeof *told);
     heard = calloc(size, sizeof *heard);
-    for (long number = 1; step(number), number % REPORT_EVERY || !report(number); number++) {}
+    for (long number = 1; step(number), number % REPORT_EVERY || !report(number, history); number++) {}
     return pass("irregular");
 }

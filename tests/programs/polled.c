@@ -5,7 +5,7 @@
  *
  * It goes on until there is a file named `enough`.
  */
-#include "testing.h"
+#include "history.h"
 
 enum { PAUSE_US = 100, LATE_EVERY = 97, LATE_US = 20000, REPORT_EVERY = 200 };
 enum { TESTALL, TESTANY, TESTSOME, IPROBE, WAYS };
@@ -52,18 +52,8 @@ static void step(long number) {
     usleep(number % LATE_EVERY == 0 && number / LATE_EVERY % size == rank ? LATE_US : PAUSE_US);
 }
 
-static int report(long number) {
-    static uint64_t printed;
-    int is_over = is_told("enough");
-    if (rank == 0) printf("step %ld\n", number);
-    printf("rank %d went from %" PRIx64 " to %" PRIx64 "\n", rank, printed, history);
-    fflush(stdout);
-    printed = history;
-    return is_over;
-}
-
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
-    for (long number = 1; step(number), number % REPORT_EVERY || !report(number); number++) {}
+    for (long number = 1; step(number), number % REPORT_EVERY || !report(number, history); number++) {}
     return pass("polled");
 }

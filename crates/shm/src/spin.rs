@@ -13,10 +13,10 @@ const GAP: Duration = Duration::from_micros(15);
 /// The cores are crowded if gaps take one in this many parts of so much spinning. One gap alone never shows that.
 const CROWDED: u32 = 40;
 const SAMPLE: Duration = Duration::from_millis(30);
-/// Shorter waits are always worth spinning for. This is several times what it costs to be woken.
-const LONG_WAIT: Duration = Duration::from_micros(150);
 /// That must be so this often in a row. Ranks that have slept may be sharing cores, until the scheduler has spread them out.
 const SAMPLES: u32 = 2;
+/// Shorter waits are always worth spinning for. This is several times what it costs to be woken.
+const LONG_WAIT: Duration = Duration::from_micros(150);
 /// For this long a rank then spins only while it keeps its core. That doubles while the cores stay crowded.
 const RESPITE: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(3);
 const SHORTEST_SPIN: Duration = Duration::from_micros(50);
