@@ -1,6 +1,9 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, the choice, and what went wrong.
+The [bugs](#bugs) follow the decisions.
+
+## Design decisions
 
 | Entry | Decision |
 |---|---|
@@ -69,3 +72,10 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
+
+## Bugs
+
+One file for each bug: how it showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
+
+| Entry | What went wrong |
+|---|---|
