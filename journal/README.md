@@ -80,3 +80,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 
 | Entry | What went wrong |
 |---|---|
+| [Several programs](bug-several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |

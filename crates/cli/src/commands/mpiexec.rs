@@ -5,6 +5,7 @@
 use crate::args::Command;
 use crate::commands::run;
 use crate::launch::Manner;
+use crate::launch::describe::refuse_several_programs;
 use crate::words::{Result, answer, refusal};
 use clap::{CommandFactory, Parser};
 
@@ -93,11 +94,7 @@ fn translate(args: &[String]) -> Result<Vec<String>> {
     if rest.is_empty() {
         return Err(refusal!("no program was named. Try: mpiexec -n 4 ./program"));
     }
-    if rest.iter().any(|word| word == ":") {
-        return Err(refusal!(
-            "a job has one program, so `:` is not supported. To pass it as an argument, use `regrow run`."
-        ));
-    }
+    refuse_several_programs(rest)?;
     translated.push("--".to_owned());
     translated.extend_from_slice(rest);
     Ok(translated)

@@ -37,6 +37,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         return Err(refusal!("{} is not a directory, so the ranks cannot start in it.", cwd.display()));
     }
     let environment = environment(options, &cwd);
+    refuse_several_programs(&options.command)?;
     let (name, args) = options.command.split_first().expect("the command line requires a program");
     let program = program::find(name, environment.get("PATH").map_or("", String::as_str), &cwd)?;
     program::check(&program)?;
@@ -98,6 +99,16 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         resumed: None,
         metrics_port: options.metrics_port,
     })
+}
+
+/// Other launchers take `a : -n 2 b` for two programs. Running only the first would look like success.
+pub fn refuse_several_programs(command: &[String]) -> Result<()> {
+    if command.iter().any(|word| word == ":") {
+        return Err(refusal!(
+            "a job has one program, so `:` is not supported. To pass it as an argument, start the program from a script."
+        ));
+    }
+    Ok(())
 }
 
 pub fn default_store(leg: &Path, random: u64, is_on_loopback: bool) -> PathBuf {

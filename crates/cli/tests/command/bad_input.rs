@@ -24,6 +24,14 @@ fn a_program_that_cannot_be_run() {
 }
 
 #[test]
+fn several_programs_in_one_job() {
+    let sandbox = Sandbox::new();
+    for command in ["regrow init job -n 1 --", "regrow run -n 1 --", "mpiexec -n 1"] {
+        assert_refused(&sandbox, &format!("{command} true : -n 2 true"), "a job has one program");
+    }
+}
+
+#[test]
 fn a_program_that_cannot_load_regrows_library() {
     let sandbox = Sandbox::new();
     sandbox.write("main.c", "int main(void) { return 0; }");
