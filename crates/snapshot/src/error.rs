@@ -38,6 +38,12 @@ pub enum RestoreError {
     )]
     Platform(String),
     #[error(
+        "the process was started with a larger stack than the {} KiB that this machine allows, and could \
+         overflow it here. Raise `ulimit -Hs`",
+        .allowed >> 10
+    )]
+    StackLimit { allowed: u64 },
+    #[error(
         "{} is not the file that the process was using: {how}. Going on could give a wrong answer. Put \
          the same file at that path on every machine",
         .path.display()

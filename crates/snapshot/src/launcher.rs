@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FileType, Stat, fstat, major, minor};
 
+use crate::layout::Layout;
 use crate::sys;
 
 /// The device and inode of each stream, or zeroes.
@@ -21,6 +22,7 @@ static INPUT_IS_FOREIGN: AtomicBool = AtomicBool::new(false);
 static AT_START_UP: extern "C" fn() = {
     extern "C" fn note() {
         note_streams(current_streams());
+        Layout::own();
     }
     note
 };

@@ -22,6 +22,7 @@ mod error;
 pub mod fuzz;
 mod image;
 mod launcher;
+mod layout;
 mod loader;
 pub mod owners;
 mod park;

@@ -7,6 +7,7 @@ mod support;
 use std::fs;
 
 use rustix::fs::{FlockOperation, flock};
+use rustix::process::Resource;
 use support::{Subject, finished, was_killed};
 
 #[test]
@@ -19,6 +20,21 @@ fn a_terabyte_that_was_hardly_touched_makes_a_small_image() {
     let subject = Subject::new("memory.c").with("sparse");
     subject.assert_survives(2);
     assert!(fs::metadata(subject.path("image")).unwrap().len() < 32 << 20);
+}
+
+#[test]
+fn the_stack_has_the_room_that_it_was_started_with_and_not_the_restorer_s() {
+    if rustix::process::getrlimit(Resource::Stack).maximum.is_some() {
+        return eprintln!("skipped: this user may not have an unlimited stack");
+    }
+    let (small, unlimited) = ("ulimit -S -s 8192", "ulimit -S -s unlimited");
+    for (mib, own, restorer_s) in [("200", unlimited, small), ("4", small, unlimited)] {
+        let subject = Subject::new("memory.c").with(mib).under(own);
+        assert!(was_killed(&subject.start("crash")));
+        assert_eq!(finished(subject.restore_under(restorer_s)), "done\n");
+        let confined = subject.restore_under("ulimit -s 8192");
+        assert_eq!(String::from_utf8_lossy(&confined.stderr).contains("ulimit -Hs"), own == unlimited);
+    }
 }
 
 #[test]

@@ -18,6 +18,7 @@ use self::identities::Identities;
 use self::writer::Writer;
 use crate::error::{Doing, Failure};
 use crate::image::{self, Record};
+use crate::layout::Layout;
 use crate::loader::Loader;
 use crate::park::{Link, Parked};
 use crate::platform::Host;
@@ -254,6 +255,7 @@ fn save_process(
     ];
     writer.record(&Record::Process(image::Process {
         platform: host.platform,
+        layout: Layout::own(),
         vdso_at: host.vdso_parts.first().map_or(0, |part| part.start),
         bounds,
         auxiliary_vector: procfs::read(c"/proc/self/auxv", text)?,

@@ -21,10 +21,11 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 pub use parse::{Image, Region};
 
+use crate::layout::Layout;
 use crate::platform::Platform;
 
 /// Ends with the version of the layout.
-const MAGIC: u64 = u64::from_le_bytes(*b"regrowP1");
+const MAGIC: u64 = u64::from_le_bytes(*b"regrowP2");
 pub const CONTENTS_AT: u64 = 4096;
 
 pub struct Header {
@@ -77,6 +78,7 @@ pub enum Record<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Process<'a> {
     pub platform: Platform,
+    pub layout: Layout,
     /// Where the first of the vdso's parts was.
     pub vdso_at: u64,
     /// The bounds of code, data, heap, stack, arguments and environment, as in `struct prctl_mm_map`.

@@ -3,6 +3,7 @@
 use super::{
     Backing, CONTENTS_AT, Descriptor, Extent, Lock, LockKind, Mapping, Pages, Process, Record, Source,
 };
+use crate::layout::Layout;
 use crate::platform::Host;
 use crate::sys::PAGE;
 
@@ -24,6 +25,7 @@ pub fn manifest() -> Vec<u8> {
         Record::Pages(Pages { address: start + 2 * PAGE, contents: page(2), huge: false }),
         Record::Process(Process {
             platform: Host::get().unwrap().platform,
+            layout: Layout::own(),
             vdso_at: start - 16 * PAGE,
             bounds: [start; 11],
             auxiliary_vector: &[0; 16],

@@ -41,11 +41,17 @@ pub type Locate<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 ///
 /// The caller must have a single thread. Its descriptors are closed, except those that the image
 /// inherits. A failure after its memory is gone writes one line to stderr and exits with [`RESTORE_FAILED`].
+///
+/// The caller's command line is run once more if it was started with another limit on its stack than that process,
+/// and must then make the same call.
 pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
-    restore_sharing(image, offset, locate, &[])
+    let laid_out = Header::read(&image, offset)
+        .and_then(|(header, manifest)| Image::parse(&manifest, header.manifest.at)?.process.layout.adopt());
+    laid_out.err().unwrap_or_else(|| restore_sharing(image, offset, locate, &[]))
 }
 
 /// The same, where each of `given` is a descriptor of the image's, and one of the caller's that takes its place.
+/// The caller is never started again.
 ///
 /// `AT_FDCWD` stands for the working directory. A caller that gives that vouches for every file, so none is opened by its path.
 pub fn restore_sharing(image: File, offset: u64, locate: Locate, given: &[(i32, i32)]) -> RestoreError {

@@ -39,6 +39,21 @@ static void sparse(void) {
   for (long at = 0; at < len; at += stride) CHECK(vast[at] == 1 && vast[at + stride / 2] == 0);
 }
 
+static long use_stack(long mib) {
+  volatile char array[mib << 20];
+  for (long at = mib << 20; at > 0; at -= PAGE) array[at - 1] = 1;
+  return array[PAGE - 1];
+}
+
+// A new mapping must go where it would have gone, and must leave the stack its room.
+static void large_stack(long mib) {
+  char *before = mmap(0, 1 << 30, PROT_NONE, PRIVATE, -1, 0);
+  munmap(before, 1 << 30);
+  probe_die_and_return();
+  char *after = mmap(0, 1 << 30, PROT_NONE, PRIVATE, -1, 0);
+  CHECK(labs(after - before) < 1L << 42 && mmap(0, PAGE, RW, PRIVATE, -1, 0) != MAP_FAILED && use_stack(mib));
+}
+
 static void every_kind(void) {
   char *table = map_file("table", RW, MAP_PRIVATE);
   char *deleted = map_file("deleted", PROT_READ, MAP_PRIVATE), *ours = 0;
@@ -75,6 +90,8 @@ static void every_kind(void) {
 
 int main(int argc, char **argv) {
   setlinebuf(stdout);
-  argc > 1 ? sparse() : every_kind();
+  if (argc == 1) every_kind();
+  else if (!strcmp(argv[1], "sparse")) sparse();
+  else large_stack(atol(argv[1]));
   puts("done");
 }

@@ -65,6 +65,12 @@ impl Subject {
         self
     }
 
+    /// The shell that starts it runs `setting` first.
+    pub fn under(mut self, setting: &str) -> Subject {
+        self.command = format!("sh -c '{setting}; exec {}'", self.command);
+        self
+    }
+
     pub fn restored_with(self, redirections: &str) -> Subject {
         Subject { restorer_redirections: redirections.to_owned(), ..self }
     }
