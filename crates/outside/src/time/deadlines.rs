@@ -3,7 +3,7 @@
 
 use super::readings::Source;
 use super::{machine_clock, source_of, timeline, timespec};
-use crate::syscall::{Returned, Syscall};
+use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
 use rustix::time::{ClockId, Timespec};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -50,17 +50,37 @@ pub fn wait(call: Syscall) -> Option<Returned> {
             .saturating_sub(Duration::from_nanos(LAG[source as usize].load(Relaxed))),
         _ => timeline::now_for_any_thread(),
     };
-    let kernel_now = machine_clock(match clock {
-        libc::CLOCK_REALTIME => ClockId::Realtime,
-        libc::CLOCK_BOOTTIME => ClockId::Boottime,
-        _ => ClockId::Monotonic,
-    });
-    let deadline = timespec(kernel_now.saturating_add(deadline.saturating_sub(zero + now)));
-    let result = call.with(argument, &raw const deadline as usize).execute();
+    let result = wait_for(call, deadline.saturating_sub(zero + now));
     if is_recorded && result == -Returned::from(libc::ETIMEDOUT) {
         SLEEPS.fetch_add(1, Relaxed);
     }
     Some(result)
+}
+
+/// Makes a call that takes a deadline, with one that is `left` from now. The job's time follows the machine's
+/// monotonic clock, so the kernel is given that clock: its calendar may be stepped at any moment.
+fn wait_for(call: Syscall, left: Duration) -> Returned {
+    let after = |clock, left| timespec(machine_clock(clock).saturating_add(left));
+    let (began, end) = (machine_clock(ClockId::Monotonic), after(ClockId::Monotonic, left));
+    let end = &raw const end as usize;
+    if call.number == libc::SYS_clock_nanosleep {
+        return call.with(0, libc::CLOCK_MONOTONIC as usize).with(2, end).execute();
+    }
+    let operation = call.int(1);
+    if operation & libc::FUTEX_CMD_MASK != libc::FUTEX_LOCK_PI {
+        return call.with(1, (operation & !libc::FUTEX_CLOCK_REALTIME) as usize).with(3, end).execute();
+    }
+    // This operation knows only the calendar, and `FUTEX_LOCK_PI2` needs Linux 5.14. An older kernel is asked again if it ends early.
+    let still_left = || left.saturating_sub(machine_clock(ClockId::Monotonic) - began);
+    let operation = operation & !libc::FUTEX_CMD_MASK | libc::FUTEX_LOCK_PI2;
+    let mut result = call.with(1, operation as usize).with(3, end).execute();
+    let mut is_over = result != failure(libc::ENOSYS);
+    while !is_over {
+        let end = after(ClockId::Realtime, still_left());
+        result = call.with(3, &raw const end as usize).execute();
+        is_over = result != failure(libc::ETIMEDOUT) || still_left().is_zero();
+    }
+    result
 }
 
 fn futex_clock(operation: i32) -> Option<i32> {
@@ -71,5 +91,47 @@ fn futex_clock(operation: i32) -> Option<i32> {
             Some(if is_calendar { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC })
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::{CALENDAR_ERROR, UPTIMES};
+    use libc::*;
+    use std::time::Instant;
+
+    /// To misread the calendar by an hour is to have it stepped by an hour between the reading and the wait.
+    #[test]
+    fn a_step_of_the_calendar_neither_shortens_a_wait_nor_prolongs_it() {
+        const WAIT: Duration = Duration::from_millis(20);
+        timeline::start(None);
+        UPTIMES.get_or_init(Default::default);
+        let owner = rustix::thread::gettid().as_raw_nonzero().get();
+        for error in [-3600, 3600] {
+            for operation in [None, Some(FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME), Some(FUTEX_LOCK_PI)] {
+                let (sender, ended) = std::sync::mpsc::channel();
+                std::thread::spawn(move || {
+                    CALENDAR_ERROR.set(error);
+                    let (began, word) = (Instant::now(), std::sync::atomic::AtomicI32::new(owner));
+                    let end = timespec(timeline::created() + timeline::now_for_any_thread() + WAIT);
+                    let (word, end) = (word.as_ptr() as usize, &raw const end as usize);
+                    let call = match operation {
+                        None => Syscall {
+                            number: SYS_clock_nanosleep,
+                            args: [CLOCK_REALTIME as usize, TIMER_ABSTIME as usize, end, 0, 0, 0],
+                        },
+                        Some(it) => Syscall {
+                            number: SYS_futex,
+                            args: [word, (it | FUTEX_PRIVATE_FLAG) as usize, owner as usize, end, 0, !0],
+                        },
+                    };
+                    sender.send((super::wait(call), began.elapsed()))
+                });
+                let (result, lasted) = ended.recv_timeout(Duration::from_secs(600)).expect("the wait ends");
+                assert_eq!(result, Some(operation.map_or(0, |_| failure(ETIMEDOUT))));
+                assert!(lasted >= WAIT, "{operation:?} lasted {lasted:?}");
+            }
+        }
     }
 }

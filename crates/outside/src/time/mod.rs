@@ -84,8 +84,20 @@ fn calendar(grain: Duration, caller: Caller) -> Duration {
     read(libc::CLOCK_REALTIME, grain, caller).unwrap_or_else(|| machine_clock(ClockId::Realtime))
 }
 
+#[cfg(test)]
+thread_local! {
+    /// The seconds by which a test's thread misreads the machine's calendar.
+    static CALENDAR_ERROR: std::cell::Cell<i64> = const { std::cell::Cell::new(0) };
+}
+
 fn machine_clock(clock: ClockId) -> Duration {
-    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
+    let time = rustix::time::clock_gettime(clock);
+    #[cfg(test)]
+    let time = Timespec {
+        tv_sec: time.tv_sec + CALENDAR_ERROR.get() * i64::from(clock == ClockId::Realtime),
+        ..time
+    };
+    time.try_into().unwrap_or_default()
 }
 
 fn timespec(time: Duration) -> Timespec {
