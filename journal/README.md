@@ -83,3 +83,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Several programs](bug-several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |
 | [A restore lost an unlimited stack](bug-stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
 | [A step of the calendar](bug-calendar-step.md) | it ended a timed wait early |
+| [The log of `tee` ended at the first archive](bug-tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |

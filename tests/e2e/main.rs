@@ -23,6 +23,7 @@ mod late_names;
 mod lateness;
 mod limits;
 mod locks;
+mod loose_ends;
 mod models;
 mod mpi;
 mod output;

@@ -146,6 +146,10 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     let Some(kind) = kind(call.number).filter(|_| !regrow_snapshot::is_copying()) else {
         return Routed::Unwatched;
     };
+    // That thread has descriptors of its own, whose numbers would be taken for the program's.
+    if regrow_undo::is_keepers_thread() {
+        return Routed::Unwatched;
+    }
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
     }

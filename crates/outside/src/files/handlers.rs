@@ -68,8 +68,7 @@ fn is_transient(call: Syscall) -> Option<bool> {
 
 /// Comes before each call that is made from inside Regrow. The result is the call's, if that has been dealt with.
 pub fn before_call(call: Syscall) -> Option<Returned> {
-    let is_transient =
-        is_transient(call).filter(|_| crate::threads::is_rank() && !regrow_undo::is_keepers_thread())?;
+    let is_transient = is_transient(call).filter(|_| crate::threads::is_rank())?;
     let board = Board(borrow(fd::BOARD));
     let mut log = Log::new((board.rank(), 0));
     log.directory = board.claims();

@@ -14,7 +14,8 @@ static LATEST: AtomicI32 = AtomicI32::new(0);
 
 /// Whether this is such a thread, in which a descriptor's number does not mean what it does to the program.
 pub fn is_keepers_thread() -> bool {
-    LATEST.load(Relaxed) == rustix::thread::gettid().as_raw_pid()
+    let latest = LATEST.load(Relaxed);
+    latest != 0 && latest == rustix::thread::gettid().as_raw_pid()
 }
 
 /// In `work` the program's descriptors are reached through `/proc/self/fd`, and its own through `/proc/thread-self/fd`.

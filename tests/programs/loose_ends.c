@@ -1,0 +1,48 @@
+/* Begins what its argument says, makes `ready`, and ends that once there is a file called `stop`. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <fcntl.h>
+#include <sys/stat.h>
+
+static const char *what;
+
+static int is(const char *name) { return !strcmp(what, name); }
+
+static void await(const char *name) {
+    while (access(name, F_OK) != 0) usleep(2000);
+}
+
+static void put(const char *name, const char *how, const char *text) {
+    FILE *file = fopen(name, how);
+    REQUIRE(file && fputs(text, file) >= 0 && fclose(file) == 0, "%s cannot be written", name);
+}
+
+static void gate(void) {
+    put("ready", "w", "");
+    await("stop");
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "WHAT");
+    what = argv[1];
+    if (is("steps")) {
+        puts("step 1");
+        fflush(stdout);
+        gate();
+        put("result", "w", "state\n");
+        puts("step 2");
+    } else if (is("pipe")) {
+        int number = 0;
+        put("old", "w", "state\n");
+        await("go");
+        FILE *child = popen("echo 42", "r");
+        put("new", "w", "state\n");
+        REQUIRE(rename("new", "old") == 0 && fscanf(child, "%d", &number) == 1, "the child has said nothing");
+        pclose(child);
+        gate();
+        printf("%d\n", number);
+    } else {
+        gate();
+    }
+    MPI_Finalize();
+}
