@@ -84,3 +84,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restore lost an unlimited stack](bug-stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
 | [A step of the calendar](bug-calendar-step.md) | it ended a timed wait early |
 | [The log of `tee` ended at the first archive](bug-tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |
+| [Zeros from a lane](bug-zeros-from-a-lane.md) | a rank shipped from pages whose memory its daemon had given back |
+| [A tail that was read for ever](bug-tail-read-for-ever.md) | two digests for one ack replaced each other, and the job stood still after a failure |
+| [A spill that hung](bug-hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |

@@ -37,7 +37,10 @@ pub fn drop_elsewhere(value: impl Send + 'static) {
 /// Does work for the event loop, and wakes it afterwards. Each piece has a thread of its own, so one that hangs delays
 /// no other.
 #[derive(Clone)]
-pub struct Workers(Arc<dyn Fn() + Send + Sync>);
+pub struct Workers(Arc<dyn Fn() + Send + Sync>, #[cfg(test)] Option<Sender<Work>>);
+
+#[cfg(test)]
+pub type Work = Box<dyn FnOnce(&Blocking) + Send>;
 
 /// The outcome of such work.
 pub struct Pending<T>(Receiver<io::Result<T>>);
@@ -49,7 +52,18 @@ pub struct Lifetime {
 
 impl Workers {
     pub fn new(wake: impl Fn() + Send + Sync + 'static) -> Workers {
-        Workers(Arc::new(wake))
+        Workers(
+            Arc::new(wake),
+            #[cfg(test)]
+            None,
+        )
+    }
+
+    /// The test does each piece of work itself, as late as it likes.
+    #[cfg(test)]
+    pub fn by_hand() -> (Workers, Receiver<Work>) {
+        let (sender, work) = mpsc::channel();
+        (Workers(Arc::new(|| {}), Some(sender)), work)
     }
 
     pub fn run<T: Send + 'static>(
@@ -68,6 +82,11 @@ impl Workers {
         work: impl FnOnce(&Blocking) -> io::Result<T> + Send + 'static,
     ) -> (Pending<T>, Lifetime) {
         let ((reply, outcome), (_end, ended)) = (mpsc::channel(), mpsc::channel());
+        #[cfg(test)]
+        if let Some(by_hand) = &self.1 {
+            let _ = by_hand.send(Box::new(move |blocking| _ = reply.send(work(blocking))));
+            return (Pending(outcome), Lifetime { _end });
+        }
         let (wake, refusal) = (self.0.clone(), reply.clone());
         let started = spawn(name, move |blocking| {
             let _ = reply.send(work(blocking));

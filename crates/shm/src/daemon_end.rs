@@ -3,7 +3,7 @@
 use crate::Address;
 use crate::holds::{Counts, Moment};
 use crate::lane::Grant;
-use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, Setup, VERSION};
+use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, SMALL_PAGE, Setup, VERSION};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::tally::{Counted, Follower};
@@ -76,13 +76,6 @@ impl Pages {
                 unsafe { libc::madvise(self.mapping.log(offset, len).cast(), len, advice) };
             }
         }
-    }
-
-    /// Gives the memory of a page that nobody is using back to the kernel.
-    pub fn release(&self, range: Range<u64>) {
-        let len = (range.end - range.start) as usize;
-        // SAFETY: `log` checks the bounds. The mapping stays, and reads as zeros, which the rank could have written too.
-        unsafe { libc::madvise(self.mapping.log(range.start as usize, len).cast(), len, libc::MADV_REMOVE) };
     }
 }
 
@@ -221,6 +214,28 @@ impl DaemonEnd {
     pub fn give_page(&mut self, page: u32) -> bool {
         self.has_news = true;
         self.empty_pages.push([&page.to_le_bytes()])
+    }
+
+    /// Gives the memory of free pages back to the kernel, unless the rank is shipping just now. Says whether it did.
+    ///
+    /// A page that was spilled is free, though the rank may still mean to ship from it. So the rank is first made to
+    /// leave all that it has not shipped to the daemon.
+    #[must_use]
+    pub fn release(&self, pages: &[u32]) -> bool {
+        self.header().from_daemon.releases.fetch_add(1, Relaxed);
+        // Either the rank sees that before it next reads its log, or we see that it is reading.
+        crate::sync::fence(SeqCst);
+        if self.header().from_rank.is_shipping.load(Acquire) != 0 {
+            return false;
+        }
+        let Pages { mapping, size } = &self.pages;
+        let size = *size as usize;
+        // The kernel would round a smaller page up, and empty its neighbours too.
+        for &page in pages.iter().filter(|_| size >= SMALL_PAGE) {
+            // SAFETY: `log` checks the bounds. The mapping stays, and reads as zeros, which the rank could have written too.
+            unsafe { libc::madvise(mapping.log(page as usize * size, size).cast(), size, libc::MADV_REMOVE) };
+        }
+        true
     }
 
     /// Says how long the rank should look for what it waits for, before it sleeps.

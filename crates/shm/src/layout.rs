@@ -30,6 +30,8 @@ const OUTBOX: usize = 1 << 20;
 pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
 /// The log is aligned to this, in the file and in memory, so that huge pages can back it.
 pub const HUGE_PAGE: usize = 2 << 20;
+/// The least that the kernel takes back.
+pub const SMALL_PAGE: usize = 4 << 10;
 const LOG_START: usize = (OUTBOX_START + OUTBOX).next_multiple_of(HUGE_PAGE);
 
 /// Away from the program's own mappings, which must land in the same places in every incarnation.
@@ -37,7 +39,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow17");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow18");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ pub struct FromDaemon {
     pub cleared: [AtomicU64; 2],
     /// Counts the lanes that have been granted or retired.
     pub lane_changes: AtomicU32,
+    /// Counts the times that free pages of the log were about to lose their memory.
+    pub releases: AtomicU32,
 }
 
 #[derive(Default)]
@@ -102,6 +106,8 @@ pub struct FromRank {
     pub urgent: AtomicU32,
     /// Nonzero if the rank has bytes for a lane that it could not ship, and has stopped trying.
     pub is_away: AtomicU32,
+    /// Nonzero while the rank may be reading its log, to ship from it.
+    pub is_shipping: AtomicU32,
 }
 
 #[repr(C)]

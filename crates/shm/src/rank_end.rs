@@ -16,7 +16,7 @@ use regrow_protocol::lateness::{Awaited, Occasion, Reason};
 use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
@@ -71,6 +71,7 @@ pub struct RankEnd {
     sending: Sending,
     receiving: Receiving,
     lane_changes: u32,
+    releases: u32,
     is_away: bool,
     /// Whether room has been made in the inbox, which the daemon may be waiting for.
     has_taken: bool,
@@ -90,12 +91,17 @@ impl RankEnd {
         if !name.is_ok_and(|name| name.as_bytes().starts_with(b"/memfd:regrow-link")) {
             return Ok(None);
         }
-        let mapping = Mapping::new(fd::inherited(fd::LINK))?;
+        RankEnd::of(fd::inherited(fd::LINK)).map(Some)
+    }
+
+    /// Opens the link that is in this file.
+    pub fn of(link: BorrowedFd) -> io::Result<RankEnd> {
+        let mapping = Mapping::new(link)?;
         if mapping.header().version != VERSION {
             return Err(io::Error::other("the library and the daemon are from different versions of Regrow"));
         }
         let setup: Setup = postcard::from_bytes(&mapping.header().setup).map_err(io::Error::other)?;
-        Ok(Some(RankEnd::new(mapping, setup)))
+        Ok(RankEnd::new(mapping, setup))
     }
 
     pub(crate) fn new(mapping: Mapping, setup: Setup) -> RankEnd {
@@ -119,6 +125,7 @@ impl RankEnd {
             sending: Sending::new(setup.ranks, setup.page_size),
             receiving: Receiving::new(setup.ranks),
             lane_changes: 0,
+            releases: 0,
             is_away: false,
             has_taken: false,
             has_unsaved: setup.incarnation > 0,
@@ -238,7 +245,28 @@ impl RankEnd {
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
             self.change_lanes();
         }
-        self.sending.ship_all(&self.mapping, self.cleared());
+        if self.sending.is_stirred() {
+            self.ship_from_log(Sending::ship_all);
+        }
+    }
+
+    /// The rank reads its log only in here, and no page loses its memory meanwhile. See [`DaemonEnd::release`](crate::DaemonEnd::release).
+    #[inline]
+    fn ship_from_log(&mut self, ship: impl FnOnce(&mut Sending, &Mapping, Clearance)) {
+        self.header().from_rank.is_shipping.store(1, Relaxed);
+        sync::fence(SeqCst);
+        self.follow_releases();
+        let cleared = self.cleared();
+        ship(&mut self.sending, &self.mapping, cleared);
+        self.header().from_rank.is_shipping.store(0, Release);
+    }
+
+    #[inline]
+    fn follow_releases(&mut self) {
+        let releases = self.header().from_daemon.releases.load(Relaxed);
+        if std::mem::replace(&mut self.releases, releases) != releases {
+            self.is_urgent |= self.sending.forget_all();
+        }
     }
 
     /// Call before each poll. A wait does this by itself.
@@ -526,6 +554,8 @@ impl Port for RankEnd {
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
             self.change_lanes();
         }
+        // An earlier release need not keep these bytes off their lane.
+        self.follow_releases();
         let page_size = self.setup.page_size as usize;
         while parts.iter().any(|part| !part.is_empty()) {
             let empty_page = || {
@@ -564,7 +594,9 @@ impl Port for RankEnd {
             let has_lane = self.sending.append(to, start..end, needs);
             self.is_urgent |= !has_lane;
             let is_whole = parts.iter().all(|part| part.is_empty());
-            self.sending.ship_latest(to, is_whole, &self.mapping, self.cleared());
+            if has_lane {
+                self.ship_from_log(|sending, log, cleared| sending.ship_latest(to, is_whole, log, cleared));
+            }
             if !(has_lane && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
                 self.mention(&Record::Appended { to, span });
             }
@@ -627,23 +659,70 @@ impl Port for RankEnd {
 mod tests {
     use super::*;
     use crate::DaemonEnd;
+    use regrow_protocol::ORIGIN;
 
-    #[test]
-    fn a_hold_follows_a_restarted_ranks_first_bytes_for_a_receiver_even_if_they_had_to_wait_for_a_page() {
+    fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
         let setup = Setup {
             rank: 0,
-            incarnation: 1,
+            incarnation,
             ranks: 3,
             protected: true,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,
-            page_size: 4096,
-            pages: 2,
+            page_size,
+            pages: 8,
             first_placement: Default::default(),
         };
-        let (mut daemon, files) = DaemonEnd::create(&setup).unwrap();
-        let mut rank = RankEnd::new(Mapping::new(files.link.as_fd()).unwrap(), setup);
+        let (daemon, files) = DaemonEnd::create(&setup).unwrap();
+        (daemon, RankEnd::of(files.link.as_fd()).unwrap())
+    }
+
+    #[test]
+    fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
+        let (mut daemon, mut sender) = link(0, 4096);
+        let (memory, file) = LaneMemory::create().unwrap();
+        let open = || LaneMemory::open(file.as_fd(), [].into_iter()).unwrap();
+        let outlet = &memory.stream(0).outlet;
+        outlet.open(ORIGIN);
+        daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
+        sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
+        assert!(daemon.give_page(0) && daemon.give_page(1));
+        // The receiver has given no credit, so this stays in the log. The daemon spills it, and needs the memory.
+        assert_eq!(sender.append(1, [&[7; 4096], &[]]), 4096);
+        assert!(daemon.release(&[0]));
+
+        let mut receiver = Receiving::new(3);
+        receiver.add(open(), 0, 0, None, Vec::new());
+        sender.ship();
+        assert!(!receiver.has_mail());
+        assert_eq!(outlet.state().kept_from, ORIGIN + 4096);
+
+        outlet.note_shipped_by_daemon(ORIGIN + 4096);
+        assert_eq!(sender.append(1, [&[7; 100], &[]]), 100);
+        assert_eq!(outlet.state().shipped, ORIGIN + 4196);
+    }
+
+    #[test]
+    fn no_page_loses_its_memory_while_the_rank_ships() {
+        let (mut daemon, mut rank) = link(0, 4096);
+        assert!(daemon.give_page(0));
+        rank.append(1, [&[7; 4096], &[]]);
+        rank.ship_from_log(|_, log, _| assert!(!daemon.release(&[0]) && log.written(0..4096) == [7; 4096]));
+        assert!(daemon.release(&[0]) && rank.mapping.written(0..4096) == [0; 4096]);
+    }
+
+    #[test]
+    fn a_small_page_takes_no_neighbour_with_it() {
+        let (mut daemon, mut rank) = link(0, 1024);
+        assert!((0..4).all(|page| daemon.give_page(page)));
+        rank.append(1, [&[7; 4096], &[]]);
+        assert!(daemon.release(&[0]) && rank.mapping.written(1024..4096) == [7; 3072]);
+    }
+
+    #[test]
+    fn a_hold_follows_a_restarted_ranks_first_bytes_for_a_receiver_even_if_they_had_to_wait_for_a_page() {
+        let (mut daemon, mut rank) = link(1, 4096);
         assert_eq!(rank.append(1, [b"first", &[]]), 0);
         assert!(daemon.give_page(0) && daemon.give_page(1));
         assert_eq!([1, 2].map(|to| rank.append(to, [b"first", &[]])), [5; 2]);

@@ -2,7 +2,7 @@
 
 use regrow_job::Description;
 use regrow_job::tuning::{Claim, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET};
-use regrow_shm::Setup;
+use regrow_shm::{SMALL_PAGE, Setup};
 
 /// A budget that is chosen has pages of the size that a fixed one of this much would have.
 const PAGED_FOR: u64 = 256 << 20;
@@ -25,10 +25,12 @@ impl Budget {
     /// With the size and the number of the pages, which are the same for every incarnation.
     pub fn of(job: &Description) -> (Budget, u32, u32) {
         let (page_size, pages) = Setup::paging(job.log_memory.unwrap_or(PAGED_FOR), job.ranks);
-        let page = u64::from(page_size);
         if job.log_memory.is_some() {
-            return (Budget::fixed(u64::from(pages) * page), page_size, pages);
+            return (Budget::fixed(u64::from(pages) * u64::from(page_size)), page_size, pages);
         }
+        // The memory of a smaller page could not be given back.
+        let page_size = page_size.max(SMALL_PAGE as u32);
+        let page = u64::from(page_size);
         // Each stream may have a page open, which cannot be spilled.
         let least = LEAST_LOG_BUDGET.max(4 * u64::from(job.ranks) * page);
         let (first, most) = (FIRST_LOG_BUDGET.max(least), LARGEST_LOG_BUDGET.max(least));

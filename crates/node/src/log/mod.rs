@@ -9,6 +9,9 @@ mod prepare;
 mod reading;
 mod scrub;
 mod spill;
+#[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "a test has no event loop")]
+mod tests;
 mod watermark;
 
 pub use budget::Budget;
@@ -41,6 +44,8 @@ const OUTPUT_IN_MEMORY: u64 = 1 << 20;
 /// The most pages whose memory is given back in one tick.
 const RELEASED: usize = 64;
 const SPILL_RETRY: Duration = Duration::from_secs(1);
+/// A log that has had no page to give for this long is full, even if a spill is under way. That may never end.
+const SPILL_PATIENCE: Duration = Duration::from_millis(250);
 
 struct Stream {
     extents: Extents,
@@ -82,6 +87,8 @@ pub struct Log {
     /// Pages that the spiller has been given, and that have not been collected from it.
     under_way: usize,
     spill_from: Time,
+    /// Since when the rank has had no empty page.
+    starved_since: Option<Time>,
     /// Until then nothing has to be looked for on disk.
     has_used_disk: bool,
     reader: Reader,
@@ -119,6 +126,7 @@ impl Log {
             spill: SpillFile::new(store, setup.page_size.into(), spill_limit),
             under_way: 0,
             spill_from: Time::ZERO,
+            starved_since: None,
             has_used_disk: false,
             reader: Reader::new(workers.clone()),
             scrubber: Scrubber::new(workers.clone()),
@@ -157,8 +165,8 @@ impl Log {
     }
 
     /// Says why the log cannot be read back from the disk, if it cannot.
-    pub fn tick(&mut self, now: Time, patience: Duration) -> Option<&str> {
-        self.follow_budget();
+    pub fn tick(&mut self, link: &DaemonEnd, now: Time, patience: Duration) -> Option<&str> {
+        self.follow_budget(link);
         if let Err(error) = self.scrubber.tick(now) {
             self.reader.failure.get_or_insert_with(|| error.to_string());
         }
@@ -178,7 +186,7 @@ impl Log {
 
     /// Puts more pages into circulation, or takes free ones out. A log that holds more than its budget is thus
     /// left with none, and spills like any that is full.
-    fn follow_budget(&mut self) {
+    fn follow_budget(&mut self, link: &DaemonEnd) {
         let page_size = u64::from(self.page_size);
         let allowed = (self.budget.bytes / page_size) as usize;
         if allowed == self.pages {
@@ -190,9 +198,9 @@ impl Log {
             (self.pages, self.untouched) = (allowed, self.untouched + more);
             return;
         }
-        let fewer = (self.pages - allowed).min(free.len()).min(self.untouched + RELEASED);
-        for &page in free.iter().take(fewer).skip(self.untouched) {
-            self.pool.pages.release(u64::from(page) * page_size..u64::from(page + 1) * page_size);
+        let mut fewer = (self.pages - allowed).min(free.len()).min(self.untouched + RELEASED);
+        if fewer > self.untouched && !link.release(&free[self.untouched..fewer]) {
+            fewer = self.untouched;
         }
         self.withheld.extend(free.drain(..fewer));
         (self.pages, self.untouched) = (self.pages - fewer, self.untouched.saturating_sub(fewer));
@@ -282,6 +290,7 @@ impl Log {
         extents.free_before(end);
         let freed = before - extents.size();
         *self.total(to) -= freed;
+        self.reader.free(to, end);
         for spillable in [&mut self.spillable, &mut self.output_spillable] {
             while spillable.pop_front_if(|page| page.strong_count() == 0).is_some() {}
         }
@@ -342,7 +351,8 @@ impl Log {
         self.has_plenty = free >= reserve.max(self.pages / 8);
         let shortage = if free < reserve && received() < budget { reserve - free } else { 0 };
         self.spill_as_needed(shortage, spiller, now);
-        if self.ready.is_empty() && !self.is_spilling() {
+        self.starved_since = self.ready.is_empty().then(|| self.starved_since.unwrap_or(now));
+        if self.starved_since.is_some_and(|since| !self.is_spilling() || now >= since + SPILL_PATIENCE) {
             Pressure::Full
         } else if is_high || free < self.pages / 8 {
             Pressure::Filling

@@ -114,6 +114,20 @@ impl Spiller {
         Ok(Spiller(sender))
     }
 
+    /// The test writes each page itself, as late as it likes.
+    #[cfg(test)]
+    pub fn by_hand() -> (Spiller, impl FnMut(&Blocking) -> bool) {
+        let (sender, jobs) = mpsc::channel::<(Weak<Page>, Slot)>();
+        let write_next = move |blocking: &Blocking| {
+            let Ok((page, slot)) = jobs.try_recv() else { return false };
+            let Some(spill) = slot.spill.upgrade() else { return true };
+            let written = page.upgrade().map(|page| spill.write(&page, slot, blocking).unwrap());
+            spill.finished.lock().unwrap().push((page, written));
+            true
+        };
+        (Spiller(sender), write_next)
+    }
+
     /// Nothing may be added to `page` any more.
     pub fn spill(&self, page: Weak<Page>, slot: Slot) {
         self.0.send((page, slot)).expect("the spiller outlives its senders");

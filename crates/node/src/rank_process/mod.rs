@@ -258,7 +258,7 @@ impl RankProcess {
     /// A rank whose sender log has been lost is restarted elsewhere, which makes the log again.
     pub fn check_log(&mut self, now: Time, patience: Duration) -> Option<Proposal> {
         let of_tails = self.pinned.as_ref().and_then(|pinned| pinned.failure.get().map(String::as_str));
-        let failure = self.log.tick(now, patience).or(of_tails)?;
+        let failure = self.log.tick(&self.link, now, patience).or(of_tails)?;
         if std::mem::replace(&mut self.has_lost_log, true) {
             return None;
         }

@@ -149,6 +149,24 @@ impl Sending {
         }
     }
 
+    /// Leaves all that has yet to leave to the daemon. Says whether there was anything.
+    pub fn forget_all(&mut self) -> bool {
+        let mut had_any = false;
+        for lane in &mut self.lanes {
+            for stream in &mut lane.streams {
+                had_any |= !stream.backlog.pieces.is_empty();
+                stream.leave_to_daemon(stream.backlog.pieces.len(), &lane.memory);
+            }
+        }
+        had_any
+    }
+
+    /// Whether [`ship_all`](Self::ship_all) may have anything to do.
+    #[inline]
+    pub fn is_stirred(&self) -> bool {
+        self.is_stirred
+    }
+
     /// Takes note of bytes that are now in the log, and says whether they have a lane.
     #[inline]
     pub fn append(&mut self, to: Rank, log: Range<usize>, needs: Clearance) -> bool {
