@@ -72,6 +72,8 @@ class Job:
         self.began = time.monotonic()
         self.console = None
         self.paused = {}
+        # The rank, and the kind of its events, that show which step the job has reached.
+        self.pace = 0, "step"
         # Records of an earlier run, which say nothing of this one's progress.
         self.past = set()
         (folder / "failed").touch()
@@ -164,7 +166,7 @@ class Job:
         return found
 
     def step(self):
-        return max((int(arguments[0]) for arguments in self.recorded(0, "step")), default=0)
+        return max((int(arguments[0]) for arguments in self.recorded(*self.pace)), default=0)
 
     def furthest_step(self):
         """Counts those that a resume undid."""

@@ -87,3 +87,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Zeros from a lane](bug-zeros-from-a-lane.md) | a rank shipped from pages whose memory its daemon had given back |
 | [A tail that was read for ever](bug-tail-read-for-ever.md) | two digests for one ack replaced each other, and the job stood still after a failure |
 | [A spill that hung](bug-hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |
+| [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |

@@ -4,7 +4,7 @@
  *
  * It works in FOLDER/out, and records each change and each reading as `file STEP WHAT NAME ...`, for files.py. Within a
  * step the changes of different ranks commute, apart from the order of their appends to `shared.log`.
- * The last two ranks leave after a few steps, and what they sent last is received only at the very end.
+ * The last two ranks go into MPI_Finalize after a few steps, and what they sent last is received only at the very end.
  * With $CHILDREN, children append to files too. With $LEAVE_LINKS, files that have two names are left alone.
  * With $WORLDLY, ranks also ask for random numbers, their pid, their machine's name and three clocks.
  * Once FOLDER/errand exists, rank 0 runs it as a shell script, and then waits until it is gone.

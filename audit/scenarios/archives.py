@@ -162,11 +162,11 @@ def no_archive(job):
 
 
 @scenario("archive-unsynced", [53, 61], held="5")
-@scenario("archive-unsynced-leaver", [53, 61], held="11")
-def unsynced(job, held):
+@scenario("archive-unsynced-leaver", [53, 61], held="11", have_exited=True)
+def unsynced(job, held, have_exited=False):
     """One rank's part hangs in its sync. Until that ends the archive must not count, and older ones must stay."""
     gates = Gates(job)
-    legs = Legs(job)
+    legs = Legs(job, have_exited=have_exited)
     legs.archived()
     gates.close("sync", f"*/archives/*/{held}*")
     time.sleep(1)

@@ -86,14 +86,14 @@ HARMS = [flip, truncate, empty, remove, swap]
 
 
 @scenario("damaged-archives", [48, 53], target=rank_of_newest, harms=HARMS)
-@scenario("damaged-archives-of-leavers", [48, 53], target=rank_beside_another, harms=[swap, flip])
+@scenario("damaged-archives-of-leavers", [48, 53], target=rank_beside_another, harms=[swap, flip], have_exited=True)
 @scenario("damaged-indexes", [48, 53], target=index_of_newest, harms=HARMS)
 @scenario("damaged-undo", [48, 54], target=undo_of_contents, harms=HARMS)
 @scenario("damaged-undo-any", [48, 54], target=undo_of_anything, harms=HARMS * 2)
 @scenario("damaged-kept-files", [48, 54], target=kept_file, harms=HARMS)
-def damaged(job, target, harms):
+def damaged(job, target, harms, have_exited=False):
     """A resume may go on, from an archive that is sound, or refuse and touch nothing. Then the damage is mended."""
-    legs = Legs(job, seed=70, archive_every="2s")
+    legs = Legs(job, seed=70, archive_every="2s", have_exited=have_exited)
     for harm in harms:
         covered = set(legs.covered)
         legs.archived()

@@ -21,12 +21,19 @@ SPARES = SHAPES[1]
 class Legs:
     """A job with archives. It remembers which lines of output an archive covers, since those can never be undone."""
 
-    def __init__(self, job, options=SPARES, seed=0, archive_every="1s", program="scribe", **settings):
+    def __init__(self, job, options=SPARES, seed=0, archive_every="1s", program="scribe", have_exited=False, **settings):
+        """With `have_exited`, all ranks pass MPI_Finalize first. Most exit, and rank 1's files then show the steps."""
         self.job, self.choose, self.number, self.covered = job, random.Random(seed), 0, set()
         self.only_stopped = True
         archives = f"--archive-every {archive_every}" if archive_every else ""
         load(job, f"{options} {archives} --wait-for-machines 10s", program=program, **{"bulk": 16384, **settings})
         job.advance()
+        self.have_exited = have_exited
+        if have_exited:
+            job.signal("linger")
+            job.signal("finish")
+            job.until("the last ranks have exited", lambda: all(rank["exit"] == 0 for rank in job.status()["ranks"][-2:]))
+            job.pace = 1, "file"
 
     def shown(self, name="stdout"):
         return self.job.text(name).split("\n")[:-1]
@@ -124,7 +131,12 @@ class Legs:
         require(self.runs_again(), "`resume` refused: " + " ".join(self.job.text("stderr").splitlines()[-2:]))
 
     def finish(self):
-        self.job.finish()
+        if self.have_exited:
+            self.job.advance()
+            (self.job.folder / "linger").unlink()
+            self.job.ended(0)
+        else:
+            self.job.finish()
         self.collect()
 
     def collect(self):

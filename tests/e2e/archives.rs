@@ -222,24 +222,51 @@ fn resume_refuses_a_program_that_is_lost_a_rival_and_a_finished_job() {
     assert_eq!(job.command("resume job --check").0, 3);
 }
 
+/// Stops `stragglers.c` and resumes it. Returns the rounds of ranks 0 and 1, each of which was printed once, and whole.
+fn stop_and_resume_stragglers(mut job: Job) -> [usize; 2] {
+    let wait_for_rounds = |job: &mut Job| {
+        let seen = job.stdout().len();
+        let has_both = |new: &str| new.contains("round") && new.contains("rank 1");
+        job.wait("further rounds", |job| has_both(&job.stdout()[seen..]).then_some(()));
+    };
+    wait_for_rounds(&mut job);
+    let before = job.stop_with_archive();
+    wait_for_rounds(job.resume("--machines 1"));
+    let printed = before + &job.stop().stdout;
+
+    let lines_of = |start: &str| Vec::from_iter(printed.lines().filter(|line| line.starts_with(start)));
+    let counts = [0, 1, 2].map(|rank| {
+        let start = format!("count of rank {rank}: ");
+        let [line] = lines_of(&start)[..] else { panic!("rank {rank} did not end once:\n{printed}") };
+        line[start.len()..].parse().unwrap()
+    });
+    assert_eq!(
+        lines_of("round"),
+        Vec::from_iter((0..counts[0]).map(|round| format!("round {round} is whole")))
+    );
+    assert_eq!(
+        lines_of("rank 1"),
+        Vec::from_iter((0..counts[1]).map(|round| format!("rank 1 passed {round}")))
+    );
+    assert_eq!(lines_of("the last").len(), 1);
+    [counts[0], counts[1]]
+}
+
 #[test]
 fn a_rank_that_has_exited_stays_so_and_an_unfinished_line_is_printed_whole() {
-    let mut job = Job::run("-n 3 --machines 3 -k 2", &Program::new("stragglers.c", ""));
+    let mut job = Job::run("-n 3 --machines 3 -k 2", &Program::new("stragglers.c", "exits"));
     job.wait_to_see("the last rank to exit", |status| {
         status.ranks.get(2).is_some_and(|it| it.exit.is_some())
     });
-    let before = job.wait_for_progress().stop_with_archive();
-    job.resume("--machines 1").wait_for_progress();
-    let printed = before + &job.stop().stdout;
+    stop_and_resume_stragglers(job);
+}
 
-    let lines_of = |start| Vec::from_iter(printed.lines().filter(|line| line.starts_with(start)));
-    let rounds = 0..lines_of("round").len();
-    assert_eq!(
-        lines_of("round"),
-        Vec::from_iter(rounds.clone().map(|round| format!("round {round} is whole")))
-    );
-    assert_eq!(lines_of("rank 1"), Vec::from_iter(rounds.map(|round| format!("rank 1 passed {round}"))));
-    assert_eq!(lines_of("the last").len(), 1);
+#[test]
+fn a_rank_that_waits_in_mpi_finalize_is_stopped_and_resumed_with_the_others() {
+    let mut job = Job::run("-n 3 --machines 3 -k 2", &Program::new("stragglers.c", "waits"));
+    job.wait_for_line("the last rank has gone");
+    let [first, second] = stop_and_resume_stragglers(job);
+    assert_eq!(first, second);
 }
 
 #[test]

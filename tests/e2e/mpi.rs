@@ -80,3 +80,18 @@ fn other_threads_may_call_wtime_while_a_rank_communicates_and_replays() {
     job.wait_for_checkpoints(1).wait_for_line("done 40%").kill_machines(&["m1"]);
     job.stop().assert_passed();
 }
+
+/// Two ranks are checkpointed and lost while they wait for the last.
+#[test]
+fn no_rank_returns_from_mpi_finalize_before_all_have_called_it() {
+    let mut job = Job::run("-n 5 --machines 6 --checkpoint-every 500ms", &Program::new("parts.c", ""));
+    job.wait_for_line("rank 0 has written").wait_for_line("rank 1 has written");
+    let before = job.wait_to_see("the ranks", |status| !status.ranks.is_empty()).ranks[0].checkpoints;
+    let status = job.wait_to_see("rank 0 to wait or to exit", |status| {
+        status.ranks[0].checkpoints > before + 1 || status.ranks[0].exit.is_some()
+    });
+    assert_eq!(status.ranks[0].exit, None, "rank 0 did not wait");
+    job.kill_machines(&["m0", "m1"]).wait_for_recovery();
+    job.tell("go");
+    assert!(job.finish().stdout.contains("sum 15\n"));
+}

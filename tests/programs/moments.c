@@ -5,12 +5,13 @@
  *   collective   all ranks but the last are inside a reduction
  *   transfer     rank 0 is partway through sending 48 MiB to the last rank
  *   capturing    rank 0 has 128 MiB of memory, all of which it keeps changing, while messages go round
- *   finished     the lower half of the ranks have exited, and the others have yet to read their messages
+ *   finished     the lower half of the ranks have exited. The others take no checkpoint, so a restart needs their messages again
  *   finalized    every rank has returned from MPI_Finalize
  *   diverging    the ranks have passed round readings of the CPU's counter, which no replay can repeat
  */
 #include "testing.h"
 
+#include <sys/syscall.h>
 #include <x86intrin.h>
 
 enum { STEPS = 50, LARGE = 48 << 20, STATE = 128 << 20, VALUES = 5000 };
@@ -22,6 +23,12 @@ static void say(const char *word) {
 
 static void wait_to_go(void) {
     while (access("go", F_OK)) usleep(10000);
+}
+
+/* Bare system calls give Regrow no chance to take a checkpoint. */
+static void wait_to_go_unseen(void) {
+    for (long result = -1; result; usleep(10000))
+        __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_access), "D"("go"), "S"(F_OK) : "rcx", "r11", "memory");
 }
 
 static void collective(void) {
@@ -71,7 +78,6 @@ static void finished(void) {
         fill(payload, VALUES, rank);
         MPI_Send(payload, VALUES, MPI_BYTE, rank + half, 1, MPI_COMM_WORLD);
     } else if (rank < 2 * half) {
-        wait_to_go();
         MPI_Recv(payload, VALUES, MPI_BYTE, rank - half, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         REQUIRE(is_filled(payload, VALUES, rank - half), "the message was damaged");
     }
@@ -98,6 +104,7 @@ int main(int argc, char **argv) {
     if (!strcmp(moment, "finished")) finished();
     if (!strcmp(moment, "diverging")) diverging();
     MPI_Finalize();
+    if (!strcmp(moment, "finished") && rank >= size / 2) wait_to_go_unseen();
     if (!strcmp(moment, "finalized")) {
         say("ready");
         wait_to_go();

@@ -117,6 +117,8 @@ int main(int argc, char **argv) {
     value += 100;
     MPI_File_write_at_all(together, 4 * rank, &value, 1, MPI_INT, MPI_STATUS_IGNORE);
     MPI_File_close(&together);
-    await("changed", rank == 1 ? go : stop);
+    /* This waits for all ranks, so one can end early only after it. */
     MPI_Finalize();
+    if (rank == 0) puts("changed"), fflush(stdout);
+    while (access(rank == 1 ? go : stop, F_OK) != 0) usleep(5000);
 }

@@ -9,7 +9,8 @@ int main(int argc, char **argv) {
     start(&argc, &argv, 1, "closes|unlocks|execs|HOW");
     if (!strcmp(argv[1], "closes")) REQUIRE(close(9) == 0, "a file is missing");
     if (!strcmp(argv[1], "unlocks")) REQUIRE(flock(9, LOCK_UN) == 0, "a file is missing");
-    MPI_Barrier(MPI_COMM_WORLD);
+    /* This waits for all ranks, so they can part only after it. */
+    MPI_Finalize();
     fclose(fopen("joined", "w"));
     while (access(rank == 0 ? "stop" : "probed", F_OK) != 0) usleep(2000);
     if (rank == 0 && !strncmp(argv[1], "heir", 4)) {
@@ -18,6 +19,5 @@ int main(int argc, char **argv) {
         fputs(refused ? "held\n" : "free\n", probed);
         fclose(probed);
     }
-    MPI_Finalize();
     if (!strcmp(argv[1], "execs")) execl("/bin/true", "true", NULL);
 }

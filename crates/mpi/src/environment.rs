@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 
 use crate::abi::{Buffer, Out, OutText};
-use crate::comm::Comm;
+use crate::collective::{self, Channel};
+use crate::comm::{Comm, Context};
 use crate::constants::*;
 use crate::entry_lock::EntryLock;
 use crate::error::{Result, ensure, natural};
@@ -59,7 +60,7 @@ fn start(thread_level: i32) -> Result<()> {
     PHASE.store(Phase::Running as u8, Release);
     if may_have_scripts {
         // No rank may change a file while the script of another could still run again, and read it.
-        crate::collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
+        collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
     }
     Ok(())
 }
@@ -87,6 +88,10 @@ pub fn finalize() -> Result<()> {
     for comm in [COMM_SELF, COMM_WORLD] {
         attribute::delete_all(Handle::<Comm>::new(comm))?;
     }
+    // Programs and their scripts go on to read what other ranks wrote before this call, which MPICH makes safe.
+    let (world, channel) =
+        (Handle::<Comm>::new(COMM_WORLD).get()?, Channel::new(Context::FINALIZE.collective(), 0));
+    progress::block_on(collective::barrier(channel.link(&world)));
     progress::poll_background();
     regrow_rank::finalize();
     PHASE.store(Phase::Finalized as u8, Release);

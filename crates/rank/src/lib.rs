@@ -47,7 +47,7 @@ pub fn first_placement() -> FirstPlacement {
     with(Runtime::first_placement)
 }
 
-/// Notes that the program called `MPI_Finalize`. Waits for nobody: the daemon has all that was sent.
+/// Notes that the program has passed the barrier of `MPI_Finalize`. It may exit at once: the daemon has all that was sent.
 pub fn finalize() {
     with(|runtime| {
         runtime.call(|engine, link| engine.poll_finish(link));

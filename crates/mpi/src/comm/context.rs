@@ -28,6 +28,8 @@ impl Context {
     pub const ORPHANS: Self = Self(2 << TRAFFIC_BITS);
     /// For the messages by which a rank finds that it has heard all that it sent itself.
     pub const ECHO: Self = Self(3 << TRAFFIC_BITS);
+    /// For the barrier of `MPI_Finalize`, which no collective of the program may match.
+    pub const FINALIZE: Self = Self(4 << TRAFFIC_BITS);
 
     pub fn fresh() -> Self {
         let serial = MADE.with(|made| std::mem::replace(made, *made + 1)) << TRAFFIC_BITS;

@@ -97,7 +97,7 @@ pub enum Op {
     Child(Duration),
     /// Ends a step of the program: what has arrived now shapes what is sent.
     Fold,
-    /// `MPI_Finalize`.
+    /// The end of `MPI_Finalize`. Its barrier is ordinary messages, and is left out so that ranks may end at any point.
     Finish,
     /// Keeps the job alive until it has been healed and inspected.
     Linger,

@@ -1,0 +1,29 @@
+# `MPI_Finalize` waited for nobody
+
+## How it showed
+
+With no failure, a model whose rank 0 or script joins the ranks' files after `MPI_Finalize` found some missing or short, and ended with code 0. The
+standard does not promise a barrier there, but MPICH has one, and programs rely on it.
+
+## Cause
+
+The call only told the daemon, which has all that was sent, and returned.
+
+## Fix
+
+It is now a barrier of all ranks, after the attributes of `MPI_COMM_SELF` and `MPI_COMM_WORLD` are deleted. The barrier has a context of its own, so
+no collective of the program can match it. Like any communication it first syncs what the rank has written.
+
+Tests in which a rank exited while others went on now part after the barrier: `moments.c`, `staggered.c`, `stragglers.c`, `rotation.c`, and the
+audit's `archive-unsynced-leaver` and `damaged-archives-of-leavers`. The simulator still lets a rank end at any point, which includes all that a real
+one can do.
+
+## Cost
+
+One barrier for each job, which was not measured. A rank that is done early keeps its memory, and is checkpointed, until the last has called
+`MPI_Finalize`.
+
+## Test
+
+`mpi::no_rank_returns_from_mpi_finalize_before_all_have_called_it`, and
+`archives::a_rank_that_waits_in_mpi_finalize_is_stopped_and_resumed_with_the_others`.
