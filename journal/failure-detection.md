@@ -88,4 +88,5 @@ threads in one process, with encrypted sockets on loopback and a roster of 4,096
 - Without a quorum nothing can be decided, so each machine waits the whole `--wait-for-machines`, even if the
   missing voters are known to be dead.
 - Recorded datagrams can be replayed. That is harmless, but for the hello of a daemon that the roster does not
-  list (never admitted, or lost over 128 losses ago), which displaces the present holder of its name.
+  list (never admitted, or lost over 128 losses ago), under a name that nobody holds. That adds a machine
+  which does not exist, until it is found silent.

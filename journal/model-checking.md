@@ -189,7 +189,7 @@ Each is made by forging what a machine hears, says or stores. `tests/model.rs` d
 | a vault acknowledges what it never wrote; settling before the checkpoint is copied; a question is never passed on | `RecoveryIsPossible` |
 
 With two ranks the missing fence goes unnoticed, and rightly: see [the simulator](simulator.md#forecasts). It takes `LARGE_FORECAST_CIRCLE`
-and half a minute, so run it with `cargo test --release -p regrow-model -- --ignored`.
+and half a minute.
 
 Two of the others went unnoticed at first, and both times the bug had never taken effect. The unsaved send went to a
 stream that did not exist yet. And a receiver says what has arrived only when asked, so there was no notice to forge.

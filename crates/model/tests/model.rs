@@ -92,7 +92,6 @@ caught! {
 }
 
 #[test]
-#[ignore = "it takes half a minute"]
 fn passing_a_question_on_without_a_fence_is_caught() {
     // The first and third ranks forecast rightly, and the second a message that the third never sends.
     let circle = LARGE_FORECAST_CIRCLE.may_halt().with(Bug::SkipTheFence).guess(13);
