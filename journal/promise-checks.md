@@ -15,3 +15,39 @@ No message was lost, repeated, reordered or changed.
 | held in part | P57 |
 | not checked | P59 |
 | held | the other 38 |
+
+## 7481b8d again, with seed 270105
+
+This was the checker as it was frozen: `--seed 270105 --minutes 0 --jobs 3`, in 7 minutes on four cores of a busy computer. There were 55 runs, of which 13 were bad and none undecided:
+75 jobs, 654 faults, 16,225,059 messages and 870 incarnations. The same 15 promises were broken, P30, P55 and P59 were not checked, and the rest held, P57 and P58 in part.
+Each bad run showed a bug that was already known:
+
+| Scenarios | Promises | What happened |
+|---|---|---|
+| `tee-with-archives` | P2, P7, P39, P42, P49 | the log of `tee` ended at the first archive |
+| `zombie-writes-late` | P2, P7, P9, P17 | a machine that had been replaced woke, and overwrote a file |
+| `script-watched-by-pid` | P2, P7 | a script went on too early, and wrote an empty result |
+| `replay-stalls`, `replay-stalls-with-full-logs` | P2, P3, P6, P7, P14, P16 | the whole job stood still after one failure |
+| `lost-during-a-child`, `lost-after-the-program`, `lost-with-a-mapping` | P2, P7 | one failure halted the job |
+| `stop-after-a-recovery` | P31, P44 | lines were printed twice |
+| `link-that-mends` | P3, P18 | a healthy machine was replaced |
+| `bystanders-with-full-logs` | P3, P6, P16 | survivors stood still for 2.7 s |
+| `summary-of-repeated-losses`, `trust-can-lose` | P53 | the summary counted 9 lost machines for 94 |
+
+## The checker is tightened
+
+| Before | Now |
+|---|---|
+| A job could stand still for 12 s, and for 90 s if it said `running` | 6 s in either state, unless packets were dropped of late. `storm-without-intervals` has no periodic checkpoint that could end a stall |
+| Any fault excused any number of losses of its machine, for 15 s | A kill or a pause excuses one. A silence of under 1.5 s excuses none, and a longer one only for 6 s. `short-silences` tries that |
+| A missing copy of a checkpoint had to be found in 10 s, and `can_lose` was not looked at | 3 s. `copies-that-cannot-be-made` holds the repair up, and looks |
+| A silent logger could cost 1 s | Also no more than 0.15 s in both of two silences, plus twice the noise of the computer |
+| The archive that was damaged could be an unfinished one | It is the newest valid one, and `resume` must pass it over |
+
+No limit was loosened and no load changed. One false alarm was removed: a job that had printed all its lines, and then ended with a wrong code, was also blamed for its output.
+
+There are 23 new scenarios, in `edges.py`. Seventeen fail at 7481b8d, as they should (seeds 270200 to 270202), and so also break P30, P43, P47, P52 and P58. Six hold there: `storm-without-intervals`,
+`short-silences`, `late-leavers`, `copies-that-cannot-be-made`, `rotting-store` and `storm-of-budgets`.
+
+To look for false alarms, 41 of the older scenarios were run at 7481b8d with the tighter checks and seed 270300, at a load average of up to 140 on 32 cores. Five were bad, each for a bug in the table above.
+One of those, in `storm-wide`, was a stall that lasted 37 s.
