@@ -26,6 +26,7 @@ pub enum State<B> {
     /// A receive whose message is still arriving.
     Filling {
         status: Status,
+        sequence: u64,
         buffer: B,
     },
     /// A synchronous send that its receiver has not acknowledged.
@@ -33,6 +34,8 @@ pub enum State<B> {
     Complete {
         status: Status,
         buffer: Option<B>,
+        /// The rank whose stream completed it, and the number of the first message there that did not come earlier.
+        place: Option<(Rank, u64)>,
     },
     Vacant,
 }
@@ -82,7 +85,7 @@ impl<B> Requests<B> {
 
     pub fn is_send(&self, request: Request) -> bool {
         match self.get(request) {
-            State::Complete { status, buffer } => buffer.is_none() && !status.cancelled,
+            State::Complete { status, buffer, .. } => buffer.is_none() && !status.cancelled,
             state => matches!(state, State::Unacknowledged(_)),
         }
     }
@@ -137,8 +140,14 @@ impl<B> Requests<B> {
         all
     }
 
-    pub fn complete(&mut self, request: Request, status: Status, buffer: Option<B>) {
-        *self.get_mut(request) = State::Complete { status, buffer };
+    pub fn complete(
+        &mut self,
+        request: Request,
+        status: Status,
+        buffer: Option<B>,
+        place: Option<(Rank, u64)>,
+    ) {
+        *self.get_mut(request) = State::Complete { status, buffer, place };
         if self.slot(request).forgotten {
             self.collect(request);
         }
@@ -149,7 +158,7 @@ impl<B> Requests<B> {
         if !self.is_complete(request) {
             return None;
         }
-        let State::Complete { status, buffer } = self.take(request) else { unreachable!() };
+        let State::Complete { status, buffer, .. } = self.take(request) else { unreachable!() };
         self.vacant.push(request);
         Some((status, buffer))
     }

@@ -1,7 +1,9 @@
 //! A faithful replay is told what its predecessor was.
 
 use crate::solo::{ANY, Solo, acknowledgement, from, synchronous_message};
-use regrow_protocol::rank::{Recalled, Stall};
+use regrow_protocol::ORIGIN;
+use regrow_protocol::forecast::Outcomes;
+use regrow_protocol::rank::{Address, Pattern, Recalled, Stall};
 use regrow_protocol::receipt::Outcome;
 
 #[test]
@@ -64,4 +66,43 @@ fn a_program_goes_on_from_where_its_script_left_the_receipts() {
     assert_eq!(second.engine.bookmark(&mut second.link), (call, rest.len() as u64));
     assert_eq!(second.engine.left_to_replay(), rest.len() as u64);
     assert_eq!(second.read(9), Ok(Some(Outcome::Number(2))));
+}
+
+/// The program knows that its data has come by something that the same source sent later.
+#[test]
+fn a_receive_that_is_never_waited_for_is_filled_as_early_as_it_was_the_first_time() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Later {
+        Foreseen,
+        WithReceipt,
+        Acknowledgement,
+    }
+    let run = |rank: &mut Solo, later: Later| {
+        let flag = match later {
+            Later::Acknowledgement => rank.send_synchronously(1),
+            _ => rank.post(Pattern { tag: Some(1), ..from(1) }),
+        };
+        if !rank.engine.is_in_replay() {
+            let first = rank.engine.next_numbers()[0];
+            rank.forecast(first, Outcomes::Named { count: 1 });
+        }
+        let data = rank.post(Pattern { tag: Some(0), ..from(1) });
+        rank.engine.forget(data);
+        rank.hear_from([1]);
+        let mut source = Solo::plain();
+        let mut sending = source.engine.start_send(Address { to: 0, context: 0, tag: 1 }, 0, false);
+        source.engine.poll_send(&mut source.link, &mut sending, &[]).unwrap();
+        rank.hear(1, &if later == Later::Acknowledgement { acknowledgement() } else { source.link.appended });
+        rank.wait(flag).unwrap();
+        assert_eq!(rank.buffers_in_use(), 0, "{later:?}");
+        rank.read(7).unwrap();
+    };
+    for later in [Later::Foreseen, Later::WithReceipt, Later::Acknowledgement] {
+        let mut rank = Solo::plain();
+        if later == Later::Foreseen {
+            rank.forecast(ORIGIN, Outcomes::Named { count: 1 });
+        }
+        run(&mut rank, later);
+        run(&mut rank.successor(), later);
+    }
 }

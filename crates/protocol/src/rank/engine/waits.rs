@@ -34,7 +34,11 @@ impl<B: Buffer> Engine<B> {
                 None => is_send && self.is_replaying_receipts(),
                 _ => false,
             };
-            if !bound && let Some((status, buffer)) = self.mailbox.requests.collect(request) {
+            let overtaken = if self.is_in_replay() { self.mailbox.overtaken_by(request) } else { None };
+            if !bound
+                && overtaken.is_none()
+                && let Some((status, buffer)) = self.mailbox.requests.collect(request)
+            {
                 if is_send {
                     self.pass_synchronous_send(port)?;
                 } else {
@@ -47,8 +51,10 @@ impl<B: Buffer> Engine<B> {
             if self.is_in_replay() && missing != Some(Missing::Message) {
                 if bound {
                     return Err(OTHER_CALLS);
-                } else if self.mailbox.requests.posted(request).is_some() {
-                    self.follow_forecasts(port, &[request])?;
+                } else if let Some(needed) =
+                    overtaken.or(self.mailbox.requests.posted(request).map(|_| request))
+                {
+                    self.follow_forecasts(port, &[needed])?;
                     continue;
                 }
             }

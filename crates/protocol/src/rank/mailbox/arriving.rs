@@ -114,10 +114,10 @@ impl<B: Buffer> Mailbox<B> {
         match peer.unacknowledged.iter().position(|&(sent, _)| sent == sequence) {
             Some(index) => {
                 let (_, request) = peer.unacknowledged.remove(index).expect("just found");
-                self.requests.complete(request, Status::default(), None);
+                self.requests.complete(request, Status::default(), None, Some((source, peer.next_arriving)));
             }
             None => {
-                peer.early.insert(sequence);
+                peer.early.insert(sequence, peer.next_arriving);
             }
         }
     }

@@ -15,7 +15,7 @@ use super::{Buffer, Pattern, Request, Status};
 use crate::{Mark, ORIGIN, Rank};
 use arriving::{AT_HEADER, Cursor};
 use reach::Reach;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// What an unexpected message costs beyond its payload, so that empty ones count too.
 const OVERHEAD: usize = size_of::<Unexpected>();
@@ -40,8 +40,8 @@ struct Peer {
     unexpected: VecDeque<Unexpected>,
     /// Synchronous sends to this peer, by sequence number.
     unacknowledged: VecDeque<(u64, Request)>,
-    /// Acknowledgements of sends that replay has not reached yet.
-    early: BTreeSet<u64>,
+    /// Acknowledgements of sends that replay has not reached yet, each with the number of the message that follows it.
+    early: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,8 +117,8 @@ impl<B: Buffer> Mailbox<B> {
         let sequence = peer.next_leaving;
         peer.next_leaving += 1;
         let request = synchronous.then(|| self.requests.insert(State::Unacknowledged(to)))?;
-        if peer.early.remove(&sequence) {
-            self.requests.complete(request, Status::default(), None);
+        if let Some(next) = peer.early.remove(&sequence) {
+            self.requests.complete(request, Status::default(), None, Some((to, next)));
         } else {
             peer.unacknowledged.push_back((sequence, request));
         }
@@ -160,7 +160,7 @@ impl<B: Buffer> Mailbox<B> {
     pub fn cancel(&mut self, request: Request) -> Option<(Pattern, u64)> {
         let State::Posted { pattern, index, .. } = *self.requests.get(request) else { return None };
         self.unqueue(request, pattern);
-        self.requests.complete(request, Status { cancelled: true, ..Status::default() }, None);
+        self.requests.complete(request, Status { cancelled: true, ..Status::default() }, None, None);
         Some((pattern, index))
     }
 
@@ -215,8 +215,8 @@ impl<B: Buffer> Mailbox<B> {
     }
 
     fn finish_receive(&mut self, request: Request) {
-        let State::Filling { status, buffer } = self.requests.take(request) else { unreachable!() };
-        self.requests.complete(request, status, Some(buffer));
+        let State::Filling { status, sequence, buffer } = self.requests.take(request) else { unreachable!() };
+        self.requests.complete(request, status, Some(buffer), Some((status.source, sequence)));
     }
 
     fn match_unexpected(&mut self, request: Request, source: Rank, index: usize) {
@@ -242,7 +242,8 @@ impl<B: Buffer> Mailbox<B> {
             unreachable!()
         };
         buffer.write(0, so_far);
-        *self.requests.get_mut(request) = State::Filling { status: status(source, envelope), buffer };
+        *self.requests.get_mut(request) =
+            State::Filling { status: status(source, envelope), sequence, buffer };
         self.deliveries += 1;
         // The order of acknowledgements comes from that of their deliveries' receipts.
         let is_foreseen = !envelope.synchronous
@@ -314,7 +315,7 @@ fn new_peer() -> Box<Peer> {
         posted: VecDeque::new(),
         unexpected: VecDeque::new(),
         unacknowledged: VecDeque::new(),
-        early: BTreeSet::new(),
+        early: BTreeMap::new(),
     })
 }
 

@@ -1,11 +1,13 @@
 //! Matching after a restart, by receipts and by forecasts.
 //!
 //! A delivery that fitted its forecast has no place among the receipts, so it is repeated only when it is
-//! needed: by the program, or by a later match that MPI's rules of order would otherwise forbid. Since a
+//! needed: by the program, which also knows that it has had whatever a source sent before something that it has waited
+//! for, or by a later match that MPI's rules of order would otherwise forbid. Since a
 //! forecast may never have come true, every match is checked against those rules.
 
 use super::{Mailbox, accepts, peer};
 use crate::Rank;
+use crate::rank::requests::State;
 use crate::rank::{Buffer, Pattern, Request};
 use std::collections::VecDeque;
 
@@ -80,6 +82,16 @@ impl<B: Buffer> Mailbox<B> {
             self.follow(earlier, true)?;
         }
         Ok(())
+    }
+
+    /// A receive that a live rank would have matched by the time it found `request` complete, since it accepts an earlier
+    /// message of the same stream. The program may rely on that, if it has freed that receive or never waits for it.
+    pub fn overtaken_by(&self, request: Request) -> Option<Request> {
+        let State::Complete { place: Some((source, next)), .. } = *self.requests.get(request) else {
+            return None;
+        };
+        self.peers[source as usize].as_ref()?.unexpected.front().filter(|first| first.sequence < next)?;
+        self.in_the_way(source, next - 1, u64::MAX)
     }
 
     pub fn start_replay(&mut self) {
