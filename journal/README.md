@@ -89,3 +89,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A spill that hung](bug-hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |
 | [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
 | [A freed receive](bug-freed-receive.md) | replay did not fill it in time |
+| [Checkpoints and sleeping threads](bug-checkpoint-wakes-threads.md) | each checkpoint ended their waits |

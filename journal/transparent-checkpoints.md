@@ -96,7 +96,7 @@ Foreseen:
 
 - Refused by name: sockets, pipes to other processes, children, shared memory, writable mappings of files,
   devices and GPUs, epoll,  timerfd, signalfd, inotify, and a thread that blocks signal 33 by a raw system call.
-- Parking is a signal, so `nanosleep` and `poll` in *other* threads can return `EINTR`.
+- Parking is a signal, which ends a sleep or a poll in another thread. [Another layer](bug-checkpoint-wakes-threads.md) makes those again.
 - Pid, tids and inode numbers change, and `CLOCK_MONOTONIC` jumps between machines; [another layer](clocks.md) hides most
   of that. `/proc/self/exe` names the restorer; changing that needs a privilege.
 - Not carried: CPU affinity, `mlock`, `madvise` settings other than huge pages, the `siginfo` and count of

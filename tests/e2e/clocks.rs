@@ -116,3 +116,11 @@ fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_
 fn files_that_are_named_by_ticking_clocks_have_different_names() {
     Job::run("-n 2 --machines 3 -k 2", &Program::new("stamps.c", "names")).finish().assert_passed();
 }
+
+#[test]
+fn checkpoints_and_restores_end_no_wait_of_another_thread() {
+    let mut job =
+        Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 500ms", &Program::new("sleepers.cpp", ""));
+    job.wait_for_checkpoints(3).kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}

@@ -36,6 +36,8 @@ enum Kind {
     Loader,
     Clock,
     Deadline,
+    /// It concerns us only because a checkpoint would end it.
+    Sleep,
     Identity,
     Machine,
     Start,
@@ -87,6 +89,7 @@ const fn kind(number: i64) -> Option<Kind> {
         regrow_code::loader::HOOKED => Kind::Loader,
         SYS_clock_gettime | SYS_getrusage | SYS_times => Kind::Clock,
         SYS_futex | SYS_clock_nanosleep => Kind::Deadline,
+        SYS_nanosleep | SYS_pause | SYS_rt_sigtimedwait => Kind::Sleep,
         SYS_gettid | SYS_getppid | SYS_kill | SYS_tkill | SYS_tgkill | SYS_rt_sigqueueinfo => Kind::Identity,
         SYS_rt_tgsigqueueinfo | SYS_sched_getaffinity | SYS_sched_setaffinity | SYS_prlimit64 => {
             Kind::Identity
@@ -171,7 +174,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         children::note_exit();
     }
     let result = match kind {
-        Kind::Memory => None,
+        Kind::Memory | Kind::Sleep => None,
         Kind::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
         Kind::Wait if script::is_watched() => script::route(call, None),
@@ -188,6 +191,9 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         _ => answer(call, kind),
     };
     let mut result = result.or_else(|| code::before_kernel(call));
+    if result.is_none() && (threads::is_open() || script::is_watched()) {
+        result = time::wait_through_checkpoints(call);
+    }
     if let Some(place) = kind.place(call)
         && files::flags_of(call, place).is_some()
         && threads::is_rank()
@@ -206,6 +212,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
 fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
         Kind::Loader | Kind::Clock | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
+        Kind::Sleep => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         Kind::Identity => children::address(call).or_else(|| identity::translate(call)),

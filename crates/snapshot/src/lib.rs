@@ -36,6 +36,7 @@ mod step_out;
 mod sys;
 mod thread;
 mod timers;
+mod waits;
 
 pub use capture::{Captured, Options, capture, is_copying};
 pub use error::{CaptureError, RestoreError};
@@ -43,3 +44,4 @@ pub use launcher::launcher_gave;
 pub use platform::platform;
 pub use restore::{Locate, RESTORE_FAILED, restore, restore_sharing};
 pub use staging::Staging;
+pub use waits::{Attempt, running_time};

@@ -17,7 +17,7 @@ use crate::restore::{self, abandon};
 use crate::scratch::Table;
 use crate::sys::{self, Handler, SignalAction, syscall};
 use crate::thread::Thread;
-use crate::{procfs, step_out};
+use crate::{procfs, step_out, waits};
 
 /// glibc's own SIGSETXID. It will not let a program block, catch or wait for this signal, so even a
 /// thread that "blocks everything" parks. Its handler ignores the signal when it is queued, as ours are.
@@ -28,7 +28,7 @@ const PATIENCE_IF_BLOCKED: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Odd while threads must park.
-static GATE: AtomicU32 = AtomicU32::new(0);
+pub static GATE: AtomicU32 = AtomicU32::new(0);
 static LINKS: AtomicPtr<Link> = AtomicPtr::new(ptr::null_mut());
 static PARKED: AtomicU32 = AtomicU32::new(0);
 static REVIVED: AtomicU32 = AtomicU32::new(0);
@@ -112,6 +112,7 @@ impl<'own> Parked<'own> {
 
         let mut parked = Parked { own, displaced, complete: false };
         parked.complete = gather(&tasks, text)?;
+        waits::note_capture();
         Ok(parked)
     }
 
@@ -136,6 +137,7 @@ impl<'own> Parked<'own> {
     /// In a restored process: revives the capturing thread, and waits until all are revived.
     pub fn resume(&self, message: NonZeroUsize) {
         self.own.resume(message);
+        waits::note_restore();
         loop {
             match REVIVED.load(SeqCst) {
                 revived if revived == PARKED.load(SeqCst) => return,
@@ -222,6 +224,7 @@ extern "C" fn handle(signal: i32, info: &libc::siginfo_t, frame: &mut libc::ucon
         step_out::begin(frame, park);
     } else {
         park();
+        waits::report_parking(frame);
     }
 }
 

@@ -135,14 +135,15 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
             }
         })?;
     }
+    let wait = |call: Syscall| crate::time::wait_through_checkpoints(call).unwrap_or_else(|| call.execute());
     let make = |bytes: &mut [u8]| {
         let (start, len) = (bytes.as_mut_ptr() as usize, bytes.len());
         match kind {
             Kind::Read => Syscall { number: SYS_read, ..call.with(1, start).with(2, len) }.execute(),
-            Kind::Epoll => call.with(1, start).with(2, len / size_of::<epoll_event>()).execute(),
+            Kind::Epoll => wait(call.with(1, start).with(2, len / size_of::<epoll_event>())),
             Kind::Write => call.execute(),
             _ => {
-                let result = call.execute();
+                let result = wait(call);
                 bytes.copy_from_slice(&parts.concat());
                 result
             }

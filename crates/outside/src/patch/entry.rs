@@ -27,14 +27,22 @@ const STARTED: u32 = 40;
 static RETURN_ADDRESS: AtomicUsize = AtomicUsize::new(0);
 
 /// Sets the zero flag if the caller has to make the system call after all. Otherwise rax is its result.
+///
+/// A stub puts the address after the library's `syscall` in rcx. To an unwinder that is where this returns to, so a thread
+/// that is cancelled while it waits in here runs its destructors.
 #[unsafe(naked)]
 pub unsafe extern "C" fn entry() {
     naked_asm!(
+        ".cfi_startproc",
+        ".cfi_undefined rip",
         "cmp rax, {count}",
         "jae 3f",
-        "lea rcx, [rip + {watched}]",
-        "cmp byte ptr [rcx + rax], 0",
+        "lea r11, [rip + {watched}]",
+        "cmp byte ptr [r11 + rax], 0",
         "je 3f",
+        // The loader gives no such address.
+        "cmp eax, {hooked}",
+        "je 6f",
         // Locks wait on futexes all the time, and only a wait with a deadline concerns us.
         "cmp eax, {futex}",
         "jne 2f",
@@ -49,6 +57,10 @@ pub unsafe extern "C" fn entry() {
         // These are the program's other registers that a call preserves.
         "push r15", "push r14", "push r13", "push r12", "push qword ptr [rbp]", "push rbx",
         "mov rsi, rsp",
+        "push rcx",
+        ".cfi_def_cfa rbp, 16 + 128",
+        ".cfi_offset rbp, -(16 + 128)",
+        ".cfi_offset rip, -(16 + 128 + 14 * 8)",
         "sub rsp, {room}",
         "and rsp, -64",
         // `xsave` leaves most of its header alone, and `xrstor` insists on zeroes there.
@@ -59,6 +71,7 @@ pub unsafe extern "C" fn entry() {
         "mov eax, {state}",
         "xsave64 [rsp]",
         "call {divert}",
+        ".cfi_undefined rip",
         "movzx r11d, al",
         "xor edx, edx",
         "mov eax, {state}",
@@ -87,6 +100,8 @@ pub unsafe extern "C" fn entry() {
         "jz 5f",
         "mov eax, eax",
         "bts rax, {started}",
+        "6:",
+        "mov ecx, 0",
         "jmp 2b",
         "5:",
         "test rsp, rsp",
@@ -94,6 +109,8 @@ pub unsafe extern "C" fn entry() {
         "3:",
         "xor ecx, ecx",
         "ret",
+        ".cfi_endproc",
+        hooked = const regrow_code::loader::HOOKED,
         count = const route::NUMBERS,
         watched = sym WATCHED,
         futex = const libc::SYS_futex,

@@ -82,6 +82,7 @@ const FAR_JUMP: u8 = 0xe3;
 /// `lea rsp, [rsp - 128]` and back. The caller may keep data just below its stack pointer.
 const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
 const UNSKIP_RED_ZONE: [u8; 8] = [0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0];
+const LOAD_RCX: [u8; 2] = [0x48, 0xb9];
 const JUMP_IF_NOT_ZERO: u8 = 0x75;
 
 struct Assembler {
@@ -99,6 +100,8 @@ impl Assembler {
         let start = self.bytes.len();
         self.bytes.extend(library.code(displaced.start..*syscall));
         self.bytes.extend(SKIP_RED_ZONE);
+        self.bytes.extend(LOAD_RCX);
+        self.bytes.extend((syscall + SYSCALL_LEN).to_le_bytes());
         self.far(FAR_CALL, entry::entry as *const () as usize);
         self.bytes.extend(UNSKIP_RED_ZONE);
         if displaced.end == *syscall {

@@ -2,9 +2,11 @@
 //! would take it for one on its own.
 
 use super::readings::Source;
+use super::waits::attempt;
 use super::{machine_clock, source_of, timeline, timespec};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
+use regrow_snapshot::{Attempt, running_time};
 use rustix::time::{ClockId, Timespec};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -44,13 +46,22 @@ pub fn wait(call: Syscall) -> Option<Returned> {
 
     // In replay every deadline is long past. A sleep may as well end at once, but a wait for another
     // thread must last as long as it could the first time.
-    let now = match REPLAYED[source as usize].load(Relaxed) {
+    let now = || match REPLAYED[source as usize].load(Relaxed) {
         replayed @ 1.. if call.number == libc::SYS_futex && is_recorded => Duration::from_nanos(replayed),
         _ if is_recorded => timeline::now_for_any_thread()
             .saturating_sub(Duration::from_nanos(LAG[source as usize].load(Relaxed))),
         _ => timeline::now_for_any_thread(),
     };
-    let result = wait_for(call, deadline.saturating_sub(zero + now));
+    let left = || deadline.saturating_sub(zero + now());
+    let (whole, began) = (left(), running_time());
+    let mut result = wait_for(call, whole);
+    let result = loop {
+        match result {
+            Some(result) => break result,
+            // A replayed time stands still, and across a restore the job's time jumps.
+            None => result = wait_for(call, left().min(whole.saturating_sub(running_time() - began))),
+        }
+    };
     if is_recorded && result == -Returned::from(libc::ETIMEDOUT) {
         SLEEPS.fetch_add(1, Relaxed);
     }
@@ -59,28 +70,30 @@ pub fn wait(call: Syscall) -> Option<Returned> {
 
 /// Makes a call that takes a deadline, with one that is `left` from now. The job's time follows the machine's
 /// monotonic clock, so the kernel is given that clock: its calendar may be stepped at any moment.
-fn wait_for(call: Syscall, left: Duration) -> Returned {
-    let after = |clock, left| timespec(machine_clock(clock).saturating_add(left));
-    let (began, end) = (machine_clock(ClockId::Monotonic), after(ClockId::Monotonic, left));
+///
+/// `None` if the call has to be made again.
+fn wait_for(call: Syscall, left: Duration) -> Option<Returned> {
+    let begun = Attempt::begin();
+    let began = machine_clock(ClockId::Monotonic);
+    let end = timespec(began.saturating_add(left));
     let end = &raw const end as usize;
     if call.number == libc::SYS_clock_nanosleep {
-        return call.with(0, libc::CLOCK_MONOTONIC as usize).with(2, end).execute();
+        return attempt(begun, call.with(0, libc::CLOCK_MONOTONIC as usize).with(2, end));
     }
     let operation = call.int(1);
     if operation & libc::FUTEX_CMD_MASK != libc::FUTEX_LOCK_PI {
-        return call.with(1, (operation & !libc::FUTEX_CLOCK_REALTIME) as usize).with(3, end).execute();
+        return attempt(begun, call.with(1, (operation & !libc::FUTEX_CLOCK_REALTIME) as usize).with(3, end));
     }
     // This operation knows only the calendar, and `FUTEX_LOCK_PI2` needs Linux 5.14. An older kernel is asked again if it ends early.
-    let still_left = || left.saturating_sub(machine_clock(ClockId::Monotonic) - began);
     let operation = operation & !libc::FUTEX_CMD_MASK | libc::FUTEX_LOCK_PI2;
-    let mut result = call.with(1, operation as usize).with(3, end).execute();
-    let mut is_over = result != failure(libc::ENOSYS);
-    while !is_over {
-        let end = after(ClockId::Realtime, still_left());
-        result = call.with(3, &raw const end as usize).execute();
-        is_over = result != failure(libc::ETIMEDOUT) || still_left().is_zero();
+    let result = attempt(begun, call.with(1, operation as usize).with(3, end))?;
+    if result != failure(libc::ENOSYS) {
+        return Some(result);
     }
-    result
+    let end = timespec(machine_clock(ClockId::Realtime).saturating_add(left));
+    let result = attempt(begun, call.with(3, &raw const end as usize))?;
+    let is_early = machine_clock(ClockId::Monotonic).saturating_sub(began) < left;
+    (result != failure(libc::ETIMEDOUT) || !is_early).then_some(result)
 }
 
 fn futex_clock(operation: i32) -> Option<i32> {

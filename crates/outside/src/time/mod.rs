@@ -11,6 +11,7 @@ mod readings;
 mod resolution;
 mod ticks;
 mod timeline;
+mod waits;
 
 pub use call_sites::Caller;
 pub use children::Used;
@@ -18,6 +19,7 @@ pub use deadlines::wait;
 pub use readings::Clocks;
 pub use resolution::clock_resolution;
 pub use timeline::{freeze, now_for_any_thread, thaw};
+pub use waits::wait_through_checkpoints;
 
 use crate::Session;
 use crate::session::Question;

@@ -13,6 +13,8 @@ const FROZEN: i64 = i64::MIN;
 static CREATED: AtomicU64 = AtomicU64::new(0);
 static OFFSET: AtomicI64 = AtomicI64::new(FROZEN);
 static OFFSET_BEFORE_FREEZING: AtomicI64 = AtomicI64::new(0);
+/// How far the job's time is ahead of the process's running time, which it follows while the offset is frozen.
+static LEAD_WHILE_FROZEN: AtomicI64 = AtomicI64::new(i64::MIN);
 /// The latest time that an unrecorded thread has seen.
 static LATEST: AtomicI64 = AtomicI64::new(0);
 
@@ -32,9 +34,14 @@ pub fn now() -> Duration {
 }
 
 pub fn now_for_any_thread() -> Duration {
-    let offset = OFFSET.load(SeqCst);
-    let machine = machine();
-    let now = if offset != FROZEN && offset == OFFSET.load(SeqCst) { machine + offset } else { 0 };
+    let now = loop {
+        let offset = OFFSET.load(SeqCst);
+        let now =
+            if offset == FROZEN { running() + LEAD_WHILE_FROZEN.load(SeqCst) } else { machine() + offset };
+        if offset == OFFSET.load(SeqCst) {
+            break now;
+        }
+    };
     Duration::from_nanos(LATEST.fetch_max(now, SeqCst).max(now) as u64)
 }
 
@@ -44,7 +51,7 @@ pub fn reach(time: Duration) {
 }
 
 pub fn freeze() {
-    now_for_any_thread();
+    LEAD_WHILE_FROZEN.store(now_for_any_thread().as_nanos() as i64 - running(), SeqCst);
     OFFSET_BEFORE_FREEZING.store(OFFSET.swap(FROZEN, SeqCst), SeqCst);
 }
 
@@ -66,6 +73,10 @@ fn lead(mut clock: impl FnMut() -> i64, mut base: impl FnMut() -> i64) -> i64 {
         (after - before, reading - before.midpoint(after))
     });
     tries.min().map_or(0, |(_, lead)| lead)
+}
+
+fn running() -> i64 {
+    regrow_snapshot::running_time().as_nanos() as i64
 }
 
 fn machine() -> i64 {

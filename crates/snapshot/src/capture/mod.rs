@@ -89,7 +89,7 @@ pub fn is_copying() -> bool {
 ///
 /// `while_paused` runs in the original, after a successful copy, while the other threads are still
 /// parked. It must not allocate or take a lock. Those threads are parked by a signal, so calls that
-/// the kernel never restarts (`nanosleep`, `poll`) return `EINTR` in them.
+/// the kernel never restarts (`nanosleep`, `poll`) return `EINTR` in them, unless they are an [`Attempt`](crate::Attempt).
 pub fn capture(
     staging: &mut Staging,
     options: &Options,

@@ -1,0 +1,34 @@
+# Each checkpoint ended other threads' sleeps and timed waits
+
+## How it showed
+
+With no failure, `sleep(600)`, `sem_timedwait` or `poll` in a second thread returned at the first checkpoint. A watchdog thread fired there.
+
+## Cause
+
+A capture parks threads in a signal handler, and the kernel never restarts these calls after one.
+
+## Fix
+
+The diverted call is made from one known instruction (`snapshot/src/waits.rs`). When the handler finds that it has interrupted that
+instruction, and that no handler of the program's is due, it tells the caller, which makes the call again for the time that is left
+(`outside/src/time/waits.rs`). That covers the sleeps, futexes with a timeout, `poll`, `select`, `epoll_wait` and their variants,
+`pause`, `sigsuspend`, `sigtimedwait`, and System V's waits. A length of time leaves out the time from a capture to its restore, as
+timers do, so a watchdog does not fire because the job was stopped for a day. A deadline keeps to the job's clocks, which now go on
+during a capture.
+
+These waits used to block in the C library's own code, where `pthread_cancel` can unwind them. So the way in from a stub now has unwinding
+information.
+
+A signal of the program's that comes within about a microsecond of parking's may fail to end a wait, as if it had come just before the
+call. That cannot happen to `sigsuspend`, or to a poll with a signal mask, which is how a program rules that race out.
+
+A socket with `SO_RCVTIMEO` or `SO_SNDTIMEO` still gives `EINTR`, and a write that is waiting for room in a pipe or a socket still comes back short.
+
+## Cost
+
+One more system call for each wait with a timeout, and two for one with a signal mask. It was not measured.
+
+## Test
+
+`clocks::checkpoints_and_restores_end_no_wait_of_another_thread`.
