@@ -90,3 +90,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
 | [A freed receive](bug-freed-receive.md) | replay did not fill it in time |
 | [Checkpoints and sleeping threads](bug-checkpoint-wakes-threads.md) | each checkpoint ended their waits |
+| [A slow srun or ssh halted the start](bug-slow-start.md) | a job halted with 70 if its first daemon took over 2 s to come |

@@ -78,3 +78,16 @@ fn a_host_that_cannot_be_used_is_named_and_nothing_is_left_running() {
     assert!(stderr.contains("machine 10.0.0.2 cannot start: cannot use the store"), "{stderr}");
     assert_eq!(stderr.matches("--store").count(), 1, "{stderr}");
 }
+
+#[test]
+fn a_slow_login_only_delays_the_start() {
+    let (coast, line) = coast();
+    let (sshd, mut job) = Sshd::start(3);
+    fs::create_dir(job.path("slow")).unwrap();
+    let slow = format!("#!/bin/sh\nsleep 6\nexec {} \"$@\"\n", job.path("ssh/ssh").display());
+    fs::write(job.path("slow/ssh"), slow).unwrap();
+    // The launcher is none of the hosts, so every port refuses until the first login.
+    let run = "regrow run --job job --store store -k 2 --host-list 10.0.0.2,10.0.0.3,10.0.0.4";
+    sshd.run(&mut job, &format!("chmod +x slow/ssh; PATH=$PWD/slow:$PATH; exec {run} {line} --tides 1"));
+    job.finish().assert_same_as(&coast.mpich_answer(1));
+}

@@ -119,6 +119,16 @@ impl Daemons {
         self.running.iter().any(|started| matches!(started.kind, Kind::Local(_)))
     }
 
+    /// Whether an ssh or an srun is running that may yet bring up a daemon.
+    pub fn any_launching(&self) -> bool {
+        self.running.iter().any(|started| matches!(started.kind, Kind::Ssh(_) | Kind::Step))
+    }
+
+    /// Whether the srun of the daemons is running.
+    pub fn has_step(&self) -> bool {
+        self.running.iter().any(|started| matches!(started.kind, Kind::Step))
+    }
+
     /// What daemons under srun have said since the last call, about why they cannot start.
     pub fn absences(&mut self) -> Vec<String> {
         self.step.as_mut().map(StepLog::absences).unwrap_or_default()

@@ -30,6 +30,7 @@ const INTERRUPT_WITHIN: Duration = Duration::from_secs(4);
 /// A second signal means "do not wait", unless it comes this soon: `timeout` sends each one twice.
 const ECHO: Duration = Duration::from_millis(300);
 const PROPOSE_EVERY: Duration = Duration::from_millis(250);
+const SLOW_START: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Manner {
@@ -53,7 +54,6 @@ pub fn launch(
     let mut console = Console::new(job, tag_output)?;
     console.is_terse = manner == Manner::Mpiexec;
     let mut daemons = Daemons::found(job, allocation.as_ref())?;
-    console.note_start();
     let ending = supervise(&mut console, &mut daemons, signals, manner)?;
     console.hang_up();
     if ending.committed {
@@ -72,9 +72,15 @@ fn supervise(
     manner: Manner,
 ) -> Result<Ending> {
     let mut interruption: Option<(i32, Time)> = None;
-    let mut next_chores = Time::ZERO;
+    let (mut next_chores, mut told_of_wait) = (Time::ZERO, false);
     loop {
-        if let Some(ending) = console.turn(daemons.any_local()) {
+        // Slurm may take any time to grant a step, and ends the wait itself at the time limit.
+        if !daemons.has_step() {
+            console.note_start();
+        }
+        // A port also refuses before its daemon has come.
+        let may_yet_come = console.view().roster.machines.is_empty() && daemons.any_launching();
+        if let Some(ending) = console.turn(daemons.any_local() || may_yet_come) {
             return Ok(match interruption {
                 // Slurm signals the daemons too. That they went before they could agree is no halt.
                 Some((signal, _)) if !ending.committed => interrupted(signal),
@@ -96,6 +102,9 @@ fn supervise(
             continue;
         }
         next_chores = now + PROPOSE_EVERY;
+        if !console.has_started() && now >= SLOW_START && !std::mem::replace(&mut told_of_wait, true) {
+            console.printer.say("waiting for srun to start the daemons");
+        }
         let failures = daemons.reap();
         // Once ranks are running, a daemon's exit is a failure like any other, and the job's to deal with.
         if !is_placed {
