@@ -91,3 +91,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A freed receive](bug-freed-receive.md) | replay did not fill it in time |
 | [Checkpoints and sleeping threads](bug-checkpoint-wakes-threads.md) | each checkpoint ended their waits |
 | [A slow srun or ssh halted the start](bug-slow-start.md) | a job halted with 70 if its first daemon took over 2 s to come |
+| [A console exited with 0 though output was missing or doubled](bug-missing-output.md) | no console knew where output ends, a second one took it away, and a damaged journal was cut off |
+| [An exit from a handler of SIGTERM was taken for the program's own](bug-exit-at-a-shutdown.md) | a reboot or a time limit gave the job a wrong code, ended it, or marked it as finished |

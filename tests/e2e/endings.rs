@@ -1,6 +1,7 @@
 //! Jobs that do not succeed end with the documented code, say why, and leave nothing running.
 
 use regrow_tests::{Job, Outcome, Program};
+use std::time::{Duration, Instant};
 
 const SIGSEGV: i32 = 11;
 const SIGTERM: i32 = 15;
@@ -63,4 +64,28 @@ fn losing_more_than_the_logs_cover_halts_and_names_what_was_lost() {
     assert_eq!(outcome.status.state, "halted");
     let (_, report) = outcome.stderr.split_once("halted").expect("stderr says that the job halted");
     assert!(lost.iter().all(|name| report.contains(name)), "{report}");
+}
+
+#[test]
+fn what_a_handler_exits_with_at_a_shutdown_is_not_the_jobs_code() {
+    for (handler, last) in [(0, 3), (1, 0)] {
+        let program = Program::new("shutdown.c", &format!("exit {handler} {last}"));
+        let mut job = Job::run("-n 5 --machines 5 --spares 1", &program);
+        job.wait_for_line("ready").shut_down("m2").wait_for_recovery();
+        job.tell("stop");
+        let outcome = job.finish_with(last);
+        assert!((0..5).all(|rank| outcome.lines_of(rank) == ["done"]), "{}", outcome.stdout);
+    }
+}
+
+#[test]
+fn an_abort_waits_for_the_daemons_own_signal_and_its_job_can_be_resumed() {
+    let mut job = Job::run("-n 5 --machines 5 --archive-every 1s", &Program::new("shutdown.c", "abort 0 0"));
+    job.wait_for_line("ready").wait_for_archive();
+    let signalled = Instant::now();
+    job.terminate_rank(2).end_leg(0);
+    assert!(signalled.elapsed() >= Duration::from_secs(1));
+    let outcome = job.resume("").tell("stop").end_leg(0);
+    assert_eq!(outcome[0].matches("done").count(), 5, "{outcome:?}");
+    assert_eq!(job.command("resume --check job").0, 3);
 }

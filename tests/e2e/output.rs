@@ -75,3 +75,25 @@ fn when_ranks_exit_while_a_console_with_its_own_directory_is_behind() {
     job.stop_with_console_paused_for(Duration::from_secs(4));
     assert_lines(&job.finish(), 3, 200);
 }
+
+#[test]
+fn when_the_journal_is_removed() {
+    let mut job = chatter();
+    job.wait_for_line("rank 0 line 0");
+    std::fs::remove_file(job.path("job/output.journal")).unwrap();
+    assert_each_line_once(&job.stop());
+}
+
+#[test]
+fn when_a_second_console_has_a_copy_of_the_directory() {
+    let mut job = Job::run("-n 3 --machines 5", &Program::new("chatter.c", "200+"));
+    job.wait_for_line("rank 0 line 0");
+    let mut rival = job.start_rival_console();
+    job.wait("it to be turned away", |job| {
+        let read = |file| std::fs::read_to_string(job.path(file)).unwrap();
+        (read("rival.err").contains("another console") || !read("rival.out").is_empty()).then_some(())
+    });
+    job.tell("stop");
+    assert_ne!(rival.wait().unwrap().code(), Some(0));
+    assert_lines(&job.finish(), 3, 200);
+}

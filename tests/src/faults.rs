@@ -126,6 +126,29 @@ impl Job {
         self
     }
 
+    /// Sends SIGTERM to a rank alone.
+    pub fn terminate_rank(&mut self, rank: usize) -> &mut Job {
+        let status = self.status();
+        assert!(self.take_victim(&status, rank).signal(Signal::TERM));
+        self
+    }
+
+    /// Sends SIGTERM to all processes of a machine. Its ranks are gone before its daemon can act on that.
+    pub fn shut_down(&mut self, name: &str) -> &mut Job {
+        let processes = self.freeze_machines(&[name]);
+        let (daemon, ranks) = processes.split_first().expect("it has a daemon");
+        self.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+        for process in &processes {
+            assert!(process.signal(Signal::TERM));
+        }
+        for rank in ranks {
+            rank.signal(Signal::CONT);
+        }
+        self.wait("its ranks to leave", |_| ranks.iter().all(|rank| !rank.is_alive()).then_some(()));
+        assert!(daemon.signal(Signal::CONT));
+        self
+    }
+
     /// Stopping comes before killing, so that no process can see another die and tell the rest.
     fn freeze_machines(&mut self, names: &[&str]) -> Vec<Process> {
         let status = self.status();

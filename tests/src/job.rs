@@ -121,6 +121,13 @@ impl Job {
         self
     }
 
+    /// A second console, on a copy of what it needs of the job's directory. It prints to `rival.out` and `rival.err`.
+    pub fn start_rival_console(&self) -> Child {
+        std::fs::create_dir(self.path("rival")).unwrap();
+        succeed(self.workspace.command("cp").args(["-a", "job/job.json", "job/key", "rival"]));
+        self.workspace.spawn("rival", &mut self.workspace.regrow("attach rival"))
+    }
+
     /// The stdout of a `regrow` command. The job's directory is called `job`.
     pub fn regrow(&self, args: &str) -> String {
         succeed(&mut self.workspace.regrow(args))

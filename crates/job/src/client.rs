@@ -24,7 +24,7 @@ pub enum Request {
     Collect {
         /// Changes when the console may have forgotten some of what it has received.
         term: u32,
-        /// Whether to start afresh in any case, and to take the place of a console that is still there.
+        /// Whether to start afresh in any case. No call takes the place of a console that is still there.
         insists: bool,
     },
     Propose(Proposal),
@@ -50,6 +50,8 @@ pub enum Reply {
     Goodbye,
     /// To the console, from a relay: nothing listens where this machine should.
     Refused(MachineId),
+    /// Answers a [`Request::Collect`] while another console collects this machine's output.
+    Taken,
 }
 
 /// The counters of one rank, as its own daemon sees them.

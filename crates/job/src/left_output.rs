@@ -1,13 +1,15 @@
 //! Output that no console collected before its rank exited.
 //!
 //! Each piece is a file named for its place in its stream. Replay regenerates the same bytes at the
-//! same positions, so pieces may repeat and overlap, whichever machines leave them.
+//! same positions, so pieces may repeat and overlap, whichever machines leave them. The name ends with
+//! a checksum, which also tells the pieces of one job from another's.
 
 use crate::{JobDir, files};
 use regrow_protocol::{Destination, Rank};
-use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::{fs, io};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const DIRECTORY: &str = "left-output";
 
@@ -18,6 +20,7 @@ pub struct LeftOutput {
     pub positions: Range<u64>,
     /// The file that holds exactly those bytes.
     pub path: PathBuf,
+    checksum: u64,
 }
 
 impl JobDir {
@@ -38,7 +41,8 @@ impl JobDir {
         if bytes.is_empty() {
             return Ok(());
         }
-        let name = format!("{rank}.{stream}.{position}.{}", position + bytes.len() as u64);
+        let (end, checksum) = (position + bytes.len() as u64, self.checksum(bytes));
+        let name = format!("{rank}.{stream}.{position}.{end}.{checksum}");
         files::publish(&self.leg_path().join(DIRECTORY), &name, bytes)
     }
 
@@ -46,17 +50,29 @@ impl JobDir {
     pub fn left_output(&self) -> Vec<LeftOutput> {
         let directory = self.leg_path().join(DIRECTORY);
         let parse = |name: String| {
-            let [rank, stream, start, end] = name.split('.').collect::<Vec<_>>()[..] else { return None };
+            let [rank, stream, start, end, checksum] = name.split('.').collect::<Vec<_>>()[..] else {
+                return None;
+            };
             let destination = match stream {
                 "stdout" => Destination::Stdout,
                 "stderr" => Destination::Stderr,
                 _ => return None,
             };
             let positions = start.parse().ok()?..end.parse().ok()?;
-            Some(LeftOutput { rank: rank.parse().ok()?, destination, positions, path: directory.join(&name) })
+            let (rank, checksum) = (rank.parse().ok()?, checksum.parse().ok()?);
+            Some(LeftOutput { rank, destination, positions, path: directory.join(&name), checksum })
         };
         let mut pieces: Vec<_> = files::published(&directory).filter_map(parse).collect();
         pieces.sort_by_key(|piece| (piece.rank, piece.destination, piece.positions.start));
         pieces
+    }
+
+    /// `None` if the piece is damaged, or another job's.
+    pub fn read_left_output(&self, piece: &LeftOutput) -> io::Result<Option<Vec<u8>>> {
+        Ok(Some(fs::read(&piece.path)?).filter(|bytes| self.checksum(bytes) == piece.checksum))
+    }
+
+    fn checksum(&self, bytes: &[u8]) -> u64 {
+        xxh3_64_with_seed(bytes, self.description().id)
     }
 }

@@ -20,8 +20,6 @@ pub struct Resumed {
     /// The archives of earlier legs that it may go back to. It starts from the last.
     pub archives: Vec<ArchiveName>,
     pub past: Past,
-    /// How many bytes of its journal are the output of earlier legs.
-    pub printed: u64,
 }
 
 /// A leg that is being made ready. Nobody sees it until [`Draft::begin`].

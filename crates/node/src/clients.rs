@@ -108,16 +108,23 @@ fn answer(
             return Some(Reply::Status { ranks, costs, headline: Headline::of(view) });
         }
         Request::View => return Some(Reply::View(view.clone())),
+        // No further change would bring the view, which says how much output there is.
+        Request::Watch if view.roster.end.is_some() => return Some(Reply::View(view.clone())),
         Request::Headline | Request::Watch => {}
         Request::Collect { term, insists } => {
-            let calling = Console { id: client, route: route.reversed(), term, heard: now };
-            let is_rival = |console: &Console| console.id != client && console.is_present(world.clients, now);
-            if insists || !state.console.as_ref().is_some_and(is_rival) {
-                let is_new = insists || state.console.as_ref().is_none_or(|last| !calling.continues(last));
-                state.console = Some(calling);
-                if is_new {
-                    machine.handle_new_console(now, world);
-                }
+            // The two may have different journals, or one whose lock does not reach them both.
+            if let Some(present) = state.console.as_mut().filter(|console| console.id != client)
+                && present.is_present(world.clients, now)
+            {
+                present.rival_heard = Some(now);
+                return Some(Reply::Taken);
+            }
+            let calling =
+                Console { id: client, route: route.reversed(), term, heard: now, rival_heard: None };
+            let is_new = insists || state.console.as_ref().is_none_or(|last| !calling.continues(last));
+            state.console = Some(calling);
+            if is_new {
+                machine.handle_new_console(now, world);
             }
         }
         Request::Propose(proposal) => {

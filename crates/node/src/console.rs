@@ -16,6 +16,8 @@ pub struct Console {
     pub route: Route,
     pub term: u32,
     pub heard: Time,
+    /// When another console last asked for its place.
+    pub rival_heard: Option<Time>,
 }
 
 impl Console {
@@ -24,6 +26,11 @@ impl Console {
     pub fn is_present(&self, mesh: &Mesh, now: Time) -> bool {
         let has_broken = self.route.is_direct() && !mesh.is_connected(self.id);
         now < self.heard + if has_broken { SILENCE_AFTER_BREAK } else { SILENCE }
+    }
+
+    /// Whether another console will take its place with the next call, if this one has gone.
+    pub fn has_successor(&self, now: Time) -> bool {
+        self.rival_heard.is_some_and(|heard| now < heard + SILENCE_AFTER_BREAK)
     }
 
     /// Whether output can go on where it was, if `self` is how the console has called this time.

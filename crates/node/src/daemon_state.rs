@@ -218,7 +218,10 @@ impl SenderLogs for DaemonIo<'_> {
         }
         if !is_writing
             && left.may_retry(now)
-            && !state.console.as_ref().is_some_and(|console| console.is_present(self.clients, now))
+            && !state
+                .console
+                .as_ref()
+                .is_some_and(|console| console.is_present(self.clients, now) || console.has_successor(now))
         {
             let output = rank_process.log.stream(stream).expect("output is in the log").part(range);
             left.begin(&state.job, (rank, stream), output, &state.workers);

@@ -27,6 +27,7 @@ mod cores;
 mod counters;
 mod daemon_state;
 mod event_loop;
+mod exits;
 #[cfg(feature = "fuzz")]
 #[expect(clippy::disallowed_methods, reason = "has no event loop")]
 pub mod fuzz;

@@ -51,6 +51,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
     let blocking = Blocking::outside_the_loop();
     let (mut event_loop, serving) = start(job, &options, &blocking)?;
+    event_loop.signal = signal.clone();
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 

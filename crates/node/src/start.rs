@@ -135,6 +135,8 @@ pub fn start(
         ),
         lanes: Lanes::new(credentials.clone()),
         has_had_work: true,
+        exits: Default::default(),
+        signal: Default::default(),
         ticker: Ticker::new(poll.registry())?,
         links: Links::new(me, description),
         clients: Clients::new(mesh(Channel::Client, CLIENTS)?),

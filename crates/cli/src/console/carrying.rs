@@ -3,7 +3,7 @@
 //! What a rank printed after an archive's cut is printed again after a resume, and need not come out the
 //! same. So the next leg's journal starts with each stream as far as the cut, and no further.
 
-use super::journal::{self, Reader, Writer};
+use super::journal::{self, Item, Reader, Writer};
 use super::streams::{Entry, Streams};
 use regrow_job::{JobDir, Label};
 use regrow_protocol::Destination;
@@ -14,11 +14,13 @@ use std::time::{Duration, Instant};
 /// A console that has heard of the end takes no longer than this to collect the last output.
 const COLLECTOR_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Gives the length of the new journal. Output that the old one lacks is in the archive.
-pub fn carry_over(from: &Path, to: &Path, labels: &[Label]) -> io::Result<u64> {
-    let mut writer = Writer::open(to, |_, _| {})?.ok_or(io::ErrorKind::ResourceBusy)?;
-    let (mut reader, mut streams) = (Reader::new(from), Streams::default());
-    while let Some((stream, entry)) = reader.next()? {
+/// Output that the old journal lacks is in the archive.
+pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label]) -> io::Result<()> {
+    let id = from.description().id;
+    let mut writer = Writer::open(to, id, |_, _| {})?.ok_or(io::ErrorKind::ResourceBusy)?;
+    writer.is_carrying = true;
+    let (mut reader, mut streams) = (Reader::new(from.leg_path(), id), Streams::default());
+    while let Some(Item { stream, entry, .. }) = reader.next()? {
         let Some(label) = labels.get(stream.rank as usize) else { continue };
         let (at, cut) =
             (streams.received(stream), label.printed[usize::from(stream.to == Destination::Stderr)]);
@@ -31,8 +33,7 @@ pub fn carry_over(from: &Path, to: &Path, labels: &[Label]) -> io::Result<u64> {
             _ => {}
         }
     }
-    writer.sync()?;
-    writer.len()
+    writer.sync()
 }
 
 /// For a job that has ended. Otherwise this leg and the next might both print its last output.

@@ -2,12 +2,12 @@
 
 use super::journal::Writer;
 use super::streams::{Entry, StreamId, Streams};
-use regrow_job::{JobDir, LeftOutput};
+use regrow_job::JobDir;
 use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Mark};
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io;
+use std::ops::Range;
 
 /// After an error it must be dropped: what it has received may not be what the journal holds.
 pub struct Collector {
@@ -20,7 +20,8 @@ impl Collector {
     /// `None` while another console is collecting.
     pub fn take_over(job: &JobDir) -> io::Result<Option<Collector>> {
         let mut streams = Streams::default();
-        let journal = Writer::open(job.leg_path(), |stream, entry| streams.apply(stream, entry))?;
+        let journal =
+            Writer::open(job.leg_path(), job.description().id, |stream, entry| streams.apply(stream, entry))?;
         Ok(journal.map(|journal| Collector { job: job.clone(), streams, journal }))
     }
 
@@ -51,33 +52,21 @@ impl Collector {
     pub fn gather_left_output(&mut self, is_over: bool) -> io::Result<()> {
         for piece in self.job.left_output() {
             let stream = StreamId { rank: piece.rank, to: piece.destination };
-            if is_over && piece.positions.start > self.streams.received(stream) {
-                let gap = Entry::Gap(Mark { position: piece.positions.start, digest: 0 });
+            let (Range { start, end }, received) = (piece.positions.clone(), self.streams.received(stream));
+            if end <= received || start > received && !is_over {
+                continue;
+            }
+            let Some(bytes) = self.job.read_left_output(&piece)? else { continue };
+            if start > received {
+                let gap = Entry::Gap(Mark { position: start, digest: 0 });
                 self.streams.apply(stream, gap);
                 self.journal.append(stream, gap)?;
             }
-            if piece.positions.contains(&self.streams.received(stream)) {
-                self.gather(stream, &piece)?;
+            if let Some(entry) = self.streams.accept(stream, start, &bytes) {
+                self.journal.append(stream, entry)?;
             }
         }
         Ok(())
-    }
-
-    fn gather(&mut self, stream: StreamId, piece: &LeftOutput) -> io::Result<()> {
-        let mut file = BufReader::with_capacity(1 << 20, File::open(&piece.path)?);
-        let mut at = piece.positions.start;
-        loop {
-            let bytes = file.fill_buf()?;
-            let length = bytes.len();
-            if length == 0 {
-                return Ok(());
-            }
-            if let Some(entry) = self.streams.accept(stream, at, bytes) {
-                self.journal.append(stream, entry)?;
-            }
-            file.consume(length);
-            at += length as u64;
-        }
     }
 
     pub fn needs_sync(&self) -> bool {

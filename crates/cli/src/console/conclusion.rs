@@ -3,11 +3,15 @@
 use super::{Console, Ending};
 use crate::signals::Signals;
 use crate::words::{lateness, way_on};
+use regrow_control::View;
 use regrow_job::Farewell;
 use regrow_protocol::roster::End;
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::time::Duration;
+
+/// Takes the place of a code of 0, if not all output has been printed.
+const INCOMPLETE: i32 = 1;
 
 impl Console {
     /// Completes the journal, and has the printer finish with `ending`'s report. Gives the job's code.
@@ -23,16 +27,31 @@ impl Console {
         self.take_over();
         if let Some(mut collector) = self.collector.take() {
             let gathered = collector.gather_left_output(committed).and_then(|()| collector.sync());
+            self.journal_has_failed = false;
             self.check_journal(gathered);
         }
         self.hang_up();
-        let is_stopped = last.as_ref().is_some_and(|last| last.view.roster.is_stopped())
-            || self.view().roster.is_stopped();
+        let ended = |view: &View| view.roster.end.is_some().then(|| view.roster.clone());
+        let decided = last.as_ref().and_then(|last| ended(&last.view)).or_else(|| ended(self.view()));
+        let is_stopped = decided.as_ref().is_some_and(|roster| roster.is_stopped());
         let report = way_on::after(&end, is_stopped, &self.job);
         let report = if end.halted { format!("halted: {report}") } else { report };
         let mut last_words = self.summary(last.as_ref(), &end);
         last_words.extend(Some(report).filter(|report| !report.is_empty()));
-        self.printer.finish(last_words, is_stopped);
+        // The printer can vouch only for the streams whose ends are known.
+        let is_in_doubt = code == 0
+            && decided
+                .as_ref()
+                .is_none_or(|roster| self.journal_has_failed && roster.finishes.len() < roster.ranks.len());
+        last_words
+            .extend(is_in_doubt.then(|| {
+                "the job has ended with code 0, but some of its output may be missing here.".into()
+            }));
+        self.printer.finish(
+            last_words,
+            is_stopped,
+            decided.as_ref().map(|roster| roster.finishes.clone()).unwrap_or_default(),
+        );
         // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
         if last.is_none_or(|last| committed && !last.committed) {
             let (machine, view) = ("console".to_owned(), self.view().clone());
@@ -47,10 +66,10 @@ impl Console {
             });
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
-        if committed && code == 0 {
+        if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) {
             let _ = regrow_undo::Undo::in_job(self.job.path()).forget_before(u64::MAX);
         }
-        code
+        if is_in_doubt { INCOMPLETE } else { code }
     }
 
     /// Gives the job's `code`, unless that would claim success for output that was not delivered.
@@ -62,7 +81,7 @@ impl Console {
             std::thread::sleep(Duration::from_millis(2));
         }
         let unprinted = self.printer.failure().is_some_and(|failure| failure != ErrorKind::BrokenPipe);
-        if code == 0 && (unprinted || self.journal_has_failed) { 1 } else { code }
+        if code == 0 && (unprinted || self.printer.lacks_output()) { INCOMPLETE } else { code }
     }
 
     fn summary(&mut self, last: Option<&Farewell>, end: &End) -> Vec<String> {

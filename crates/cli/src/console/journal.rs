@@ -1,20 +1,23 @@
 //! The job's output on disk. One console appends to it, and every console prints from it.
 //!
 //! ```text
-//! record:  | length u32 | crc32 u32 | header (postcard) | bytes |
-//!                                   \------- length ---------/
+//! record:  | tag u32 | length u32 | crc32 u32 | header (postcard) | bytes |
+//!                                             \------- length ---------/
 //! ```
 //!
-//! A crash may tear the last record. Readers stop before it, and the next writer cuts it off.
-//! It was never synced, so its sender still has it.
+//! Nothing is ever cut off, because a record that a crash has torn looks like one that was damaged later.
+//! Readers pass over both, to the next sound record with the job's tag. Each record says where in its stream it
+//! belongs, so they can tell whether anything is missing, and drop what they have had.
 
 use super::streams::{Entry, StreamId};
-use regrow_protocol::Mark;
+use regrow_protocol::{Mark, ORIGIN};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 const JOURNAL: &str = "output.journal";
 const LOCK: &str = "console.lock";
@@ -22,70 +25,153 @@ const LOCK: &str = "console.lock";
 /// The most output in one record. It bounds what a damaged length can make a reader allocate.
 const MOST_BYTES: usize = 1 << 20;
 const MOST_HEADER: usize = 64;
+const PREFIX: usize = 12;
+const BUFFER: usize = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
     stream: StreamId,
-    gap: Option<Mark>,
+    /// Where its bytes begin. A record with none stands for a gap.
+    at: Mark,
+    is_carried: bool,
+}
+
+pub struct Item<'a> {
+    pub stream: StreamId,
+    pub entry: Entry<'a>,
+    /// It was collected in an earlier leg.
+    pub is_carried: bool,
 }
 
 pub struct Reader {
     path: PathBuf,
+    tag: u32,
     file: Option<BufReader<File>>,
-    /// The end of the last whole record.
+    /// Whether `file` may be somewhere other than at `offset`, or have read ahead what was still being written.
+    is_stale: bool,
+    /// Where the next record should be.
     offset: u64,
     record: Vec<u8>,
+    /// How far each stream has been given out.
+    reached: BTreeMap<StreamId, u64>,
+    /// How long a record must stay unsound to be passed over. A file server may show a later one first.
+    pub patience: Duration,
+    unsound_since: Option<Instant>,
 }
 
 impl Reader {
-    /// The journal need not exist yet.
-    pub fn new(job: &Path) -> Reader {
-        Reader { path: job.join(JOURNAL), file: None, offset: 0, record: Vec::new() }
+    /// The journal need not exist yet. `id` is the job's.
+    pub fn new(job: &Path, id: u64) -> Reader {
+        Reader {
+            path: job.join(JOURNAL),
+            tag: id as u32,
+            file: None,
+            is_stale: true,
+            offset: 0,
+            record: Vec::new(),
+            reached: BTreeMap::new(),
+            patience: Duration::ZERO,
+            unsound_since: None,
+        }
     }
 
-    /// `None` at the present end of the journal. A later call may find more.
-    pub fn next(&mut self) -> io::Result<Option<(StreamId, Entry<'_>)>> {
-        let whole = self.read_record();
-        if !matches!(whole, Ok(true)) {
-            // What was read ahead may be cut off and written anew. Reopening also refreshes NFS's cache.
-            self.file = None;
-        }
-        match whole {
-            Ok(true) => {}
-            Err(error) if !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::NotFound) => {
-                return Err(error);
+    /// What comes next in some stream. `None` at the present end of the journal. A later call may find more.
+    pub fn next(&mut self) -> io::Result<Option<Item<'_>>> {
+        while self.find_record()? {
+            let (Header { stream, at, is_carried }, bytes) =
+                postcard::take_from_bytes(&self.record).map_err(io::Error::other)?;
+            let reached = self.reached.entry(stream).or_insert(ORIGIN);
+            if at.position > *reached {
+                // The next call reads the record again, for its bytes.
+                (*reached, self.is_stale) = (at.position, true);
+                return Ok(Some(Item { stream, entry: Entry::Gap(at), is_carried }));
             }
-            _ => return Ok(None),
+            self.offset += (PREFIX + self.record.len()) as u64;
+            let new = (bytes.len() as u64).saturating_sub(*reached - at.position);
+            if new > 0 {
+                *reached += new;
+                let entry = Entry::Bytes(&self.record[self.record.len() - new as usize..]);
+                return Ok(Some(Item { stream, entry, is_carried }));
+            }
         }
-        self.offset += 8 + self.record.len() as u64;
-        let (Header { stream, gap }, bytes) =
-            postcard::take_from_bytes(&self.record).map_err(io::Error::other)?;
-        Ok(Some((stream, gap.map_or(Entry::Bytes(bytes), Entry::Gap))))
+        Ok(None)
     }
 
-    /// Where the last entry ended.
-    pub fn offset(&self) -> u64 {
-        self.offset
+    fn find_record(&mut self) -> io::Result<bool> {
+        let was_stale = std::mem::replace(&mut self.is_stale, true);
+        let is_found = !was_stale && self.read_record()? || self.look_again()?;
+        if is_found {
+            (self.is_stale, self.unsound_since) = (false, None);
+        }
+        Ok(is_found)
     }
 
+    fn look_again(&mut self) -> io::Result<bool> {
+        // Reopening refreshes NFS's cache. A journal that has been removed is still written, by whoever has it open.
+        match File::open(&self.path) {
+            Ok(file) => self.file = Some(BufReader::with_capacity(BUFFER, file)),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        let Some(file) = &self.file else { return Ok(false) };
+        let length = file.get_ref().metadata()?.len();
+        if length < self.offset {
+            // It has been emptied, or begun anew.
+            self.offset = 0;
+        }
+        if self.read_record_at(self.offset)? {
+            return Ok(true);
+        }
+        if length == self.offset
+            || self.unsound_since.get_or_insert_with(Instant::now).elapsed() < self.patience
+        {
+            return Ok(false);
+        }
+        self.unsound_since = None;
+        let Some(next) = self.next_sound_record()? else { return Ok(false) };
+        // The writer may have completed this one, and gone on, during the search.
+        if self.read_record_at(self.offset)? {
+            return Ok(true);
+        }
+        self.offset = next;
+        self.read_record_at(next)
+    }
+
+    fn next_sound_record(&mut self) -> io::Result<Option<u64>> {
+        let (mut start, mut bytes, tag) = (self.offset + 1, vec![0; BUFFER], self.tag.to_le_bytes());
+        while let Some(file) = &self.file
+            && let length @ PREFIX.. = file.get_ref().read_at(&mut bytes, start)?
+        {
+            for window in bytes[..length].windows(tag.len()) {
+                if window == tag && self.read_record_at(start)? {
+                    return Ok(Some(start));
+                }
+                start += 1;
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_record_at(&mut self, offset: u64) -> io::Result<bool> {
+        self.file.as_mut().map(|file| file.seek(SeekFrom::Start(offset))).transpose()?;
+        self.read_record()
+    }
+
+    /// Says whether it is whole and sound.
     fn read_record(&mut self) -> io::Result<bool> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            closed => {
-                let mut file = File::open(&self.path)?;
-                file.seek(SeekFrom::Start(self.offset))?;
-                closed.insert(BufReader::with_capacity(1 << 16, file))
-            }
+        let Some(file) = &mut self.file else { return Ok(false) };
+        let mut fill = |bytes: &mut [u8]| match file.read_exact(bytes) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+            outcome => outcome.map(|()| true),
         };
-        let mut words = [[0; 4]; 2];
-        file.read_exact(words.as_flattened_mut())?;
-        let [length, crc] = words.map(u32::from_le_bytes);
-        if !(1..=MOST_HEADER + MOST_BYTES).contains(&(length as usize)) {
+        let mut words = [[0; 4]; 3];
+        let has_prefix = fill(words.as_flattened_mut())?;
+        let [tag, length, crc] = words.map(u32::from_le_bytes);
+        if !has_prefix || tag != self.tag || !(1..=MOST_HEADER + MOST_BYTES).contains(&(length as usize)) {
             return Ok(false);
         }
         self.record.resize(length as usize, 0);
-        file.read_exact(&mut self.record)?;
-        Ok(crc32fast::hash(&self.record) == crc)
+        Ok(fill(&mut self.record)? && crc32fast::hash(&self.record) == crc)
     }
 }
 
@@ -93,36 +179,42 @@ pub struct Writer {
     file: BufWriter<File>,
     /// Declared after `file`, so that it is released only once that has been flushed.
     _lock: File,
+    tag: u32,
+    /// Where each stream ends.
+    ends: BTreeMap<StreamId, Mark>,
+    /// What it appends was collected in an earlier leg.
+    pub is_carrying: bool,
 }
 
 impl Writer {
     /// `None` while another console is the writer. Otherwise `recall` is shown every entry so far.
-    pub fn open(job: &Path, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
+    pub fn open(job: &Path, id: u64, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
         let open = |name| OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(name));
         let lock = open(LOCK)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => return Ok(None),
-            // Lustre can be mounted without locks. One console at a time is then the user's to see to.
+            // Lustre can be mounted without locks. The daemons still give their output to one console only.
             Err(TryLockError::Error(error)) if error.kind() != ErrorKind::Unsupported => return Err(error),
             _ => {}
         }
-        let file = open(JOURNAL)?;
-        let mut reader = Reader::new(job);
-        while let Some((stream, entry)) = reader.next()? {
+        let file = BufWriter::with_capacity(BUFFER, open(JOURNAL)?);
+        let (mut reader, mut ends) = (Reader::new(job, id), BTreeMap::new());
+        while let Some(Item { stream, entry, .. }) = reader.next()? {
+            let end = ends.entry(stream).or_insert(Mark::START);
+            *end = entry.end_after(*end);
             recall(stream, entry);
         }
-        file.set_len(reader.offset)?;
         // Not every file system can sync a directory, and those that cannot have no need to.
         let _ = File::open(job).and_then(|directory| directory.sync_all());
-        Ok(Some(Writer { file: BufWriter::with_capacity(1 << 16, file), _lock: lock }))
+        Ok(Some(Writer { file, _lock: lock, tag: reader.tag, ends, is_carrying: false }))
     }
 
     pub fn append(&mut self, stream: StreamId, entry: Entry) -> io::Result<()> {
         match entry {
-            Entry::Gap(mark) => self.write_record(&Header { stream, gap: Some(mark) }, &[]),
-            Entry::Bytes(bytes) => bytes
-                .chunks(MOST_BYTES)
-                .try_for_each(|chunk| self.write_record(&Header { stream, gap: None }, chunk)),
+            Entry::Gap(mark) => self.write_record(stream, mark, &[]),
+            Entry::Bytes(bytes) => bytes.chunks(MOST_BYTES).try_for_each(|chunk| {
+                self.write_record(stream, *self.ends.get(&stream).unwrap_or(&Mark::START), chunk)
+            }),
         }
     }
 
@@ -131,19 +223,17 @@ impl Writer {
         self.file.get_ref().sync_data()
     }
 
-    /// Call after `sync`.
-    pub fn len(&self) -> io::Result<u64> {
-        Ok(self.file.get_ref().metadata()?.len())
-    }
-
-    fn write_record(&mut self, header: &Header, bytes: &[u8]) -> io::Result<()> {
+    fn write_record(&mut self, stream: StreamId, at: Mark, bytes: &[u8]) -> io::Result<()> {
+        self.ends.insert(stream, at.after(bytes));
         let mut room = [0; MOST_HEADER];
-        let header = postcard::to_slice(header, &mut room).expect("a header is a few integers");
+        let header = Header { stream, at, is_carried: self.is_carrying };
+        let header = postcard::to_slice(&header, &mut room).expect("a header is a few integers");
         let mut crc = crc32fast::Hasher::new();
         crc.update(header);
         crc.update(bytes);
-        let words = [(header.len() + bytes.len()) as u32, crc.finalize()].map(u32::to_le_bytes);
-        [words.as_flattened(), header, bytes].into_iter().try_for_each(|part| self.file.write_all(part))
+        let words = [self.tag, (header.len() + bytes.len()) as u32, crc.finalize()].map(u32::to_le_bytes);
+        // In one piece, so that a second writer cannot come between its parts.
+        self.file.write_all(&[words.as_flattened(), header, bytes].concat())
     }
 }
 
@@ -163,9 +253,14 @@ mod tests {
     use regrow_protocol::Destination;
 
     const STREAM: StreamId = StreamId { rank: 7, to: Destination::Stderr };
+    const ID: u64 = 0x7a31_9c05;
+
+    fn next(reader: &mut Reader) -> Option<(StreamId, Entry<'_>)> {
+        reader.next().unwrap().map(|item| (item.stream, item.entry))
+    }
 
     fn write(job: &Path, entries: &[Entry]) {
-        let mut writer = Writer::open(job, |_, _| {}).unwrap().unwrap();
+        let mut writer = Writer::open(job, ID, |_, _| {}).unwrap().unwrap();
         entries.iter().for_each(|&entry| writer.append(STREAM, entry).unwrap());
         writer.sync().unwrap();
     }
@@ -176,16 +271,18 @@ mod tests {
         let large = vec![b'x'; 2 * MOST_BYTES + 1];
         write(job.path(), &[Entry::Gap(Mark::START), Entry::Bytes(&large)]);
         let mut recalled = 0;
-        let writer = Writer::open(job.path(), |_, entry| {
+        let writer = Writer::open(job.path(), ID, |_, entry| {
             recalled += if let Entry::Bytes(bytes) = entry { bytes.len() } else { 0 };
         });
         assert_eq!(recalled, large.len());
-        assert!(writer.as_ref().unwrap().is_some() && Writer::open(job.path(), |_, _| {}).unwrap().is_none());
+        assert!(
+            writer.as_ref().unwrap().is_some() && Writer::open(job.path(), ID, |_, _| {}).unwrap().is_none()
+        );
     }
 
     #[test]
     fn a_reader_waits_at_a_record_torn_anywhere_and_follows_the_next_writer() {
-        for torn in 1..=15 {
+        for torn in 1..=24 {
             let job = tempfile::tempdir().unwrap();
             write(job.path(), &[Entry::Bytes(b"whole"), Entry::Bytes(b"torn")]);
             let file = OpenOptions::new().write(true).open(job.path().join(JOURNAL)).unwrap();
@@ -195,11 +292,46 @@ mod tests {
                 // After a power cut, a file may have its length but not its bytes.
                 file.set_len(length).unwrap();
             }
-            let mut reader = Reader::new(job.path());
-            assert_eq!(reader.next().unwrap(), Some((STREAM, Entry::Bytes(b"whole"))));
-            assert_eq!(reader.next().unwrap(), None);
+            let mut reader = Reader::new(job.path(), ID);
+            assert_eq!(next(&mut reader), Some((STREAM, Entry::Bytes(b"whole"))));
+            assert_eq!(next(&mut reader), None);
             write(job.path(), &[Entry::Bytes(b"again")]);
-            assert_eq!(reader.next().unwrap(), Some((STREAM, Entry::Bytes(b"again"))));
+            assert_eq!(next(&mut reader), Some((STREAM, Entry::Bytes(b"again"))));
         }
+    }
+
+    #[test]
+    fn any_wrong_bit_costs_its_own_record_and_no_more() {
+        let job = tempfile::tempdir().unwrap();
+        let path = job.path().join(JOURNAL);
+        let ends = [b"one", b"two", b"six"].map(|bytes| {
+            write(job.path(), &[Entry::Bytes(bytes)]);
+            path.metadata().unwrap().len() as usize
+        });
+        let sound = std::fs::read(&path).unwrap();
+        for bit in 8 * ends[0]..8 * ends[1] {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, &bytes).unwrap();
+            let mut reader = Reader::new(job.path(), ID);
+            for entry in
+                [Entry::Bytes(b"one"), Entry::Gap(Mark::START.after(b"onetwo")), Entry::Bytes(b"six")]
+            {
+                assert_eq!(next(&mut reader), Some((STREAM, entry)));
+            }
+        }
+    }
+
+    #[test]
+    fn what_two_writers_have_both_appended_is_read_once() {
+        let job = tempfile::tempdir().unwrap();
+        let mut first = Writer::open(job.path(), ID, |_, _| {}).unwrap().unwrap();
+        std::fs::remove_file(job.path().join(LOCK)).unwrap();
+        write(job.path(), &[Entry::Bytes(b"one")]);
+        first.append(STREAM, Entry::Bytes(b"onetwo")).and_then(|()| first.sync()).unwrap();
+        let mut reader = Reader::new(job.path(), ID);
+        assert_eq!(next(&mut reader), Some((STREAM, Entry::Bytes(b"one"))));
+        assert_eq!(next(&mut reader), Some((STREAM, Entry::Bytes(b"two"))));
+        assert_eq!(next(&mut reader), None);
     }
 }

@@ -111,7 +111,7 @@ impl Console {
             journal_has_failed: false,
             verdict: Verdict::new(job.description().wait_for_machines),
             narrator: Narrator::after(earlier.map_or(&[], |earlier| &earlier.past.events)),
-            printer: Printer::start(job.leg_path(), tag_output, earlier.map_or(0, |earlier| earlier.printed)),
+            printer: Printer::start(job, tag_output, earlier.is_some()),
             annals: Annals::default(),
             choices: Choices::default(),
             is_terse: false,
@@ -204,6 +204,13 @@ impl Console {
                     self.sources.note_view();
                 }
                 Reply::Goodbye => self.sources.note_goodbye(daemon),
+                Reply::Taken => {
+                    if self.sources.note_taken(self.now) {
+                        self.printer.say(
+                            "another console is collecting the job's output. If it has its own copy of the job directory, the output is only there",
+                        );
+                    }
+                }
                 Reply::Refused(machine) => {
                     self.sources.note_refusal(machine, self.now, self.quiet_since.is_some())
                 }

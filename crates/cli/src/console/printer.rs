@@ -3,17 +3,19 @@
 //! The journal is the only queue between the job and the terminal. A slow reader of stdout
 //! therefore costs no memory, and holds up neither the job nor the console's watch over it.
 
-use super::journal::Reader;
+use super::journal::{Item, Reader};
 use super::lines::Lines;
-use super::streams::Entry;
-use crate::words;
-use regrow_protocol::Destination;
+use super::streams::{Entry, StreamId};
+use crate::words::{self, count};
+use regrow_job::JobDir;
+use regrow_protocol::roster::Finish;
+use regrow_protocol::{Destination, ORIGIN, Rank};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -22,6 +24,11 @@ use std::time::Duration;
 const FOLLOW_EVERY: Duration = Duration::from_millis(100);
 /// How many entries to print before looking for notices again.
 const BATCH: usize = 256;
+/// How long a file server gets to show the whole of a record, while the journal is being written.
+const RECORD_PATIENCE: Duration = Duration::from_secs(3);
+const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
+const WHY_MISSING: &str =
+    "it went into another copy of the job directory, or what this one held has been damaged or removed";
 
 pub struct Printer {
     thread: JoinHandle<()>,
@@ -37,22 +44,28 @@ struct Shared {
     is_stopped: bool,
     /// Why some of the program's stdout could not be printed.
     failure: Option<io::ErrorKind>,
+    /// Where the streams of the ranks that have exited end.
+    finishes: Arc<BTreeMap<Rank, Finish>>,
+    /// Some output has never reached this console.
+    lacks_output: bool,
 }
 
 impl Printer {
-    /// Lines that end within the first `printed` bytes of the journal are left out.
-    pub fn start(job: &Path, tagged: bool, printed: u64) -> Printer {
+    /// If it `goes_on`, the lines that earlier legs have printed are left out.
+    pub fn start(job: &JobDir, tagged: bool, goes_on: bool) -> Printer {
         let shared = Arc::<Mutex<Shared>>::default();
         let terminal = Terminal {
             stdout: Lines::new(tagged),
             stderr: Lines::new(tagged),
             buffer: Vec::new(),
             buffered_for: Destination::Stdout,
-            told_of_gap: false,
-            printed,
+            job: job.clone(),
+            reached: BTreeMap::new(),
+            missing: BTreeMap::new(),
+            goes_on,
             shared: shared.clone(),
         };
-        let journal = Reader::new(job);
+        let journal = Reader::new(job.leg_path(), job.description().id);
         Printer { thread: thread::spawn(move || terminal.follow(journal)), shared }
     }
 
@@ -67,8 +80,9 @@ impl Printer {
         self.wake();
     }
 
-    /// Prints the rest of the journal, and then `last_words`.
-    pub fn finish(&self, last_words: Vec<String>, is_stopped: bool) {
+    /// Prints the rest of the journal, then `last_words`, and then what is missing.
+    pub fn finish(&self, last_words: Vec<String>, is_stopped: bool, finishes: Arc<BTreeMap<Rank, Finish>>) {
+        lock(&self.shared).finishes = finishes;
         lock(&self.shared).is_stopped = is_stopped;
         lock(&self.shared).last_words = Some(last_words);
         self.wake();
@@ -80,6 +94,11 @@ impl Printer {
 
     pub fn failure(&self) -> Option<io::ErrorKind> {
         lock(&self.shared).failure
+    }
+
+    /// Ask once it has finished.
+    pub fn lacks_output(&self) -> bool {
+        lock(&self.shared).lacks_output
     }
 }
 
@@ -93,8 +112,11 @@ struct Terminal {
     /// One buffer for both, so that they keep their order where they lead to the same place.
     buffer: Vec<u8>,
     buffered_for: Destination,
-    told_of_gap: bool,
-    printed: u64,
+    job: JobDir,
+    /// The position of each stream, and how many bytes before that were skipped.
+    reached: BTreeMap<StreamId, u64>,
+    missing: BTreeMap<StreamId, u64>,
+    goes_on: bool,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -106,6 +128,7 @@ impl Terminal {
                 let mut shared = lock(&self.shared);
                 (std::mem::take(&mut shared.notices), shared.last_words.clone())
             };
+            journal.patience = if last_words.is_some() { Duration::ZERO } else { RECORD_PATIENCE };
             let printed = self.print_batch(&mut journal);
             notices.iter().for_each(|notice| self.say(notice));
             self.flush();
@@ -114,7 +137,10 @@ impl Terminal {
                 (_, None) => thread::park_timeout(FOLLOW_EVERY),
                 (printed, Some(last_words)) => {
                     let is_stopped = lock(&self.shared).is_stopped;
-                    for to in [Destination::Stdout, Destination::Stderr].into_iter().filter(|_| !is_stopped) {
+                    // After a stop, the next leg prints whatever the journal lacks.
+                    let printed =
+                        printed.and_then(|_| if is_stopped { Ok(()) } else { self.print_left_output() });
+                    for to in OUTPUTS.into_iter().filter(|_| !is_stopped) {
                         let (lines, out) = self.select(to);
                         lines.finish(out);
                     }
@@ -123,6 +149,7 @@ impl Terminal {
                         self.say(format_args!("cannot read the rest of the job's output: {cause}"));
                     }
                     last_words.iter().for_each(|line| self.say(line));
+                    self.tell_of_missing_output();
                     return self.flush();
                 }
             }
@@ -131,22 +158,75 @@ impl Terminal {
 
     fn print_batch(&mut self, journal: &mut Reader) -> io::Result<usize> {
         for printed in 0..BATCH {
-            let is_old = journal.offset() < self.printed;
-            let Some((stream, entry)) = journal.next()? else { return Ok(printed) };
-            let (lines, out) = self.select(stream.to);
-            match entry {
-                Entry::Bytes(bytes) if is_old => lines.push(stream.rank, bytes, &mut Vec::new()),
-                Entry::Gap(_) if is_old => lines.cut(stream.rank, &mut Vec::new()),
-                Entry::Bytes(bytes) => lines.push(stream.rank, bytes, out),
-                Entry::Gap(_) => {
-                    lines.cut(stream.rank, out);
-                    if !std::mem::replace(&mut self.told_of_gap, true) {
-                        self.say("some earlier output is not shown: it was collected into a copy of the job directory that is not this one");
-                    }
+            let Some(item) = journal.next()? else { return Ok(printed) };
+            self.print(item);
+        }
+        Ok(BATCH)
+    }
+
+    fn print(&mut self, Item { stream, entry, is_carried }: Item) {
+        let (is_old, before) = (is_carried && self.goes_on, self.reached(stream));
+        let (lines, out) = self.select(stream.to);
+        let out = if is_old { &mut Vec::new() } else { out };
+        let reached = match entry {
+            Entry::Bytes(bytes) => {
+                lines.push(stream.rank, bytes, out);
+                before + bytes.len() as u64
+            }
+            Entry::Gap(mark) => {
+                lines.cut(stream.rank, out);
+                mark.position
+            }
+        };
+        self.reached.insert(stream, reached);
+        if matches!(entry, Entry::Gap(_)) && !is_old {
+            if self.missing.is_empty() {
+                self.say(format_args!("some earlier output is not shown: {WHY_MISSING}"));
+            }
+            *self.missing.entry(stream).or_default() += reached - before;
+        }
+    }
+
+    /// The console that should have put it in the journal may be paused, or unable to write.
+    fn print_left_output(&mut self) -> io::Result<()> {
+        for piece in self.job.left_output() {
+            let stream = StreamId { rank: piece.rank, to: piece.destination };
+            let reached = self.reached(stream);
+            if piece.positions.contains(&reached)
+                && let Some(bytes) = self.job.read_left_output(&piece)?
+            {
+                let new = bytes.get((reached - piece.positions.start) as usize..).unwrap_or_default();
+                self.print(Item { stream, entry: Entry::Bytes(new), is_carried: false });
+            }
+        }
+        Ok(())
+    }
+
+    fn tell_of_missing_output(&mut self) {
+        let finishes = lock(&self.shared).finishes.clone();
+        for (&rank, finish) in finishes.iter() {
+            for (to, printed) in OUTPUTS.into_iter().zip(finish.printed) {
+                let stream = StreamId { rank, to };
+                if let lacking @ 1.. = printed.saturating_sub(self.reached(stream) - ORIGIN) {
+                    *self.missing.entry(stream).or_default() += lacking;
                 }
             }
         }
-        Ok(BATCH)
+        let Some((&StreamId { rank, to }, _)) = self.missing.first_key_value() else { return };
+        lock(&self.shared).lacks_output = true;
+        let bytes = count(self.missing.values().sum::<u64>() as usize, "byte");
+        let name = if to == Destination::Stdout { "stdout" } else { "stderr" };
+        let others = match self.missing.len() - 1 {
+            0 => String::new(),
+            others => format!(" and {}", count(others, "other stream")),
+        };
+        self.say(format_args!(
+            "output is missing here, {bytes} of the {name} of rank {rank}{others}: {WHY_MISSING}."
+        ));
+    }
+
+    fn reached(&self, stream: StreamId) -> u64 {
+        *self.reached.get(&stream).unwrap_or(&ORIGIN)
     }
 
     fn say(&mut self, text: impl Display) {

@@ -14,6 +14,10 @@ use std::time::Duration;
 const CALL_EVERY: Duration = Duration::from_secs(1);
 /// Gossip finds a failed relay sooner. This is for one that only the console cannot reach, or a job with no quorum.
 const SILENCE: Duration = Duration::from_secs(5);
+/// A console that has been turned away leaves a new machine to the other for this long, so that they do not split the output.
+const YIELD_FOR: Duration = Duration::from_secs(5);
+/// One whose predecessor has died is turned away for less, until the daemons have noticed.
+const TELL_AFTER: Duration = Duration::from_secs(15);
 const SHUN_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -27,6 +31,8 @@ pub struct Sources {
     routes_are_stale: bool,
     /// Machines that have nothing more to hand over. They are not dialled again.
     departed: BTreeSet<MachineId>,
+    /// The first and the latest time at which daemons have said that they have another console.
+    turned_away: Option<(Time, Time)>,
 }
 
 struct Source {
@@ -35,6 +41,7 @@ struct Source {
     heard: Time,
     /// Frames may have been lost, so its streams are to be offered anew.
     must_insist: bool,
+    first_call: Time,
 }
 
 impl Sources {
@@ -50,6 +57,14 @@ impl Sources {
 
     pub fn note_goodbye(&mut self, machine: MachineId) {
         self.departed.insert(machine);
+    }
+
+    /// Says whether it has just become plain that the other console is there to stay.
+    pub fn note_taken(&mut self, now: Time) -> bool {
+        let (first, last) =
+            self.turned_away.filter(|&(_, last)| now < last + YIELD_FOR).unwrap_or((now, now));
+        self.turned_away = Some((first, now));
+        last < first + TELL_AFTER && now >= first + TELL_AFTER
     }
 
     pub fn note_failure(&mut self, failure: &Failure, now: Time, job_has_ended: bool) {
@@ -92,14 +107,22 @@ impl Sources {
         self.sources.retain(|machine, _| client.routes.contains_key(machine));
         for (&machine, (route, _)) in &client.routes {
             if self.sources.get(&machine).is_none_or(|source| source.route != *route) {
-                self.sources.insert(machine, Source { route: route.clone(), heard: now, must_insist: true });
+                let yields = self.turned_away.is_some_and(|(_, last)| now < last + YIELD_FOR);
+                let first_call = match self.sources.get(&machine) {
+                    Some(source) => source.first_call,
+                    None if yields => now + YIELD_FOR,
+                    None => now,
+                };
+                let heard = now.max(first_call);
+                self.sources
+                    .insert(machine, Source { route: route.clone(), heard, must_insist: true, first_call });
             }
         }
         let is_due = now >= self.next_call;
         if is_due {
             self.next_call = now + CALL_EVERY;
         }
-        for (&machine, source) in &mut self.sources {
+        for (&machine, source) in self.sources.iter_mut().filter(|(_, source)| now >= source.first_call) {
             let (first_hop, insists) = (source.route.first_hop(), std::mem::take(&mut source.must_insist));
             let has_left = self.departed.contains(&first_hop) && !client.mesh.is_connected(first_hop);
             if (is_due || insists) && !has_left {

@@ -26,8 +26,18 @@ pub struct StreamId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entry<'a> {
     Bytes(&'a [u8]),
-    /// Output up to this mark is gone. It was collected into a journal that has been lost.
+    /// Output up to this mark is gone. It was collected into a journal that has been lost or damaged.
     Gap(Mark),
+}
+
+impl Entry<'_> {
+    /// Where a stream ends that ended at `end` before this.
+    pub fn end_after(self, end: Mark) -> Mark {
+        match self {
+            Entry::Bytes(bytes) => end.after(bytes),
+            Entry::Gap(mark) => mark,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -108,10 +118,7 @@ impl Streams {
     /// Moves a stream past `entry`, as when reading back the journal.
     pub fn apply(&mut self, id: StreamId, entry: Entry) {
         let stream = self.stream(id);
-        stream.received = match entry {
-            Entry::Bytes(bytes) => stream.received.after(bytes),
-            Entry::Gap(mark) => mark,
-        };
+        stream.received = entry.end_after(stream.received);
         stream.rewind = Rewind::No;
         let received = stream.received.position;
         if self.behind.get(&id).is_some_and(|&offered| offered <= received) {

@@ -4,7 +4,7 @@ use crate::sandbox::{Outcome, Sandbox};
 use regrow_control::{JobState, Standing, View};
 use regrow_job::{Farewell, Headline, JobDir, RankReport, Reply, Request};
 use regrow_protocol::message::{Ack, Message, Pressure, StreamStatus};
-use regrow_protocol::roster::{End, Machine, Placement, Roster};
+use regrow_protocol::roster::{End, Finish, Machine, Placement, Roster};
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN};
 use regrow_transport::{Connection, Credentials, Listener, Serving};
 use serde_json::Value;
@@ -47,9 +47,16 @@ fn view(job: &JobDir, end: Option<End>) -> View {
 }
 
 fn say_farewell(job: &JobDir, code: i32) {
+    say_farewell_after(job, code, "");
+}
+
+/// The rank has printed `stdout`.
+fn say_farewell_after(job: &JobDir, code: i32, stdout: &str) {
     let end = End { code, halted: false, report: "the report".into() };
-    let (view, ranks) =
+    let (mut view, ranks) =
         (view(job, Some(end.clone())), vec![RankReport { deliveries: 9, ..RankReport::default() }]);
+    let finish = Finish { printed: [stdout.len() as u64, 0], is_early: false };
+    std::sync::Arc::make_mut(&mut view.roster).finishes = std::sync::Arc::new([(0, finish)].into());
     job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, costs: [].into(), end, committed: true })
         .unwrap();
 }
@@ -194,6 +201,52 @@ fn output_that_another_journal_took_is_reported_as_missing() {
     drop(daemon);
     let outcome = Outcome::from(console.wait_with_output().unwrap());
     assert!(outcome.stdout == "kept\n" && outcome.stderr.contains("not shown"), "{outcome:?}");
+    assert_lacks(&outcome, "kept\n", 5);
+}
+
+fn assert_lacks(outcome: &Outcome, stdout: &str, bytes: usize) {
+    assert_eq!((outcome.code, &*outcome.stdout), (Some(1), stdout), "{outcome:?}");
+    let lack = format!("{bytes} bytes of the stdout of rank 0");
+    assert!(outcome.stderr.lines().last().unwrap().contains(&lack), "{outcome:?}");
+}
+
+#[test]
+fn output_that_ends_too_soon_is_no_success() {
+    let (sandbox, job) = init();
+    job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
+    job.leave_output(0, Destination::Stdout, ORIGIN + 4, b"two\n").unwrap();
+    std::fs::write(&job.left_output()[1].path, "twp\n").unwrap();
+    say_farewell_after(&job, 0, "one\ntwo\nthree\n");
+    assert_lacks(&sandbox.run("regrow attach job"), "one\n", 10);
+}
+
+#[test]
+fn a_damaged_journal_is_reported_and_kept() {
+    let (sandbox, job) = init();
+    for (at, line) in [(0, b"one\n"), (4, b"two\n"), (8, b"six\n")] {
+        job.leave_output(0, Destination::Stdout, ORIGIN + at, line).unwrap();
+    }
+    say_farewell_after(&job, 0, "one\ntwo\nsix\n");
+    assert_eq!(sandbox.run("regrow attach job").code, Some(0));
+    std::fs::remove_dir_all(sandbox.path("job/left-output")).unwrap();
+    let path = sandbox.path("job/output.journal");
+    let mut journal = std::fs::read(&path).unwrap();
+    let at = journal.windows(4).position(|bytes| bytes == b"two\n").unwrap();
+    journal[at] ^= 1;
+    std::fs::write(&path, &journal).unwrap();
+    assert_lacks(&sandbox.run("regrow attach job"), "one\nsix\n", 4);
+    assert_eq!(std::fs::read(&path).unwrap(), journal);
+}
+
+#[test]
+fn a_console_that_cannot_get_the_lock_prints_what_the_ranks_have_left() {
+    let (sandbox, job) = init();
+    let lock = std::fs::File::create(sandbox.path("job/console.lock")).unwrap();
+    lock.lock().unwrap();
+    job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
+    say_farewell_after(&job, 0, "one\n");
+    let outcome = sandbox.run("regrow attach job");
+    assert_eq!((outcome.code, &*outcome.stdout), (Some(0), "one\n"), "{outcome:?}");
 }
 
 #[test]

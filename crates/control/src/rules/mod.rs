@@ -20,7 +20,7 @@ mod seats;
 use crate::{Event, JobState, What};
 use links::Links;
 use ranks::RankNotes;
-use regrow_protocol::roster::{End, Machine, Proposal, Roster, Shortage};
+use regrow_protocol::roster::{End, Finish, Machine, Proposal, Roster, Shortage};
 use regrow_protocol::{IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,6 +111,8 @@ pub struct Ledger {
     signalled: BTreeSet<MachineId>,
     links: Links,
     notes: BTreeMap<Rank, RankNotes>,
+    /// They go into the roster only at the end, since each change would copy them there.
+    finishes: BTreeMap<Rank, Finish>,
     /// The latest report on copies from each incarnation that has made any, and its number.
     shortages: BTreeMap<IncarnationId, (u64, Shortage)>,
     /// The machines that have still to do their part of an archive's phase.
@@ -138,6 +140,7 @@ impl Ledger {
             signalled: BTreeSet::new(),
             links: Links::default(),
             notes: BTreeMap::new(),
+            finishes: BTreeMap::new(),
             shortages: BTreeMap::new(),
             awaited: Arc::default(),
             events: Arc::default(),
@@ -260,7 +263,9 @@ impl Ledger {
     }
 
     fn declare(&mut self, end: End) {
-        self.revise().end = Some(end.clone());
+        let finishes = Arc::new(std::mem::take(&mut self.finishes));
+        let roster = self.revise();
+        (roster.end, roster.finishes) = (Some(end.clone()), finishes);
         self.record(What::Ended(end));
     }
 }

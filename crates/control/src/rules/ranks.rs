@@ -130,7 +130,8 @@ impl Ledger {
                 let roster = self.revise();
                 (roster.committed, roster.round) = (round, round + 1);
             }
-            Proposal::Exited { incarnation_id, code } => {
+            Proposal::Exited { incarnation_id, code, finish } => {
+                self.finishes.insert(incarnation_id.rank, finish);
                 self.caught_up(incarnation_id);
                 self.revise().ranks.update(incarnation_id.rank, |rank| rank.exit = rank.exit.or(Some(code)));
                 self.notes.entry(incarnation_id.rank).and_modify(|notes| notes.is_encore = false);
@@ -144,7 +145,8 @@ impl Ledger {
                     }
                 }
             }
-            Proposal::Abort { incarnation_id, code } => {
+            Proposal::Abort { incarnation_id, code, finish } => {
+                self.finishes.insert(incarnation_id.rank, finish);
                 self.end(code, format!("rank {} aborted the job with code {code}.", incarnation_id.rank));
             }
             Proposal::Deserted { incarnation_id } => self.end(
@@ -187,7 +189,13 @@ impl Ledger {
         }
         // Its successor would know nothing of the cut, and might start from before it.
         self.give_up_archive(&format!("rank {rank} had to be restarted"), false);
+        // The shutdown of its machine may have caused such an exit. If not, its successor repeats it.
+        let left_early = self.finishes.get(&rank).is_some_and(|finish| finish.is_early);
+        if left_early {
+            self.finishes.remove(&rank);
+        }
         Arc::make_mut(&mut self.roster).ranks.update(rank, |placement| {
+            placement.exit.take_if(|_| left_early);
             placement.machine = home;
             placement.incarnation += 1;
             placement.recovering = true;

@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, SECOND};
 use crate::for_seeds;
 use regrow_control::Standing;
 use regrow_protocol::IncarnationId;
-use regrow_protocol::roster::{End, Proposal};
+use regrow_protocol::roster::{End, Finish, Proposal};
 
 fn end(cluster: &mut Cluster, seconds: u32) -> End {
     let running = cluster.running();
@@ -24,7 +24,11 @@ fn all_hear_of_the_finish_despite_loss_and_a_death_that_nobody_has_noticed() {
             let machine = cluster.any();
             cluster.propose(
                 machine,
-                Proposal::Exited { incarnation_id: IncarnationId { rank, incarnation: 0 }, code: 0 },
+                Proposal::Exited {
+                    incarnation_id: IncarnationId { rank, incarnation: 0 },
+                    code: 0,
+                    finish: Finish::default(),
+                },
             );
         }
         cluster.until(3 * SECOND, |cluster| cluster.view().roster.end.is_some());

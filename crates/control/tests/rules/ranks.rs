@@ -2,7 +2,7 @@
 
 use super::*;
 use regrow_control::What;
-use regrow_protocol::roster::{Stop, StoppedBy};
+use regrow_protocol::roster::{Finish, Stop, StoppedBy};
 
 #[test]
 fn a_crash_that_repeats_at_one_point_ends_the_job() {
@@ -52,7 +52,7 @@ fn a_replaced_incarnation_decides_nothing() {
     let (incarnation_id, set) =
         (IncarnationId { rank: 0, incarnation: 0 }, job.crash(0, 9, 1).rank(0).sets[1].version);
     for proposal in [
-        Proposal::Abort { incarnation_id, code: 3 },
+        Proposal::Abort { incarnation_id, code: 3, finish: Finish::default() },
         Proposal::CaughtUp { incarnation_id },
         Proposal::Settled { incarnation_id, set },
     ] {
@@ -72,26 +72,60 @@ fn an_unfit_rank_tries_two_other_machines() {
 #[test]
 fn an_exited_rank_is_restarted_for_its_log_and_keeps_its_code() {
     let mut job = Job::on(5);
-    job.propose(7, |incarnation_id| Proposal::Exited { incarnation_id, code: 9 });
-    job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 4 }).silence([1]);
+    job.propose(7, |incarnation_id| Proposal::Exited { incarnation_id, code: 9, finish: Finish::default() });
+    job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 4, finish: Finish::default() })
+        .silence([1]);
     assert_eq!((job.rank(2).incarnation, job.rank(2).exit), (1, Some(4)));
     job.propose(2, |incarnation_id| Proposal::Restored { incarnation_id, checkpoint: 1 });
     for rank in 0..10 {
-        job.propose(rank, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 });
+        job.propose(rank, |incarnation_id| Proposal::Exited {
+            incarnation_id,
+            code: 0,
+            finish: Finish::default(),
+        });
     }
     assert_eq!((job.end().code, job.0.state()), (4, JobState::Finished));
 }
 
 #[test]
+fn an_exit_without_finalize_does_not_outlive_its_machine() {
+    for (first, last) in [(0, 3), (1, 0)] {
+        let mut job = Job::on(5);
+        let finish = Finish { is_early: true, ..Finish::default() };
+        job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: first, finish })
+            .silence([1]);
+        for rank in 0..10 {
+            let (code, finish) = (if rank == 2 { last } else { 0 }, Finish::default());
+            job.propose(rank, |incarnation_id| Proposal::Exited { incarnation_id, code, finish });
+        }
+        assert_eq!((job.end().code, job.0.roster().has_ended_early()), (last, false));
+    }
+}
+
+#[test]
 fn a_job_does_not_end_while_an_exited_rank_is_running_again() {
     let mut job = Job::on(5);
-    job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 }).silence([1]);
+    job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 0, finish: Finish::default() })
+        .silence([1]);
     job.propose(2, |incarnation_id| Proposal::CaughtUp { incarnation_id });
     for rank in (0..10).filter(|&rank| rank != 2) {
-        job.propose(rank, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 });
+        job.propose(rank, |incarnation_id| Proposal::Exited {
+            incarnation_id,
+            code: 0,
+            finish: Finish::default(),
+        });
     }
     assert_eq!(job.0.roster().end, None);
-    assert_eq!(job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 0 }).end().code, 0);
+    assert_eq!(
+        job.propose(2, |incarnation_id| Proposal::Exited {
+            incarnation_id,
+            code: 0,
+            finish: Finish::default()
+        })
+        .end()
+        .code,
+        0
+    );
 }
 
 #[test]

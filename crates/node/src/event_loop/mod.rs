@@ -8,6 +8,7 @@ mod notices;
 use crate::clients::Clients;
 use crate::cores::Cores;
 use crate::daemon_state::{DaemonIo, DaemonState};
+use crate::exits::HeldExits;
 use crate::gauges::Reading;
 use crate::lanes::Lanes;
 use crate::links::Links;
@@ -20,11 +21,13 @@ use crate::tokens;
 use crate::tuner::Tuner;
 use mio::{Events, Poll};
 use regrow_control::{JobState, View};
-use regrow_protocol::machine::{Machine, Peer, TICK};
+use regrow_protocol::machine::{Machine, Peer, RankEvent, TICK};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Rank, Time};
 use regrow_transport::{Completion, DataNetwork, Haste};
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -54,6 +57,9 @@ pub struct EventLoop {
     pub tuner: Tuner,
     pub view: View,
     pub news: News,
+    pub exits: HeldExits,
+    /// The signal that has told this daemon to go, or 0.
+    pub signal: Arc<AtomicUsize>,
     pub last_work: Time,
     /// Whether anything but the traffic on lanes has needed the loop since the last tick.
     pub has_had_work: bool,
@@ -239,6 +245,15 @@ impl EventLoop {
 
     /// Says whether any had urgent news. Other news waits for a tick.
     fn attend_ranks(&mut self, now: Time, is_tick: bool) -> bool {
+        // The ranks have most likely had the signal too, and their successors will not repeat what a handler does.
+        if self.signal.load(Ordering::Relaxed) != 0 && self.view.roster.end.is_none() {
+            return false;
+        }
+        for (id, exit) in self.exits.take_due(now) {
+            if self.state.rank_processes.get(&id.rank).is_some_and(|it| it.incarnation_id == id) {
+                self.machine.handle_rank(id.rank, RankEvent::Exited(exit), now, world!(self));
+            }
+        }
         let mut has_worked = false;
         let mut next = 0;
         while let Some((&rank, rank_process)) = self.state.rank_processes.range_mut(next..).next() {
@@ -308,7 +323,14 @@ impl EventLoop {
 
     fn pass_on_news(&mut self, rank: Rank, now: Time) {
         for event in self.news.events.drain(..) {
-            self.machine.handle_rank(rank, event, now, world!(self));
+            match event {
+                RankEvent::Exited(exit) => {
+                    if let Some(rank_process) = self.state.rank_processes.get(&rank) {
+                        self.exits.hold(rank_process.incarnation_id, exit, now);
+                    }
+                }
+                event => self.machine.handle_rank(rank, event, now, world!(self)),
+            }
         }
         self.news.proposals.drain(..).for_each(|proposal| self.state.member.propose(proposal));
     }

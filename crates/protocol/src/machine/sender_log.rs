@@ -296,6 +296,12 @@ impl SenderLog {
             .map(Outgoing::tail)
     }
 
+    /// How many bytes the rank has written to stdout, and to stderr.
+    pub fn printed(&self) -> [u64; 2] {
+        [Destination::Stdout, Destination::Stderr]
+            .map(|to| self.streams.get(&to).map_or(0, |stream| stream.tail().end - ORIGIN))
+    }
+
     pub fn has_released_output(&self) -> bool {
         self.streams.range(Destination::Stdout..).any(|(_, stream)| !stream.released_range().is_empty())
     }

@@ -40,6 +40,8 @@ pub struct Roster {
     pub archives: Archives,
     pub orders: Arc<Orders>,
     pub end: Option<End>,
+    /// Of the ranks that had exited or aborted by the end. Empty until then.
+    pub finishes: Arc<BTreeMap<Rank, Finish>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,7 +65,7 @@ pub struct Placement {
     pub sets: Vec<ReplicaSet>,
     /// True from a restart until [`Proposal::CaughtUp`].
     pub recovering: bool,
-    /// The rank's exit code. It stays, even if the rank is later restarted to serve its log.
+    /// The rank's exit code. It stays, even if the rank is later restarted to serve its log, unless the exit was [early](Finish).
     pub exit: Option<i32>,
 }
 
@@ -116,6 +118,15 @@ pub struct End {
     pub report: String,
 }
 
+/// How far a rank got before it exited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Finish {
+    /// How many bytes it wrote to stdout, and to stderr.
+    pub printed: [u64; 2],
+    /// It left without `MPI_Finalize`, as a handler of a signal may make it.
+    pub is_early: bool,
+}
+
 /// A change that a daemon asks for. Each is idempotent, and void if its `incarnation_id` has been replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proposal {
@@ -136,9 +147,9 @@ pub enum Proposal {
     /// Every capture that was announced in this round is on k vaults. Void once the round has ended.
     Commit { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
-    Exited { incarnation_id: IncarnationId, code: i32 },
+    Exited { incarnation_id: IncarnationId, code: i32, finish: Finish },
     /// The rank called `MPI_Abort`. End the job with `code`.
-    Abort { incarnation_id: IncarnationId, code: i32 },
+    Abort { incarnation_id: IncarnationId, code: i32, finish: Finish },
     /// The rank exited without `MPI_Finalize`, and the others have not followed. End the job with
     /// the code of the lowest rank that failed, or 1.
     Deserted { incarnation_id: IncarnationId },
@@ -235,6 +246,11 @@ impl Roster {
     /// Whether the job has ended with an archive of all that it did.
     pub fn is_stopped(&self) -> bool {
         self.end.is_some() && self.archives.attempt.is_some()
+    }
+
+    /// Whether a rank aborted, or left without `MPI_Finalize`. Even a code of 0 then leaves it open whether the work is done.
+    pub fn has_ended_early(&self) -> bool {
+        self.finishes.values().any(|finish| finish.is_early)
     }
 
     /// The incarnation that every rank starts as. One that is restored from an archive is a restart.

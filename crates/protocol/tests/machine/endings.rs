@@ -5,7 +5,7 @@ use crate::lone::*;
 use regrow_protocol::Destination::Stdout;
 use regrow_protocol::ORIGIN;
 use regrow_protocol::machine::{Exit, Peer, RankEvent};
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Finish, Proposal};
 
 /// Ten bytes have been released, and no console has taken them.
 fn printed() -> Lone {
@@ -74,7 +74,8 @@ fn an_exit_waits_a_little_for_a_console_and_then_leaves_the_output() {
     assert!(!acts.contains(&LEFT) && proposed(&acts).is_empty());
     let acts = lone.wait(2 * SECOND);
     assert!(acts.contains(&LEFT));
-    assert_eq!(proposed(&acts), [Proposal::Exited { incarnation_id: incarnation_id(0), code: 0 }]);
+    let finish = Finish { printed: [10, 0], is_early: false };
+    assert_eq!(proposed(&acts), [Proposal::Exited { incarnation_id: incarnation_id(0), code: 0, finish }]);
 }
 
 #[test]

@@ -102,10 +102,16 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
         None if !survey.answered.is_empty() => Err(refusal!(
             "the job in {path} is still running, so nothing was changed. Watch it with `regrow attach {path}`, or end it first with `regrow stop {path}`."
         )),
-        Some(end) if end.code == 0 => Ok(Err(Nothing(
-            FINISHED,
-            format!("the job in {path} has finished, so there is nothing to resume. `regrow attach {path}` prints its output."),
-        ))),
+        Some(end) if end.code == 0 => {
+            // A handler of a signal may have ended it half way.
+            let choice = if survey.view.roster.has_ended_early() { choice::choose(job)? } else { None };
+            Ok(choice.ok_or_else(|| {
+                Nothing(
+                    FINISHED,
+                    format!("the job in {path} has finished, so there is nothing to resume. `regrow attach {path}` prints its output."),
+                )
+            }))
+        }
         _ => Ok(choice::choose(job)?.ok_or_else(|| {
             Nothing(
                 NO_ARCHIVE,
@@ -165,7 +171,7 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
         console::await_collector(last);
     }
     let draft = last.draft_next_leg()?;
-    let printed = console::carry_over(last.leg_path(), draft.path(), &choice.labels).map_err(|cause| {
+    console::carry_over(last, draft.path(), &choice.labels).map_err(|cause| {
         refusal!(
             "cannot copy the job's output so far within {}: {cause}. Nothing was changed. Make room there, and resume again.",
             last.path().display()
@@ -175,7 +181,7 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     let (archives, kept) = fallback.chain([(choice.archive.name, choice.index.archived)]).unzip();
     let begun = last.greatest_archive_number().max(survey.view.roster.archives.begun);
     let past = Past { kept, begun, events: survey.view.events.to_vec() };
-    Ok(draft.begin(Description { resumed: Some(Resumed { archives, past, printed }), ..description })?)
+    Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
 }
 
 fn roll_back(job: &JobDir, choice: &Choice, on_doubt: OnDoubt) -> Result<()> {

@@ -3,7 +3,7 @@
 use super::{Held, HostedRank};
 use crate::machine::sender_log::DivergedAt;
 use crate::machine::{Context, Exit, World, diverged};
-use crate::roster::{Circumstance, Proposal};
+use crate::roster::{Circumstance, Finish, Proposal};
 use crate::{Destination, Time};
 use std::time::Duration;
 
@@ -66,9 +66,13 @@ impl HostedRank {
                     return;
                 }
                 self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
+                let finish =
+                    Finish { printed: self.log.printed(), is_early: !matches!(exit, Exit::Orderly(_)) };
                 cx.world.propose(match exit {
-                    Exit::Orderly(code) | Exit::Early(code) => Proposal::Exited { incarnation_id, code },
-                    Exit::Abort(code) => Proposal::Abort { incarnation_id, code },
+                    Exit::Orderly(code) | Exit::Early(code) => {
+                        Proposal::Exited { incarnation_id, code, finish }
+                    }
+                    Exit::Abort(code) => Proposal::Abort { incarnation_id, code, finish },
                 });
             }
             Stage::Reported { exit: exit @ Exit::Early(code), at, deserted: false }
