@@ -22,3 +22,52 @@ fn a_pipe_from_a_child_is_still_recorded_after_an_archive() {
     job.resume("").tell("go").wait_for_file("ready").kill_rank(0);
     assert_eq!(job.stop().stdout, "42\n");
 }
+
+#[test]
+fn a_filter_that_outlives_the_script_gets_all_of_its_output_through() {
+    let mut job = Job::run(ONE, &program("substituted").through("wrappers.sh"));
+    job.tell("stop").wait_for_warning("the job waits for").tell("more");
+    let outcome = job.finish();
+    assert_eq!([outcome.read("log"), outcome.stdout], ["last\n"; 2]);
+}
+
+/// The rank has run this command, which finishes `packed` in the background once there is a file called `more`.
+fn packing(options: &str, redirection: &str) -> Job {
+    let mut job = Job::init(options, &program("command"));
+    let wait = r#"until [ -e more ] || [ ! -e "$PWD" ]; do sleep 1; done"#;
+    let command =
+        format!("{{ echo first >packed; {wait}; echo second >>packed; echo done; }} {redirection} &");
+    std::fs::write(job.path("command"), command).unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    job
+}
+
+#[test]
+fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
+    let mut job = packing(ONE, "");
+    job.tell("stop").wait_for_warning("the job waits for").tell("more");
+    let outcome = job.finish();
+    assert_eq!([outcome.read("packed"), outcome.stdout], ["first\nsecond\n", "done\n"]);
+}
+
+#[test]
+fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
+    for (options, redirection) in [("-n 1", ">/dev/null 2>&1"), ("-n 1 --wait-for-machines 5s", "")] {
+        let mut job = packing(options, redirection);
+        job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+        job.tell("more");
+        let outcome = job.finish();
+        assert!(outcome.stderr.contains("is no longer waited for"), "{}", outcome.stderr);
+        assert_eq!(outcome.read("packed"), "first\nsecond\n");
+    }
+}
+
+#[test]
+fn a_stop_does_not_cut_off_what_a_rank_has_left_in_the_background() {
+    let mut job = packing(ONE, "");
+    job.assert_refuses("stop job", "running in the background").tell("more");
+    job.wait("a stop once it has ended", |job| (job.command("stop job").0 == 75).then_some(()));
+    job.end_leg(75);
+    job.resume("").status();
+    assert_eq!(job.stop().read("packed"), "first\nsecond\n");
+}

@@ -41,6 +41,9 @@ int main(int argc, char **argv) {
         pclose(child);
         gate();
         printf("%d\n", number);
+    } else if (is("command")) {
+        REQUIRE(system("sh command") == 0, "the command has failed");
+        gate();
     } else {
         gate();
     }

@@ -12,6 +12,7 @@
 //! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
+//! | leftovers | waits for what a rank has left running at its exit |
 //! | watchdog | ends the daemon if the event loop is stuck |
 #![deny(unsafe_code)]
 
@@ -37,6 +38,7 @@ mod heap;
 mod held_time;
 mod lanes;
 mod left_output;
+mod leftovers;
 mod life;
 #[expect(clippy::disallowed_methods, reason = "runs in commands other than the daemon")]
 mod linkage;

@@ -12,7 +12,7 @@ use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdO
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -52,6 +52,8 @@ pub struct Process {
     /// Stdout and stderr.
     pipes: [File; 2],
     is_muted: bool,
+    /// Whether [`Process::reap`] has said how it ended.
+    has_ended: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -182,6 +184,7 @@ impl Launcher {
             doorbell,
             pipes: pipes.map(File::from),
             is_muted: false,
+            has_ended: false,
         };
         for pipe in &process.pipes {
             rustix::io::ioctl_fionbio(pipe, true)?;
@@ -272,16 +275,27 @@ impl Process {
         }
     }
 
-    /// Says once how the process ended, and ends whatever it left running.
-    #[expect(clippy::disallowed_methods, reason = "it has ended already")]
+    /// Says once how the process ended. If a signal ended it, so it does whatever it left running.
     pub fn reap(&mut self) -> Option<Death> {
-        self.child.as_ref()?;
+        self.child.as_ref().filter(|_| !self.has_ended)?;
         // It stays a zombie for now, so that its group's number cannot go to a stranger before the kill.
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), peek).ok()??;
-        self.kill();
-        let status = self.child.take()?.wait().ok()?;
-        status.code().map(Death::Exited).or(status.signal().map(Death::Killed))
+        let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), peek).ok()??;
+        self.has_ended = true;
+        status.exit_status().map(Death::Exited).or_else(|| {
+            self.kill();
+            status.terminating_signal().map(Death::Killed)
+        })
+    }
+
+    pub fn pipes(&self) -> [&File; 2] {
+        self.pipes.each_ref()
+    }
+
+    /// Once it has ended: whatever it left running is not to be killed.
+    #[expect(clippy::disallowed_methods, reason = "it has ended already")]
+    pub fn release(&mut self) {
+        self.child.take().map(|mut child| child.wait());
     }
 
     pub fn kill(&self) {

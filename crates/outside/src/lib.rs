@@ -137,6 +137,9 @@ impl Outside {
             (script::Script::Kept(Err(reason)), _) | (_, Some(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
+            _ if self.children.has_descendants => {
+                Some("has left a process running in the background, which would not be started again".into())
+            }
             _ => code::flaw().or_else(files::handlers::flaw),
         }
     }

@@ -133,6 +133,13 @@ impl<F: AsFd> Board<F> {
         self.set_word(FIRST_PROCESS, pid);
     }
 
+    /// What the rank has left running is no longer part of the job. It keeps no records for archives, and must not
+    /// signal whoever has the first process's id by now. No process has this one.
+    pub fn dismiss(&self) {
+        self.set_cut(0);
+        self.set_first_process(i32::MAX as u32);
+    }
+
     /// The process that has called `MPI_Init`.
     pub fn rank_process(&self) -> Option<u32> {
         Some(self.word(RANK_PROCESS)).filter(|&pid| pid != 0)

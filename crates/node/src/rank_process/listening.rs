@@ -38,6 +38,7 @@ impl RankProcess {
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        let death = self.outwait_leftovers(death, news);
         let with_output = death.is_some() || self.may_read();
         if let Err(Corrupt) = self.listen(with_output, now, news, registry) {
             tracing::warn!(
@@ -214,6 +215,7 @@ impl RankProcess {
 
     fn bury(&mut self, death: Death, news: &mut News) {
         let incarnation_id = self.incarnation_id;
+        self.release_leftovers(death);
         crate::blocking::drop_elsewhere(self.process.take().inspect(Process::kill));
         let complaint = self.board.complaint();
         let exit = match (std::mem::replace(&mut self.phase, Phase::Accounted), death) {

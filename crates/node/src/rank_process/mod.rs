@@ -1,5 +1,6 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
+mod lingering;
 mod listening;
 mod pacing;
 
@@ -91,6 +92,7 @@ pub struct RankProcess {
     has_unread: bool,
     pub pacing: pacing::Pacing,
     process: Option<Process>,
+    lingering: lingering::Lingering,
     /// The process, until it has been started. That waits for the file systems that hold the program and its directory.
     starting: Option<Pending<Process>>,
     _parent: Option<Lifetime>,
@@ -216,6 +218,7 @@ impl RankProcess {
             inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
             process: None,
+            lingering: lingering::Lingering::new(job.wait_for_machines),
             starting,
             _parent,
             oom_kills,

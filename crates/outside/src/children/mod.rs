@@ -159,6 +159,10 @@ pub fn leave(call: Syscall) -> Option<Returned> {
             session.remember(Question::about(SYS_exit_group, 1), |_| ());
             unreaped.into_iter().for_each(|pid| session.bury_child(pid));
         }
+        // A replay may come this far without going live, though the predecessor's descendants have died with it.
+        if session.outside.children.has_descendants && session.outside.files.is_detached() {
+            session.halt_for_child();
+        }
         session.settle();
         session.release_all_locks();
         session.recorder.bequeath(call.number == SYS_exit_group);
@@ -292,15 +296,6 @@ impl Session<'_> {
             self.outside.children.has_descendants = false;
         }
         self.end_claims_of_children();
-    }
-
-    /// The rank has been restored from an archive. To halt would leave no way to go on.
-    pub(crate) fn forget_descendants(&mut self) {
-        if std::mem::take(&mut self.outside.children.has_descendants) {
-            self.recorder.warn(
-                "had left a process running in the background, which is not started again. Check what it left".into(),
-            );
-        }
     }
 
     pub(crate) fn halt_for_unseen_exchange(&mut self) -> ! {

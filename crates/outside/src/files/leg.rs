@@ -84,7 +84,6 @@ impl Session<'_> {
         files.run.enter_leg();
         files.mappings.values_mut().for_each(|mapping| mapping.since = 0);
         if is_resumed {
-            self.forget_descendants();
             self.carry_locks_over();
         }
     }

@@ -107,6 +107,10 @@ impl Files {
         self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
     }
 
+    pub fn is_detached(&self) -> bool {
+        self.is_detached
+    }
+
     #[inline]
     pub fn has_mappings(&self) -> bool {
         !self.mappings.is_empty()

@@ -1,0 +1,146 @@
+//! What a rank or its script has left running when it exits, such as `tee` or a `gzip` in the background.
+//!
+//! The exit is reported only once those have ended, so that the job's output and files are whole. As under MPICH, a
+//! process is waited for while it has the rank's stdout or stderr, and any other is left running.
+
+use crate::blocking::{self, Blocking};
+use regrow_shm::fd;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::fs::FlockOperation;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+/// How long any such process is given, even after a rank that has failed.
+const GRACE: Duration = Duration::from_secs(2);
+/// The least time for which they must all have been idle before they are taken for helpers that never end.
+const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+const NAP: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Less than this in each second is idle: a twentieth of a core, in the kernel's ticks, or so many bytes.
+const BUSY: (u64, u64) = (5, 100_000);
+
+pub enum Report {
+    /// The grace has passed, and the named process still has the rank's output.
+    Awaited(String),
+    /// The named process is not worth waiting for.
+    Left(String),
+    Gone,
+}
+
+/// What only processes of the rank have open: its pipes for output, and its board.
+pub struct Traces<F> {
+    pub pipes: [F; 2],
+    pub board: F,
+}
+
+impl Traces<&File> {
+    /// The script's processes cannot close the pipes, and the rank's descendants hold a lock on the board.
+    pub fn are_held(&self) -> bool {
+        let mut pipes = self.pipes.map(|pipe| PollFd::new(pipe, PollFlags::empty()));
+        let _ = rustix::event::poll(&mut pipes, Some(&Timespec::default()));
+        let locked = rustix::fs::flock(self.board, FlockOperation::NonBlockingLockExclusive);
+        let _ = rustix::fs::flock(self.board, FlockOperation::Unlock);
+        locked == Err(rustix::io::Errno::WOULDBLOCK)
+            || pipes.iter().any(|pipe| !pipe.revents().contains(PollFlags::HUP))
+    }
+
+    /// Has a thread wait, since reading about a process can wait for that process.
+    pub fn watch(&self, patience: Duration) -> io::Result<Receiver<Report>> {
+        let (pipes, board) =
+            ([self.pipes[0].try_clone()?, self.pipes[1].try_clone()?], self.board.try_clone()?);
+        let (sender, reports) = mpsc::channel();
+        blocking::spawn("leftovers", move |blocking| {
+            let traces = Traces { pipes: pipes.each_ref(), board: &board };
+            let _ = sender.send(traces.wait(patience.max(LEAST_PATIENCE), &sender, blocking));
+        })?;
+        Ok(reports)
+    }
+
+    fn wait(&self, patience: Duration, reports: &Sender<Report>, blocking: &Blocking) -> Report {
+        let (mut nap, mut since) = (GRACE, None);
+        while !self.are_gone_within(std::mem::replace(&mut nap, LOOK_EVERY), blocking) {
+            let found = self.find(blocking);
+            // The relay of a child's output is a `cat`, which would tell the user nothing.
+            let name = found.iter().min_by_key(|it| it.name == "cat").map_or("?", |it| &it.name).to_owned();
+            if !found.is_empty() && !found.iter().any(|it| it.has_output) {
+                return Report::Left(name);
+            }
+            let work = found.iter().fold((0, 0), |sum, it| (sum.0 + it.work.0, sum.1 + it.work.1));
+            let (began, before): (Instant, (u64, u64)) = *since.get_or_insert((Instant::now(), work));
+            let seconds = patience.as_secs();
+            // One that waits for the console to take its output is not idle.
+            let is_busy = work.0.abs_diff(before.0) > BUSY.0.saturating_mul(seconds)
+                || work.1.abs_diff(before.1) > BUSY.1.saturating_mul(seconds)
+                || self
+                    .pipes
+                    .iter()
+                    .any(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|len| len >= 4096));
+            if is_busy {
+                since = None;
+            } else if began.elapsed() > patience {
+                return Report::Left(name);
+            }
+            if reports.send(Report::Awaited(name)).is_err() {
+                break;
+            }
+        }
+        Report::Gone
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    fn are_gone_within(&self, time: Duration, _: &Blocking) -> bool {
+        let began = Instant::now();
+        while self.are_held() {
+            if began.elapsed() > time {
+                return false;
+            }
+            std::thread::sleep(NAP);
+        }
+        true
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    fn find(&self, _: &Blocking) -> Vec<Leftover> {
+        let inode = |file: &File| file.metadata().map_or(0, |status| status.ino());
+        let pipes = self.pipes.map(|pipe| PathBuf::from(format!("pipe:[{}]", inode(pipe))));
+        let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+        let number = |path: &Path| path.file_name()?.to_str()?.parse::<i32>().ok();
+        let examine = |process: PathBuf| {
+            number(&process).filter(|&pid| pid as u32 != std::process::id())?;
+            let (mut is_ours, mut has_output) = (false, false);
+            for descriptor in list(&process.join("fd")) {
+                let Ok(target) = fs::read_link(&descriptor) else { continue };
+                let is_pipe = pipes.contains(&target);
+                has_output |= is_pipe && !number(&descriptor).is_some_and(|it| fd::OUTPUTS.contains(&it));
+                is_ours |= is_pipe
+                    || target.to_string_lossy().starts_with("/memfd:regrow-board")
+                        && fs::metadata(&descriptor).is_ok_and(|it| it.ino() == inode(self.board));
+            }
+            let read = |name| fs::read_to_string(process.join(name)).unwrap_or_default();
+            let sum = |text: &str, skipped, count| -> u64 {
+                text.split_whitespace()
+                    .skip(skipped)
+                    .take(count)
+                    .filter_map(|it| it.parse::<u64>().ok())
+                    .sum()
+            };
+            is_ours.then(|| Leftover {
+                name: read("comm").trim().into(),
+                has_output,
+                work: (sum(read("stat").rsplit(')').next().unwrap_or(""), 11, 4), sum(&read("io"), 0, 4)),
+            })
+        };
+        list("/proc".as_ref()).filter_map(examine).collect()
+    }
+}
+
+struct Leftover {
+    name: String,
+    has_output: bool,
+    /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
+    work: (u64, u64),
+}

@@ -1,0 +1,6 @@
+#!/bin/bash
+# Starts the program in the way that its argument says. Whatever waits here ends with the test's directory.
+await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
+case $2 in
+substituted) exec > >(await more; tee log); "$@"; echo last ;;
+esac
