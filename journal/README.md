@@ -94,3 +94,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A console exited with 0 though output was missing or doubled](bug-missing-output.md) | no console knew where output ends, a second one took it away, and a damaged journal was cut off |
 | [An exit from a handler of SIGTERM was taken for the program's own](bug-exit-at-a-shutdown.md) | a reboot or a time limit gave the job a wrong code, ended it, or marked it as finished |
 | [What a rank had left running was killed](bug-leftovers-are-killed.md) | the daemon killed a rank's process group as soon as its first process exited, and a stop did the same |
+| [One command that was not waited for spoilt every later checkpoint](bug-child-reaped-unseen.md) | libgfortran reaped the child in a handler, so the rank never learnt that it had ended |

@@ -71,3 +71,14 @@ fn a_stop_does_not_cut_off_what_a_rank_has_left_in_the_background() {
     job.resume("").status();
     assert_eq!(job.stop().read("packed"), "first\nsecond\n");
 }
+
+#[test]
+fn a_child_that_a_handler_has_reaped_is_in_the_way_of_no_later_restore() {
+    let mut job = Job::run("-n 2 --checkpoint-every 1s", &Program::new("launch.f90", ""));
+    let count = job.wait_for_file("ready").status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    job.wait_for_checkpoints(count + 2).kill_rank(0).wait_for_recovery();
+    job.stop_with_archive();
+    job.resume("").status();
+    let outcome = job.stop().with_whole_output();
+    assert_eq!([outcome.read("log"), outcome.stdout], ["once\n"; 2]);
+}

@@ -395,6 +395,10 @@ impl Runtime {
             return;
         }
         let _lifted = regrow_outside::lift_limits();
+        if self.session(|session| session.bury_vanished_children()) {
+            // That took numbers, so a pending call begins anew, as it does after a guest.
+            self.engine.begin();
+        }
         self.session(|session| session.before_capture());
         let capture = self.engine.capture(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         let daemon = self.link.daemon().expect("a daemon asked for it");

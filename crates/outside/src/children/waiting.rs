@@ -1,12 +1,16 @@
 //! `wait4` and `waitid`. How a child ended is a receipt.
 
 use super::UNREAPED;
+use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
 use crate::time::Used;
 use libc::*;
-use std::sync::atomic::Ordering::Relaxed;
+use rustix::io::Errno;
+use rustix::process::{Pid, WaitId, WaitIdOptions};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 const INFO: usize = size_of::<siginfo_t>();
 const USAGE: usize = size_of::<rusage>();
@@ -14,10 +18,43 @@ const USAGE: usize = size_of::<rusage>();
 const CODE: usize = 8;
 const PID: usize = 16;
 
+/// How many waits are under way. One may have reaped a child, and be about to record that.
+static WAITS: AtomicUsize = AtomicUsize::new(0);
+
 pub fn wait(call: Syscall) -> Option<Returned> {
     if UNREAPED.load(Relaxed) == 0 || call.number == SYS_rt_sigsuspend {
         return None;
     }
+    WAITS.fetch_add(1, SeqCst);
+    let result = wait_and_record(call);
+    WAITS.fetch_sub(1, SeqCst);
+    result
+}
+
+impl Session<'_> {
+    /// Buries the children that have gone with no receipt, and says whether there were any. A program may ignore
+    /// `SIGCHLD`, or wait in a handler that interrupts Regrow, as libgfortran does.
+    ///
+    /// Timing decides when this is called. That is safe only because a replay from an earlier checkpoint halts in any
+    /// case, since it never learns that such a child has ended.
+    pub fn bury_vanished_children(&mut self) -> bool {
+        let has_vanished = |pid: i32| {
+            let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            let look = |pid| rustix::process::waitid(WaitId::Pid(pid), options);
+            matches!(Pid::from_raw(pid).map(look), Some(Err(Errno::CHILD)))
+        };
+        let own = self.outside.children.unreaped.iter().filter(|(_, child)| child.printed.is_some());
+        let vanished = Vec::from_iter(own.map(|(&pid, _)| pid).filter(|&pid| has_vanished(pid)));
+        if vanished.is_empty() || WAITS.load(SeqCst) != 0 {
+            return false;
+        }
+        vanished.into_iter().for_each(|pid| self.bury_child(pid));
+        self.prepare_to_communicate();
+        true
+    }
+}
+
+fn wait_and_record(call: Syscall) -> Option<Returned> {
     let is_wait4 = call.number == SYS_wait4;
     let (status_at, usage_at) = if is_wait4 { (1, 3) } else { (2, 4) };
     let has_news = |result: Returned| result > 0 || result == 0 && !is_wait4;
