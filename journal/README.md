@@ -95,3 +95,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An exit from a handler of SIGTERM was taken for the program's own](bug-exit-at-a-shutdown.md) | a reboot or a time limit gave the job a wrong code, ended it, or marked it as finished |
 | [What a rank had left running was killed](bug-leftovers-are-killed.md) | the daemon killed a rank's process group as soon as its first process exited, and a stop did the same |
 | [One command that was not waited for spoilt every later checkpoint](bug-child-reaped-unseen.md) | libgfortran reaped the child in a handler, so the rank never learnt that it had ended |
+| [A stop confirmed an archive that could not be resumed](bug-archive-cannot-be-resumed.md) | a deleted open file, a file open under a name that had gone, or a lock beside another rank's writes halted every resume |

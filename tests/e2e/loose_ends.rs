@@ -82,3 +82,35 @@ fn a_child_that_a_handler_has_reaped_is_in_the_way_of_no_later_restore() {
     let outcome = job.stop().with_whole_output();
     assert_eq!([outcome.read("log"), outcome.stdout], ["once\n"; 2]);
 }
+
+#[test]
+fn a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_deleted() {
+    for (program, name) in [(program("log"), "log"), (program("private").through("wrappers.sh"), "notes")] {
+        let mut job = Job::run(ONE, &program);
+        std::fs::remove_file(job.wait_for_file("ready").path(name)).unwrap();
+        job.assert_refuses("stop job", &format!("{name} open, which has been deleted"));
+        job.stop();
+    }
+}
+
+#[test]
+fn a_file_that_was_open_under_a_name_that_had_gone_is_found_after_a_resume() {
+    let mut job = Job::run(ONE, &program("linked"));
+    job.wait_for_file("linked").stop_with_archive();
+    // This keeps its inode from being given to the copy that the second resume makes.
+    let _original = std::fs::File::open(job.path("final")).unwrap();
+    job.resume("").tell("go").wait_for_file("ready").cut_all_power();
+    job.resume("").status();
+    job.stop();
+}
+
+/// The test stands in for another rank, which writes its own range before its own capture.
+#[test]
+fn a_write_beside_a_locked_range_does_not_halt_a_resume() {
+    let mut job = Job::run(ONE, &program("range"));
+    job.wait_for_file("ready").stop_with_archive();
+    let records = std::fs::File::options().write(true).open(job.path("records")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&records, b"other", 8).unwrap();
+    job.resume("").status();
+    job.stop();
+}

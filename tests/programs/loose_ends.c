@@ -44,6 +44,22 @@ int main(int argc, char **argv) {
     } else if (is("command")) {
         REQUIRE(system("sh command") == 0, "the command has failed");
         gate();
+    } else if (is("log")) {
+        FILE *log = fopen("log", "w+");
+        gate();
+        REQUIRE(fputs("last\n", log) >= 0 && fclose(log) == 0, "the log cannot be written");
+    } else if (is("linked")) {
+        int file = open("draft", O_CREAT | O_WRONLY, 0644);
+        REQUIRE(link("draft", "final") == 0 && unlink("draft") == 0, "the file cannot be linked");
+        put("linked", "w", "");
+        await("go");
+        REQUIRE(write(file, "state\n", 6) == 6 && close(file) == 0 && unlink("final") == 0, "the file is lost");
+        gate();
+    } else if (is("range")) {
+        struct flock own = {.l_type = F_WRLCK, .l_len = 8};
+        int file = open("records", O_CREAT | O_RDWR, 0644);
+        REQUIRE(fcntl(file, F_SETLKW, &own) == 0, "the range cannot be locked");
+        gate();
     } else {
         gate();
     }

@@ -3,4 +3,5 @@
 await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
 case $2 in
 substituted) exec > >(await more; tee log); "$@"; echo last ;;
+private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
 esac

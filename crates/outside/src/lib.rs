@@ -140,7 +140,9 @@ impl Outside {
             _ if self.children.has_descendants => {
                 Some("has left a process running in the background, which would not be started again".into())
             }
-            _ => code::flaw().or_else(files::handlers::flaw),
+            _ => (code::flaw().or_else(files::handlers::flaw))
+                .or_else(|| self.files.flaw())
+                .or_else(|| self.script.flaw()),
         }
     }
 

@@ -4,7 +4,7 @@ use super::descriptors::replace_descriptor;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::read::Asked;
 use super::table::{Found, Kind, State, examine, inode_of};
-use super::{claims, own_disk};
+use super::{Files, claims, own_disk};
 use crate::Session;
 use crate::syscall::borrow;
 use libc::AT_FDCWD;
@@ -19,6 +19,16 @@ use std::time::Duration;
 
 /// How long to search for all the files that have moved, before it is known whether the program will use them again.
 const BRIEF: Duration = Duration::from_secs(1);
+
+impl Files {
+    /// What the latest capture found open, and a restored rank would not find. It continues a sentence that starts
+    /// with the rank's name.
+    pub fn flaw(&self) -> Option<String> {
+        let lost = self.table.select(|file| file.state == State::Attached && file.is_lost);
+        let name = self.table[*lost.first()?].name();
+        Some(format!("has {name} open, which has been deleted or replaced, and could not be opened again"))
+    }
+}
 
 impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
@@ -41,15 +51,32 @@ impl Session<'_> {
             }
             if file.found.kind != Kind::Generated {
                 let at = &mut file.found.at;
-                let has_moved = std::mem::replace(&mut at.path, path_of(fd)) != at.path;
+                let last = std::mem::replace(&mut at.path, path_of(fd));
                 // Every rank has a working directory, and one that uses no files must not wait for its server.
-                if fd == AT_FDCWD && !has_moved && file.captured_size.is_some() {
+                if fd == AT_FDCWD && at.path == last && file.captured_size.is_some() {
                     continue;
                 }
-                let status = at.find(Duration::ZERO).and_then(|found| examine(found.as_fd(), b"").ok());
-                file.captured_size = status.map(|status| status.stx_size);
+                // The name by which it was opened may have gone, while it has another.
+                let is_deleted = rustix::fs::stat(proc_path(fd)).is_ok_and(|status| status.st_nlink == 0);
+                let found = at.find(Duration::ZERO).or_else(|| {
+                    at.path = last;
+                    (!is_deleted).then(|| at.follow(if file.is_lost { Duration::ZERO } else { BRIEF }))?
+                });
+                let status = found.and_then(|found| rustix::fs::fstat(found).ok());
+                file.captured_size = status.map(|status| status.st_size as u64);
+                // A directory that the rank has removed itself gets a stand-in.
+                file.is_lost = file.attributes.is_none()
+                    && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
             }
         }
+    }
+
+    /// Whether the file that a script has open can still be found. It makes no receipt.
+    pub(crate) fn can_find_for_script(found: &mut Found) -> bool {
+        found.kind != Kind::Regular
+            || !super::open::is_change(found.flags)
+            || found.at.is_on_another_host()
+            || found.at.follow(BRIEF).is_some()
     }
 
     /// This process has just been restored.

@@ -65,6 +65,11 @@ impl Location {
         }
     }
 
+    /// The same, and notes where it is now.
+    pub fn follow(&mut self, patience: Duration) -> Option<OwnedFd> {
+        self.find(patience).inspect(|file| self.path = path_of(file.as_raw_fd()))
+    }
+
     fn at(&self, path: &[u8]) -> Option<OwnedFd> {
         let file = open_path(CWD, path).ok()?;
         let id = FileId::of(file.as_fd()).ok()?;

@@ -680,7 +680,8 @@ impl Session<'_> {
 
     /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
     pub(super) fn carry_locks_over(&mut self) {
-        self.outside.files.table.files().for_each(|file| file.locks.seen.0 = 0);
+        // Other ranks may have written between this one's capture and theirs, and this leg has no claims to show that.
+        self.outside.files.table.files().for_each(|file| file.locks.seen = (0, None));
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };

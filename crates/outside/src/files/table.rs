@@ -96,6 +96,8 @@ pub struct File {
     pub attributes: Option<Attributes>,
     /// Its size at the latest capture, if it was then still at its path.
     pub captured_size: Option<u64>,
+    /// The latest capture did not find it under any name.
+    pub is_lost: bool,
     /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
     /// A capture can make no receipt, so only a rank that is restored from it takes this up.
     pub captured_offset: Option<u64>,
@@ -113,6 +115,7 @@ impl File {
             written: None,
             attributes: None,
             captured_size: None,
+            is_lost: false,
             captured_offset: None,
             is_reopened_by_script: false,
         }

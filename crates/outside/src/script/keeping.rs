@@ -34,6 +34,17 @@ pub struct Images {
     named: Vec<Named>,
     /// The descriptors that get a stand-in (`nameless`), each after its process's place.
     lost: Vec<(usize, RawFd)>,
+    /// A file of theirs that a capture has found to be gone.
+    gone: Option<String>,
+}
+
+impl Script {
+    /// It continues a sentence that starts with the rank's name.
+    pub fn flaw(&self) -> Option<String> {
+        let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return None };
+        let name = images.gone.as_ref()?;
+        Some(format!("was started by a script that has {name} open, which has been deleted or replaced"))
+    }
 }
 
 fn image_of(pid: u32) -> Result<Vec<u8>, String> {
@@ -66,6 +77,9 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::Running) {
             self.keep_ancestors();
         }
+        if let Script::Kept(Ok(images)) | Script::Lost(images) = &mut self.outside.script {
+            images.gone = images.named.iter_mut().find_map(Named::look_for_loss);
+        }
         let had_detached = self.outside.detached.is_some();
         let is_hopeless = matches!(self.outside.script, Script::Kept(Err(_)));
         if is_hopeless || !had_detached && !board().awaits_checkpoint() {
@@ -94,6 +108,7 @@ impl Session<'_> {
                 processes,
                 named: self.find_named(&ancestors)?,
                 lost: nameless::find_shared(&ancestors),
+                gone: None,
             })
         });
         if let Err(reason) = &images {

@@ -23,6 +23,7 @@ mod witness;
 pub use changes::cannot_be_watched;
 pub use family::{link, read};
 pub use keeping::Script;
+pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 
 use crate::Outside;

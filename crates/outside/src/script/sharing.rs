@@ -25,6 +25,14 @@ pub struct Named {
     pub holders: Vec<(usize, RawFd)>,
 }
 
+impl Named {
+    /// The name of a file that the script may write, if that can no longer be found. The rank looks after those that it has too.
+    pub(super) fn look_for_loss(&mut self) -> Option<String> {
+        let is_lost = self.own.is_none() && !Session::can_find_for_script(&mut self.found);
+        is_lost.then(|| show(&self.found.at.path).into_owned())
+    }
+}
+
 pub fn descriptors(pid: u32) -> impl Iterator<Item = RawFd> {
     let entries = rustix::fs::open(format!("/proc/{pid}/fd"), OFlags::CLOEXEC, rustix::fs::Mode::empty());
     let entries = entries.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();

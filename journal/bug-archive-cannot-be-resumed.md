@@ -1,0 +1,29 @@
+# A stop confirmed an archive that could not be resumed
+
+## How it showed
+
+In three ways, `regrow stop` ended a healthy job and every resume then halted. Somebody had deleted a log that a rank had open. A rank had a file open
+under a name that it had removed, and later removed the file's other name. Or a rank held a lock on one range of a file while another rank wrote its
+own range.
+
+## Cause
+
+The capture saw that the file could not be found, and did not count that as a flaw. It noted the name that had gone, and a copy that a resume has made
+is found only by its name. A lock remembered the file's version at its own rank's capture, and the new leg had no claims to explain later writes by
+other ranks.
+
+## Fix
+
+A capture looks for each open file under its other names, for up to a second, and notes where it is. If the rank's file, or one that its script may
+write, is not found, that is a flaw: the archive is given up, and a stop is refused. A resume forgets the versions of locked files.
+
+## Cost
+
+While a rank has a deleted file open that is not its own scratch file, the job gets no new archive, even if it would never use that file again. A
+resume no longer notices that a process outside the job has changed a locked file, as it does not for other files. Each capture opens each file that
+only the script has open for writing.
+
+## Test
+
+In `loose_ends`: `a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_deleted`,
+`a_file_that_was_open_under_a_name_that_had_gone_is_found_after_a_resume` and `a_write_beside_a_locked_range_does_not_halt_a_resume`.
