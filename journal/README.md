@@ -96,3 +96,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [What a rank had left running was killed](bug-leftovers-are-killed.md) | the daemon killed a rank's process group as soon as its first process exited, and a stop did the same |
 | [One command that was not waited for spoilt every later checkpoint](bug-child-reaped-unseen.md) | libgfortran reaped the child in a handler, so the rank never learnt that it had ended |
 | [A stop confirmed an archive that could not be resumed](bug-archive-cannot-be-resumed.md) | a deleted open file, a file open under a name that had gone, or a lock beside another rank's writes halted every resume |
+| [A script ran its last lines while its rank was being restarted](bug-script-goes-on-too-early.md) | only a wait for the rank itself stopped a script, so an exit trap or an outer script ran twice |

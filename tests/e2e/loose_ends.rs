@@ -1,6 +1,7 @@
 //! What a rank has open or running when an archive is taken, when it is stopped, and when it exits.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Job, Process, Program};
+use rustix::process::Signal;
 
 const ONE: &str = "-n 1 --checkpoint-every 1h";
 
@@ -113,4 +114,46 @@ fn a_write_beside_a_locked_range_does_not_halt_a_resume() {
     std::os::unix::fs::FileExt::write_all_at(&records, b"other", 8).unwrap();
     job.resume("").status();
     job.stop();
+}
+
+/// Sends a signal to the process that has started the rank.
+fn signalled_within(how: &str, signal: Signal) -> Job {
+    let mut job = Job::run(ONE, &program(how).through("wrappers.sh"));
+    let rank = job.wait_for_file("ready").status().ranks[0].pid.and_then(Process::find).unwrap();
+    assert!(rank.parent().and_then(Process::find).unwrap().signal(signal));
+    job
+}
+
+fn assert_last_lines_run_once(mut job: Job) {
+    job.wait_until("a restart", |status| status.ranks[0].incarnation > 0);
+    assert!(!job.path("log").exists());
+    job.tell("stop");
+    assert_eq!(job.finish_with(0).read("log"), "done\n");
+}
+
+#[test]
+fn a_script_that_is_terminated_does_not_run_its_exit_trap_before_the_program_has_ended() {
+    assert_last_lines_run_once(signalled_within("trapped", Signal::TERM));
+}
+
+#[test]
+fn a_script_does_not_go_on_when_an_inner_one_is_killed() {
+    let mut job = Job::run(ONE, &program("nested").through("wrappers.sh"));
+    let status = job.wait_for_file("ready").status();
+    let rank = status.ranks[0].pid.and_then(Process::find).unwrap();
+    let inner = rank.parent().and_then(Process::find).unwrap();
+    let outer = inner.parent().and_then(Process::find).unwrap();
+    // The daemon would race with the outer script.
+    let daemon = status.machines[0].pid.and_then(Process::find).unwrap();
+    daemon.signal(Signal::STOP);
+    job.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+    inner.signal(Signal::KILL);
+    job.wait("the outer script to end", |_| (!outer.is_alive()).then_some(()));
+    daemon.signal(Signal::CONT);
+    assert_last_lines_run_once(job);
+}
+
+#[test]
+fn a_trap_that_asks_the_program_to_end_still_runs() {
+    assert_eq!(signalled_within("asked", Signal::USR1).finish().read("log"), "done\n");
 }

@@ -4,4 +4,7 @@ await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
 case $2 in
 substituted) exec > >(await more; tee log); "$@"; echo last ;;
 private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
+trapped) trap 'echo done >>log' EXIT; "$@" ;;
+nested) sh -c '"$@"; exit 0' - "$@"; echo done >>log ;;
+asked) trap 'touch stop' USR1; "$@" & wait; wait; echo done >>log ;;
 esac

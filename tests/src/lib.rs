@@ -42,6 +42,7 @@ pub use job::Job;
 pub use lanes::InLane;
 pub use orders::Order;
 pub use outcome::{Outcome, assert_no_orphans};
+pub use process::Process;
 pub use program::{Program, shared_library};
 pub use slurm::Slurm;
 pub use sshd::Sshd;

@@ -30,7 +30,8 @@ const HAS_SCRIPT: u64 = 56;
 const HAS_CHECKPOINT: u64 = 60;
 const WITNESS: u64 = 64;
 const AWAITED_RANKS: u64 = 68;
-const CLAIMS: u64 = 72;
+const HAS_RANK_LEFT: u64 = 72;
+const CLAIMS: u64 = 80;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
@@ -147,6 +148,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_rank_process(&self, pid: u32) {
         self.set_word(RANK_PROCESS, pid);
+    }
+
+    /// Whether the rank has exited or called `exec`, so that the lines after it in its script are due.
+    pub fn has_rank_left(&self) -> bool {
+        self.word(HAS_RANK_LEFT) != 0
+    }
+
+    pub fn note_rank_left(&self) {
+        self.set_word(HAS_RANK_LEFT, 1);
     }
 
     /// For a process of the script that has been restored: how its child ended, as `wait` would say.

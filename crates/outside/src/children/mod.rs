@@ -173,6 +173,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
             session.leave_to_script(call.int(0));
         }
     });
+    crate::script::note_leaving();
     None
 }
 

@@ -40,7 +40,7 @@ pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
 }
 
 /// Whatever the files hold.
-fn may_change(call: Syscall, place: Option<Place>) -> bool {
+pub fn may_change(call: Syscall, place: Option<Place>) -> bool {
     let is_named = |argument| named_file(call.int(argument)).is_some();
     let has_file = || place.is_none_or(|place| is_a_file(call.path(place.argument)));
     match call.number {

@@ -155,6 +155,7 @@ impl Session<'_> {
             );
         }
         board().set_witness(Some(intent.before));
+        board().note_rank_left();
         board().set_turn(if in_doubt { Turn::InDoubt } else { Turn::First });
         if matches!(self.outside.script, Script::Lost(_))
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)

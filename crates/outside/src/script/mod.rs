@@ -77,6 +77,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => {
+            waiting::forestall(call, place);
             nameless::check(call, place);
             changes::check(call, place)
                 .or_else(|| crate::undoing::others::keep_for(&board(), call))
@@ -90,6 +91,13 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
 pub fn note_exec() {
     if board().first_process().is_none_or(|first| first == crate::threads::real_pid() as u32) {
         board().note_script();
+    }
+}
+
+/// Comes last as a process exits or calls `exec`.
+pub fn note_leaving() {
+    if board().rank_process() == Some(crate::threads::real_pid() as u32) {
+        board().note_rank_left();
     }
 }
 

@@ -3,14 +3,14 @@
 
 use super::sharing::descriptors;
 use super::{TURN, board, end_incarnation, family};
-use crate::files::ProcessLocks;
+use crate::files::{Place, ProcessLocks};
 use crate::syscall::{Returned, Syscall};
 use libc::*;
 use regrow_shm::fd;
 use regrow_snapshot::{Captured, Options, Staging};
 use rustix::fs::MemfdFlags;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The names of what a process leaves at [`fd::IMAGE`]: its image, or the reason why it has none.
@@ -22,6 +22,52 @@ const NAPS: (Duration, Duration) = (Duration::from_micros(50), Duration::from_mi
 
 /// In a restored process, the child that it had. That has ended, and it has yet to be told.
 static ENDED_CHILD: AtomicI32 = AtomicI32::new(0);
+
+/// This process's child that is the rank, or an ancestor of it.
+static CHILD_ABOVE_RANK: AtomicI32 = AtomicI32::new(0);
+/// The thread that has left an image. Whatever it does next will be done again if that is restored.
+static CAPTURED_THREAD: AtomicUsize = AtomicUsize::new(0);
+/// How long a machine that shuts down is given to send its signal to every process.
+const SHUTDOWN: Duration = Duration::from_secs(1);
+
+/// Comes before each call. A captured process that acts before the rank has left has been sent a signal, and runs a
+/// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
+pub fn forestall(call: Syscall, place: Option<Place>) {
+    if CAPTURED_THREAD.load(Relaxed) != crate::threads::thread() || !has_effect(call, place) {
+        return;
+    }
+    CAPTURED_THREAD.store(0, Relaxed);
+    if board().has_rank_left() {
+        return;
+    }
+    // A trap for one of these signals is meant to act while the program runs, for example to ask it to end.
+    let is_trapped = |signal| ![SIG_DFL, SIG_IGN, handler_of(SIGVTALRM)].contains(&handler_of(signal));
+    if [SIGUSR1, SIGUSR2, SIGALRM].into_iter().any(is_trapped) {
+        let _ = rustix::thread::nanosleep(&SHUTDOWN.try_into().expect("it is short"));
+        let own = crate::threads::real_pid() as u32;
+        let is_below = |rank| !family::link(rank, "exe").is_empty() && family::ancestors(rank).contains(&own);
+        if board().rank_process().is_some_and(is_below) || board().has_rank_left() {
+            return;
+        }
+    }
+    end_incarnation(&board())
+}
+
+fn has_effect(call: Syscall, place: Option<Place>) -> bool {
+    match call.number {
+        SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork | SYS_execve | SYS_exit_group => true,
+        SYS_write | SYS_writev if matches!(call.int(0), 1 | 2) => true,
+        _ => super::changes::may_change(call, place),
+    }
+}
+
+/// For the sake of `trap ... EXIT`, bash gives one handler to all the signals that would end it.
+fn handler_of(signal: i32) -> usize {
+    let mut action = [0usize; 4];
+    let args = [signal as usize, 0, &raw mut action as usize, size_of::<u64>(), 0, 0];
+    Syscall { number: SYS_rt_sigaction, args }.execute();
+    action[0]
+}
 
 pub fn wait(call: Syscall) -> Returned {
     let mut status = 0;
@@ -43,9 +89,14 @@ pub fn wait(call: Syscall) -> Returned {
     if result <= 0 {
         return result;
     }
-    if board().rank_process() == Some(result as u32) && WIFSIGNALED(status) {
+    let is_rank = board().rank_process() == Some(result as u32);
+    let takes_rank_along = || CHILD_ABOVE_RANK.load(Relaxed) == result as i32 && !board().has_rank_left();
+    if WIFSIGNALED(status) && (is_rank || takes_rank_along()) {
         // The rank will be restarted, so what follows it in the script is not due yet.
         end_incarnation(&board());
+    } else if is_rank && WIFEXITED(status) {
+        // It may have exited without the C library.
+        board().note_rank_left();
     }
     TURN.store(board().turn() as u8, Relaxed);
     call.output(1, status);
@@ -75,13 +126,24 @@ fn leave_image() -> bool {
     // A busy daemon may be later than the rank in saying where the line of ancestors ends.
     let Some(rank) = board().first_process().and(board().rank_process()) else { return false };
     let own = crate::threads::real_pid() as u32;
-    let place = family::ancestors(rank).iter().position(|&pid| pid == own);
+    let ancestors = family::ancestors(rank);
+    let place = ancestors.iter().position(|&pid| pid == own);
     let Some(place) = place.filter(|_| ENDED_CHILD.load(Relaxed) == 0) else { return true };
     // This may be a Python that was the rank until its child took over.
     crate::threads::close();
     let _lifted = crate::lift_limits();
+    let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
+    CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
     let published = match family::children(own)[..] {
-        [child] => capture(child as i32, ProcessLocks::own(place, descriptors(own))),
+        [child] => {
+            // The capture makes calls of its own.
+            CAPTURED_THREAD.store(0, Relaxed);
+            let image = capture(child as i32, ProcessLocks::own(place, descriptors(own)));
+            if child == above_rank && image.is_some() {
+                CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
+            }
+            image
+        }
         _ => refusal("it runs other programs beside the rank"),
     };
     if let Some(file) = published {

@@ -1,0 +1,27 @@
+# A script ran its last lines while its rank was being restarted
+
+## How it showed
+
+When a machine sent `SIGTERM` to every process, a wrapper ran its `trap ... EXIT`. When an inner shell was killed, the outer one ran its last lines.
+The rank was restarted, and the restored script ran the same lines again. The job exited with 0.
+
+## Cause
+
+A script was stopped only when it learnt from a wait that the rank itself had been killed.
+
+## Fix
+
+The rank notes on the board when it exits or calls `exec`. Until then, a captured thread of the script that is about to change a file, print, start a
+process or exit ends the incarnation instead. So does a wait which finds that an ancestor of the rank has been killed.
+
+A process with a trap of its own for `USR1`, `USR2` or `ALRM` may be meant to act beside the program. It waits a second, and goes on if the rank is
+still there. So a `SIGTERM` that is sent to such a script alone still runs its traps.
+
+## Cost
+
+A trap for any other signal, such as `TERM`, no longer runs while the program does: the rank is restarted instead. The board has one more word.
+
+## Test
+
+In `loose_ends`: `a_script_that_is_terminated_does_not_run_its_exit_trap_before_the_program_has_ended` and
+`a_script_does_not_go_on_when_an_inner_one_is_killed`. `a_trap_that_asks_the_program_to_end_still_runs` guards the exception.
