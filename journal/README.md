@@ -97,3 +97,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [One command that was not waited for spoilt every later checkpoint](bug-child-reaped-unseen.md) | libgfortran reaped the child in a handler, so the rank never learnt that it had ended |
 | [A stop confirmed an archive that could not be resumed](bug-archive-cannot-be-resumed.md) | a deleted open file, a file open under a name that had gone, or a lock beside another rank's writes halted every resume |
 | [A script ran its last lines while its rank was being restarted](bug-script-goes-on-too-early.md) | only a wait for the rank itself stopped a script, so an exit trap or an outer script ran twice |
+| [A fetched checkpoint was never checked again](bug-fetched-checkpoint-unchecked.md) | one wrong bit on one store reached a restored rank, an archive or new copies |
+| [One hung store stopped a recovery or the whole job](bug-hung-store.md) | fetches, reads for a checkpoint and starts had no deadline |

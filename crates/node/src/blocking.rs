@@ -11,6 +11,7 @@ use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 
 /// Proof that this thread may wait. It cannot be passed to another.
 pub struct Blocking(PhantomData<*const ()>);
@@ -118,6 +119,11 @@ impl Job {
 
     pub fn description(&self) -> &Description {
         self.0.description()
+    }
+
+    /// How long one call to the store may take.
+    pub fn patience(&self) -> Duration {
+        crate::watchdog::patience(self.description().failure_timeout)
     }
 
     pub fn path(&self) -> &Path {

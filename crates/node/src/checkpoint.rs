@@ -6,20 +6,22 @@
 
 use crate::blocking::Blocking;
 use crate::log::{Block, Extents, LargeFile, Log, Page, Place};
+use crate::rank_process::private_memory;
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
-use regrow_vault::{Source, Stretch};
+use regrow_vault::{Checksums, Source, Stretch, with_patience};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 const ALIGNMENT: usize = 4096;
 const MAX_MANIFEST: u64 = 64 << 20;
-/// Each piece of this size of a fetched checkpoint's tails has a checksum. They may stay on the disk for hours.
-const TAIL_PAGE: u64 = 64 << 10;
+/// How much of an image is read at once.
+const CHUNK: u64 = 1 << 20;
 
 /// A checkpoint that is being deposited.
 pub struct Pinned {
@@ -32,7 +34,9 @@ pub struct Pinned {
     /// `None` for one that was fetched.
     capture: Option<Arc<Capture>>,
     revoked: AtomicBool,
-    /// Why its tails could not be read back from the disk, if they could not.
+    /// How long the disk may take over one read.
+    patience: Duration,
+    /// Why it could not be read back from the disk, if it could not.
     pub failure: OnceLock<String>,
 }
 
@@ -42,18 +46,20 @@ struct Capture {
     tails: Vec<Extents>,
 }
 
-/// A checkpoint that has been fetched from a vault.
+/// A checkpoint that has been fetched from a vault. It may stay on the disk for hours, so every read of it is checked.
 #[derive(Clone)]
 pub struct Fetched {
     pub manifest: Manifest,
-    pub file: Arc<LargeFile>,
-    pub image_offset: u64,
-    /// Those of all its tails, one after another.
+    file: Arc<LargeFile>,
+    image_offset: u64,
+    bytes: Arc<Extents>,
+    /// Those that hold any of its tails.
     pub pages: Arc<[Arc<Page>]>,
+    patience: Duration,
 }
 
 impl Pinned {
-    pub fn new(manifest: &Manifest, staging: &Arc<LargeFile>, log: &Log) -> Arc<Pinned> {
+    pub fn new(manifest: &Manifest, staging: &Arc<LargeFile>, log: &Log, patience: Duration) -> Arc<Pinned> {
         let share = |tail: &Tail| {
             let mut extents = Extents::starting_at(tail.base.position);
             if tail.bytes() > 0 {
@@ -63,15 +69,19 @@ impl Pinned {
             extents
         };
         let tails = manifest.tails.iter().map(share).collect();
-        Pinned::lay_out(manifest, Arc::new(Capture { staging: staging.clone(), tails }))
+        Pinned::lay_out(manifest, Arc::new(Capture { staging: staging.clone(), tails }), patience)
     }
 
     /// The same capture, with the parts of its whole tails that `manifest` names.
     pub fn with_tails_of(&self, manifest: &Manifest) -> Arc<Pinned> {
-        Pinned::lay_out(manifest, self.capture.clone().expect("what was fetched is stored again as it is"))
+        Pinned::lay_out(
+            manifest,
+            self.capture.clone().expect("what was fetched is stored again as it is"),
+            self.patience,
+        )
     }
 
-    fn lay_out(manifest: &Manifest, capture: Arc<Capture>) -> Arc<Pinned> {
+    fn lay_out(manifest: &Manifest, capture: Arc<Capture>, patience: Duration) -> Arc<Pinned> {
         let staging = &capture.staging;
         let encoded = postcard::to_stdvec(manifest).expect("a Vec accepts every write");
         let mut head = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
@@ -91,6 +101,7 @@ impl Pinned {
             bulk,
             tails: tails_of(manifest),
             capture: Some(capture),
+            patience,
             revoked: AtomicBool::new(false),
             failure: OnceLock::new(),
         })
@@ -108,13 +119,20 @@ impl Source for Pinned {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        #[expect(clippy::disallowed_methods, reason = "only the vault's threads read a source")]
-        let outcome = self.bytes.read_into(offset, buffer, &Blocking::outside_the_loop());
+        #[expect(
+            clippy::disallowed_methods,
+            reason = "only the vault's threads and the archivist read a source"
+        )]
+        let blocking = &Blocking::outside_the_loop();
+        let staged_end = if self.capture.is_some() { self.bulk.1.end } else { 0 };
+        let (staged, rest) =
+            buffer.split_at_mut(buffer.len().min(staged_end.saturating_sub(offset) as usize));
+        self.bytes.read_into(offset, staged, blocking)?;
+        let outcome = read(&self.bytes, offset + staged.len() as u64, rest, self.patience, blocking);
         if self.revoked.load(Ordering::SeqCst) {
             return Err(io::Error::other("it is no longer wanted"));
         }
-        let has_tails = offset + buffer.len() as u64 > self.bulk.1.end;
-        outcome.inspect_err(|error| _ = has_tails.then(|| self.failure.set(error.to_string())))
+        outcome.inspect_err(|error| _ = self.failure.set(error.to_string()))
     }
 
     fn stretch(&self) -> Option<Stretch> {
@@ -131,6 +149,24 @@ impl Source for Pinned {
     }
 }
 
+/// Fails if the bytes are on a disk that gives wrong ones, or none within `patience`.
+fn read(bytes: &Extents, at: u64, buffer: &mut [u8], patience: Duration, _: &Blocking) -> io::Result<()> {
+    let (range, mut rest) = (at..at + buffer.len() as u64, &mut *buffer);
+    let is_in_memory = bytes.visit(range.clone(), |part| {
+        rest.split_off_mut(..part.bytes().len()).expect("the parts add up").copy_from_slice(part.bytes())
+    });
+    if !is_in_memory {
+        let part = bytes.part(range);
+        #[expect(clippy::disallowed_methods, reason = "it has a thread of its own")]
+        let read = with_patience(patience, move |_| {
+            let mut bytes = vec![0; part.size() as usize];
+            part.read_into(at, &mut bytes, &Blocking::outside_the_loop()).map(|()| bytes)
+        });
+        buffer.copy_from_slice(&read??);
+    }
+    Ok(())
+}
+
 fn tails_of(manifest: &Manifest) -> Vec<regrow_vault::Tail> {
     let tails = manifest.tails.iter().filter(|tail| tail.bytes() > 0);
     tails
@@ -139,14 +175,26 @@ fn tails_of(manifest: &Manifest) -> Vec<regrow_vault::Tail> {
 }
 
 impl Fetched {
-    #[expect(clippy::disallowed_methods, reason = "it may wait")]
-    pub fn open(file: File, blocking: &Blocking) -> io::Result<Fetched> {
+    /// `patience` is how long the disk may take over any one read of it, now or later.
+    pub fn open(
+        file: Arc<LargeFile>,
+        checksums: &Checksums,
+        patience: Duration,
+        blocking: &Blocking,
+    ) -> io::Result<Fetched> {
+        let (mut bytes, mut pages) = (Extents::starting_at(0), Vec::new());
+        for (range, checksum) in checksums.pieces() {
+            let page = Page::new(Place::Disk(Block::known(&file, range.clone(), checksum)));
+            bytes.push(&page, 0, range.end - range.start);
+            pages.push((range.end, page));
+        }
         let malformed = || io::Error::new(io::ErrorKind::InvalidData, "the checkpoint is malformed");
+        let most = bytes.size().checked_sub(8).ok_or_else(malformed)?.min(MAX_MANIFEST);
         let mut len = [0; 8];
-        file.read_exact_at(&mut len, 0)?;
-        let len = Some(u64::from_le_bytes(len)).filter(|&len| len <= MAX_MANIFEST).ok_or_else(malformed)?;
+        read(&bytes, 0, &mut len, patience, blocking)?;
+        let len = Some(u64::from_le_bytes(len)).filter(|&len| len <= most).ok_or_else(malformed)?;
         let mut encoded = vec![0; len as usize];
-        file.read_exact_at(&mut encoded, 8)?;
+        read(&bytes, 8, &mut encoded, patience, blocking)?;
         let manifest: Manifest = postcard::from_bytes(&encoded).map_err(|_| malformed())?;
 
         let image_offset = (8 + len).next_multiple_of(ALIGNMENT as u64);
@@ -154,53 +202,117 @@ impl Fetched {
             manifest.tails.iter().try_fold(image_offset.saturating_add(manifest.image_len), |size, tail| {
                 size.checked_add(tail.end.checked_sub(tail.base.position)?)
             });
-        let end = file.metadata()?.len();
-        if size != Some(end) {
+        if size != Some(bytes.size()) {
             return Err(malformed());
         }
-        let file = LargeFile::new(file);
-        let page = |offset: u64| {
-            let block = Block::found_in(&file, offset, TAIL_PAGE.min(end - offset), blocking)?;
-            Ok(Page::new(Place::Disk(block)))
-        };
-        let pages = (image_offset + manifest.image_len..end).step_by(TAIL_PAGE as usize).map(page);
-        Ok(Fetched { pages: pages.collect::<io::Result<_>>()?, manifest, file, image_offset })
+        let image_end = image_offset + manifest.image_len;
+        pages.retain(|&(end, _)| end > image_end);
+        let pages = pages.into_iter().map(|(_, page)| page).collect();
+        Ok(Fetched { manifest, file, image_offset, bytes: Arc::new(bytes), pages, patience })
     }
 
-    fn all_tails(&self) -> Extents {
-        let mut all = Extents::starting_at(0);
-        self.pages.iter().for_each(|page| all.push(page, 0, page.len_on_disk()));
-        all
+    fn image_end(&self) -> u64 {
+        self.image_offset + self.manifest.image_len
+    }
+
+    /// Copies the image into a file in memory. A process that is being restored cannot check what it reads.
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    pub fn image(&self, _: &Blocking) -> io::Result<File> {
+        let (bytes, offset, len) = (self.bytes.clone(), self.image_offset, self.manifest.image_len);
+        let copied = with_patience(self.patience, move |progress| {
+            let (image, mut buffer) = (private_memory("regrow-checkpoint")?, vec![0; CHUNK as usize]);
+            image.set_len(len)?;
+            for at in (0..len).step_by(CHUNK as usize) {
+                let chunk = &mut buffer[..CHUNK.min(len - at) as usize];
+                bytes.read_into(offset + at, chunk, &Blocking::outside_the_loop())?;
+                progress.note()?;
+                if chunk.iter().any(|&byte| byte != 0) {
+                    image.write_all_at(chunk, at)?;
+                }
+            }
+            Ok(image)
+        });
+        copied
+            .flatten()
+            .map_err(|cause| io::Error::other(format!("its checkpoint cannot be read back: {cause}")))
     }
 
     pub fn tails(&self) -> impl Iterator<Item = (Destination, Extents)> {
-        let (all, mut offset) = (self.all_tails(), 0);
+        let mut offset = self.image_end();
         self.manifest.tails.iter().map(move |tail| {
             let mut extents = Extents::starting_at(tail.base.position);
-            extents.extend(&all, offset..offset + tail.bytes());
+            extents.extend(&self.bytes, offset..offset + tail.bytes());
             offset += extents.size();
             (tail.stream, extents)
         })
     }
 
-    /// The same bytes, to be stored again by the incarnation that adopts them.
+    /// The same bytes, to be stored again by the incarnation that adopts them, or copied to an archive.
     pub fn pin(&self) -> Arc<Pinned> {
-        let mut bytes = Extents::starting_at(0);
-        bytes.push(
-            &Page::new(Place::File(self.file.clone())),
-            0,
-            self.image_offset + self.manifest.image_len,
-        );
-        let (bulk, tails) = ((self.file.clone(), 0..bytes.size()), self.all_tails());
-        bytes.extend(&tails, tails.range());
         Arc::new(Pinned {
-            bytes,
+            bytes: Extents::clone(&self.bytes),
             head_len: self.image_offset,
-            bulk,
+            bulk: (self.file.clone(), 0..self.image_end()),
             tails: tails_of(&self.manifest),
             capture: None,
+            patience: self.patience,
             revoked: AtomicBool::new(false),
             failure: OnceLock::new(),
         })
+    }
+}
+
+#[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "a test may wait")]
+mod tests {
+    use super::*;
+    use regrow_protocol::Mark;
+
+    /// A checkpoint in a file, and its bytes.
+    fn fetched() -> (Fetched, Vec<u8>) {
+        let manifest = Manifest {
+            receipts: 0,
+            deliveries: 0,
+            taken: Vec::new(),
+            tails: Vec::new(),
+            printed: Mark::START,
+            image_len: 3 * CHUNK + 5,
+            exit: None,
+        };
+        let encoded = postcard::to_stdvec(&manifest).unwrap();
+        let mut whole = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
+        whole.resize(ALIGNMENT, 0);
+        whole.extend((0..manifest.image_len).map(|at| (at % 251) as u8));
+        let (file, mut checksums) = (LargeFile::new(tempfile::tempfile().unwrap()), Checksums::default());
+        file.file().write_all_at(&whole, 0).unwrap();
+        whole.chunks(100_000).for_each(|bytes| checksums.update(bytes));
+        (Fetched::open(file, &checksums, Duration::MAX, &Blocking::outside_the_loop()).unwrap(), whole)
+    }
+
+    #[test]
+    fn a_deposit_whose_read_never_returns_fails_and_says_so() {
+        let mut pinned = Arc::into_inner(fetched().0.pin()).unwrap();
+        // Its lock stands for a disk that hangs. The page before it is on a real one.
+        let stuck = Page::new(Place::Heap(vec![0]));
+        pinned.bytes.push(&stuck, 0, 1);
+        pinned.patience = Duration::from_millis(200);
+        let _hang = stuck.0.write().unwrap();
+        assert!(pinned.read_at(&mut [0; 2], pinned.len() - 2).is_err());
+        assert!(pinned.failure.get().unwrap().contains("has not answered"));
+    }
+
+    #[test]
+    fn no_reader_of_a_fetched_image_gets_a_byte_that_has_gone_wrong_since() {
+        let ((fetched, whole), blocking) = (fetched(), &Blocking::outside_the_loop());
+        let mut read = whole.clone();
+        fetched.image(blocking).unwrap().read_exact_at(&mut read[ALIGNMENT..], 0).unwrap();
+        assert!(read == whole);
+        fetched.pin().read_at(&mut read, 0).unwrap();
+        assert!(read == whole);
+
+        fetched.file.file().write_all_at(&[255], 2 * CHUNK).unwrap();
+        let pinned = fetched.pin();
+        assert!(fetched.image(blocking).is_err() && pinned.read_at(&mut read, 0).is_err());
+        assert!(pinned.failure.get().is_some());
     }
 }

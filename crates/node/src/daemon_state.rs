@@ -321,11 +321,12 @@ impl Vaults for DaemonIo<'_> {
             manifest.image_len,
             manifest.bytes()
         );
-        let now = self.state.clock.now();
+        let (now, patience) = (self.state.clock.now(), self.state.job.patience());
         if let Some(rank_process) = self.rank_process(id.rank) {
             rank_process.gauges.note_capture(now);
             rank_process.image_len = manifest.image_len;
-            rank_process.pinned = Some(Pinned::new(manifest, &rank_process.staging, &rank_process.log));
+            rank_process.pinned =
+                Some(Pinned::new(manifest, &rank_process.staging, &rank_process.log, patience));
         }
     }
 

@@ -2,13 +2,14 @@
 
 use crate::blocking::{Blocking, Workers};
 use crate::checkpoint::Fetched;
-use crate::log::{Log, Spiller};
+use crate::log::{LargeFile, Log, Spiller};
 use regrow_protocol::{Destination, ORIGIN, Rank, Time};
 use regrow_shm::{DaemonEnd, Span};
-use regrow_vault::Source;
+use regrow_vault::{Checksums, Source};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 /// The first two bytes give the file's size, so that short inputs can match a manifest.
 pub fn checkpoint(bytes: &[u8]) {
@@ -19,7 +20,12 @@ pub fn checkpoint(bytes: &[u8]) {
     file.write_all_at(contents, 0).and_then(|()| file.set_len(size.into())).expect("there is memory");
 
     let blocking = &Blocking::outside_the_loop();
-    let Ok(fetched) = Fetched::open(file, blocking) else { return };
+    let (mut checksums, mut whole) = (Checksums::default(), contents.to_vec());
+    whole.resize(size.into(), 0);
+    checksums.update(&whole);
+    let Ok(fetched) = Fetched::open(LargeFile::new(file), &checksums, Duration::MAX, blocking) else {
+        return;
+    };
     for (tail, (_, extents)) in fetched.manifest.tails.iter().zip(fetched.tails()) {
         extents
             .read_into(tail.base.position, &mut vec![0; tail.bytes() as usize], blocking)

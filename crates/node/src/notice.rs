@@ -3,11 +3,13 @@
 use crate::archivist::Done;
 use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
+use crate::log::LargeFile;
 use regrow_protocol::machine::VaultEvent;
 use regrow_protocol::{CheckpointId, MachineId};
 use regrow_transport::Connection;
 use regrow_vault::Event;
 use std::path::Path;
+use std::time::Duration;
 
 pub enum Notice {
     Accepted(Box<Connection>),
@@ -24,7 +26,7 @@ pub enum Notice {
 
 impl Notice {
     /// Runs on the vault's thread that had the event.
-    pub fn of_vault(event: Event, me: MachineId, store: &Path) -> Notice {
+    pub fn of_vault(event: Event, me: MachineId, store: &Path, patience: Duration) -> Notice {
         tracing::debug!("vault: {event:?}");
         match event {
             Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id)),
@@ -37,9 +39,10 @@ impl Notice {
                 Notice::Vault(VaultEvent::DepositFailed { id, to: to.unwrap_or(me), reason })
             }
             Event::FetchFailed { id, from, reason } => Notice::Fetch { id, from, outcome: Err(reason) },
-            Event::Fetched { id, from, file } => {
+            Event::Fetched { id, from, file, checksums } => {
                 #[expect(clippy::disallowed_methods, reason = "this is the thread that fetched it")]
-                let opened = Fetched::open(file, &Blocking::outside_the_loop());
+                let opened =
+                    Fetched::open(LargeFile::new(file), &checksums, patience, &Blocking::outside_the_loop());
                 Notice::Fetch { id, from, outcome: opened.map_err(|error| error.to_string()) }
             }
         }

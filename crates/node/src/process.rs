@@ -1,7 +1,6 @@
 //! A rank's process: starting it, or restoring it; its pipes; and how it ended.
 
 use crate::blocking::Blocking;
-use crate::checkpoint::Fetched;
 use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -38,7 +37,8 @@ pub struct Inherited<'a> {
     pub staging: &'a File,
     pub receipts: &'a File,
     pub board: &'a File,
-    pub checkpoint: Option<&'a Fetched>,
+    /// The process to restore.
+    pub image: Option<&'a File>,
     pub input: Option<&'a File>,
 }
 
@@ -104,10 +104,10 @@ impl Launcher {
         token: Token,
         _: &Blocking,
     ) -> io::Result<Process> {
-        let mut command = match files.checkpoint {
-            Some(checkpoint) => {
+        let mut command = match files.image {
+            Some(_) => {
                 let mut command = Command::new(OWN_EXECUTABLE);
-                command.arg0("regrow").arg("__restore").arg(checkpoint.image_offset.to_string());
+                command.arg0("regrow").arg("__restore");
                 command
             }
             None if job.protection => {
@@ -137,7 +137,7 @@ impl Launcher {
             inherited.push((files.board.as_fd(), fd::BOARD));
             inherited.extend([to_stdout.as_fd(), to_stderr.as_fd()].into_iter().zip(fd::OUTPUTS));
         }
-        inherited.extend(files.checkpoint.map(|checkpoint| (checkpoint.file.file().as_fd(), fd::CHECKPOINT)));
+        inherited.extend(files.image.map(|image| (image.as_fd(), fd::CHECKPOINT)));
         // A daemon with many connections may have its own descriptors at the very numbers that it hands down.
         let lift = |(file, to)| Ok((rustix::io::fcntl_dupfd_cloexec(file, fd::CHECKPOINT + 1)?, to));
         let inherited = inherited.into_iter().map(lift).collect::<io::Result<Vec<(OwnedFd, RawFd)>>>()?;
@@ -319,16 +319,15 @@ impl Drop for Process {
     }
 }
 
-/// `regrow __restore OFFSET`: becomes the rank in the checkpoint that this process inherited.
+/// `regrow __restore`: becomes the rank in the image that this process inherited.
 pub fn restore() -> ! {
-    let offset = std::env::args().nth(2).and_then(|offset| offset.parse().ok());
-    let (Some(offset), Ok(Some(_))) = (offset, RankEnd::open()) else {
+    let Ok(Some(_)) = RankEnd::open() else {
         eprintln!("regrow: only a daemon restores ranks");
         std::process::exit(2);
     };
     // SAFETY: the daemon, whose link this process has, put the checkpoint there, and nothing else owns it.
     let checkpoint = unsafe { File::from_raw_fd(fd::CHECKPOINT) };
-    give_up(regrow_snapshot::restore(checkpoint, offset, &crate::code::locate).to_string())
+    give_up(regrow_snapshot::restore(checkpoint, 0, &crate::code::locate).to_string())
 }
 
 /// Tells the daemon why this process cannot become the rank.

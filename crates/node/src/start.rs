@@ -96,8 +96,9 @@ pub fn start(
     };
 
     let (notify_of_vault, directory) = (notify.clone(), store.clone());
+    let patience = crate::watchdog::patience(job.description().failure_timeout);
     let vault = Vault::open(&store, credentials.clone(), move |event| {
-        notify_of_vault(Notice::of_vault(event, me, &directory))
+        notify_of_vault(Notice::of_vault(event, me, &directory, patience))
     })
     .map_err(StartError::Store)?;
 

@@ -8,6 +8,7 @@ mod beat;
 mod blanks;
 mod block;
 mod calls;
+mod checksums;
 mod crew;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -15,6 +16,7 @@ pub mod fuzz;
 mod huge;
 mod loan;
 mod message;
+mod patience;
 #[expect(unsafe_code, reason = "calls sync_file_range")]
 mod pen;
 #[expect(unsafe_code, reason = "sets the scheduling policy")]
@@ -30,6 +32,8 @@ mod transfer;
 mod vault;
 mod window;
 
+pub use checksums::Checksums;
+pub use patience::{Progress, with_patience};
 pub use vault::Vault;
 
 use regrow_protocol::{CheckpointId, Destination, MachineId};
@@ -121,12 +125,13 @@ pub enum Event {
         id: CheckpointId,
         reason: String,
     },
-    /// `file` holds exactly the checkpoint, verified. Nothing that the vault does later affects it.
-    /// It is only for reading.
+    /// `file` held exactly the checkpoint, and nothing that the vault does later affects it. It is only for reading.
+    /// It may be on a disk, so whatever is read from it must be checked against `checksums`.
     Fetched {
         id: CheckpointId,
         from: Option<MachineId>,
         file: File,
+        checksums: Checksums,
     },
     FetchFailed {
         id: CheckpointId,

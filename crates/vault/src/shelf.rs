@@ -382,10 +382,9 @@ impl Reading {
     }
 
     /// Only for a copy that is a plain file.
-    pub fn into_verified_file(mut self) -> Result<File, Failure> {
-        self.pour(|_, _| Ok(()))?;
+    pub fn into_file(self) -> File {
         self.copy.is_handed_out.store(true, SeqCst);
-        Ok(self.file)
+        self.file
     }
 
     pub fn into_copy(self) -> Arc<Synced> {

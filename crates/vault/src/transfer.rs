@@ -4,19 +4,21 @@ use crate::block::{Block, Blocks, each_block};
 use crate::calls::Calls;
 use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
-use crate::scratch::Scratch;
+use crate::patience::{Progress, with_patience};
+use crate::scratch;
 use crate::scrub::Waiting;
 use crate::shelf::{Partial, Reading, Shelf, Synced};
 use crate::tails::{self, Missing, Pieces, Plan};
 use crate::throttle::Throttles;
-use crate::{Event, Failure, Place, Tail, Traffic};
+use crate::{Checksums, Event, Failure, Place, Tail, Traffic};
 use regrow_compress::{Codec, is_zeroes};
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_transport::{Credentials, dial};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 /// Answering a call needs no disk, so a machine that takes longer is gone, and not worth a thread.
@@ -29,6 +31,8 @@ pub struct Store {
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
     pub scrubber: Waiting,
+    /// Alive while the latest fetch that was left behind in a call to the store is still there.
+    pub hung_fetch: Mutex<Weak<()>>,
     pub calls: Calls,
     pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
@@ -106,32 +110,82 @@ impl Store {
         channel.send(&Message::Stored)
     }
 
-    pub fn fetch(&self, id: CheckpointId, from: Place) -> Result<File, Failure> {
+    /// Gives up on a store that hangs. It is then tried again in memory, as it is if the store refuses the file.
+    pub fn fetch(self: &Arc<Self>, id: CheckpointId, from: Place) -> Result<(File, Checksums), Failure> {
+        let attempt = |is_in_memory: bool, token: Arc<()>| {
+            let store = Arc::clone(self);
+            // It is longer than any wait for the other machine, so that only this one's disk can use it up.
+            with_patience(self.patience / 3, move |progress| {
+                let _token = token;
+                store.fetch_once(id, from, is_in_memory, progress)
+            })
+        };
+        let is_hung = self.hung_fetch.lock().unwrap().strong_count() > 0
+            || self.scrubber.has_lasted(self.read_patience());
+        if !is_hung {
+            let token = Arc::new(());
+            let lasting = Arc::downgrade(&token);
+            match attempt(false, token) {
+                Ok(Err(Failure::Write(_))) => {}
+                Ok(outcome) => return outcome,
+                Err(_) => *self.hung_fetch.lock().unwrap() = lasting,
+            }
+        }
+        attempt(true, Arc::default()).map_err(Failure::Read)?
+    }
+
+    fn fetch_once(
+        &self,
+        id: CheckpointId,
+        from: Place,
+        is_in_memory: bool,
+        progress: &Progress,
+    ) -> Result<(File, Checksums), Failure> {
+        let create = |length| {
+            progress.note().map_err(|_| Failure::Abandoned)?;
+            if is_in_memory { scratch::in_memory(length) } else { scratch::on_disk(&self.shelf, id, length) }
+                .map_err(Failure::Write)
+        };
         let Place::There(machine, address) = from else {
-            return self.read(id, |copy| {
-                if copy.is_plain_file() { copy.into_verified_file() } else { self.assemble(id, copy) }
+            return self.read(id, |mut copy| {
+                let file =
+                    (is_in_memory || !copy.is_plain_file()).then(|| create(copy.length())).transpose()?;
+                let checksums = self.expand(&mut copy, file.as_ref(), progress)?;
+                Ok((file.unwrap_or_else(|| copy.into_file()), checksums))
             });
         };
         // The job is stalled meanwhile, and there are other copies to try.
         let mut channel = self.call(machine, address, self.read_patience())?;
+        progress.note().map_err(|_| Failure::Abandoned)?;
         channel.send(&Message::Fetch { id })?;
         let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
-        self.assemble(id, Arriving::new(&mut channel, length))
+        let file = create(length)?;
+        let checksums = self.expand(&mut Arriving::new(&mut channel, length), Some(&file), progress)?;
+        Ok((file, checksums))
     }
 
-    fn assemble(&self, id: CheckpointId, mut blocks: impl Blocks) -> Result<File, Failure> {
-        let mut scratch = Scratch::create(&self.shelf, id, blocks.length()).map_err(Failure::Write)?;
-        let mut codec = Codec::default();
+    /// The file, if there is one, must hold only zeroes.
+    fn expand(
+        &self,
+        blocks: &mut impl Blocks,
+        into: Option<&File>,
+        progress: &Progress,
+    ) -> Result<Checksums, Failure> {
+        let (mut codec, mut checksums) = (Codec::default(), Checksums::default());
+        let go_on = || self.while_open().and_then(|()| progress.note().map_err(|_| Failure::Abandoned));
+        go_on()?;
         blocks.pour(|Block { offset, bytes, .. }, size| {
-            self.while_open()?;
-            if is_zeroes(bytes, size) {
-                return Ok(());
+            go_on()?;
+            let original = codec.expand(bytes, size).map_err(|_| Failure::Malformed)?;
+            checksums.update(original);
+            if let Some(file) = into.filter(|_| !is_zeroes(bytes, size)) {
+                file.write_all_at(original, offset).map_err(Failure::Write)?;
             }
-            scratch
-                .write(offset, codec.expand(bytes, size).map_err(|_| Failure::Malformed)?)
-                .map_err(Failure::Write)
+            go_on()
         })?;
-        Ok(scratch.into_file())
+        // A store may take writes and yet answer no read, which would be held against the vault that sent them.
+        into.map_or(Ok(0), |file| file.read_at(&mut [0], 0)).map_err(Failure::Write)?;
+        Ok(checksums)
     }
 
     /// How long a disk may take to deliver one block.

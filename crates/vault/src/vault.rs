@@ -32,7 +32,7 @@ pub struct Vault(Arc<Inner>);
 
 /// Each kind of work has its own crew, so that no two vaults can wait for each other's threads.
 struct Inner {
-    store: Store,
+    store: Arc<Store>,
     outgoing: Mutex<HashMap<(CheckpointId, Option<MachineId>), Outgoing>>,
     depositors: Arc<Crew>,
     fetchers: Arc<Crew>,
@@ -63,7 +63,8 @@ impl Vault {
         Vault::open_with_patience(dir, credentials, PATIENCE, on_event)
     }
 
-    /// A deposit fails if one block takes `patience`, and a fetch if one takes a quarter of it.
+    /// A deposit fails if one block takes `patience`, and a fetch if one takes a quarter of it, or a third
+    /// on this machine's own disk.
     pub fn open_with_patience(
         dir: impl AsRef<Path>,
         credentials: Credentials,
@@ -76,18 +77,19 @@ impl Vault {
             io::Error::new(error.kind(), format!("cannot use the store {}: {error}. {advice}", dir.display()))
         })?;
         let inner = Arc::new(Inner {
-            store: Store {
+            store: Arc::new(Store {
                 shelf,
                 held: Mutex::default(),
                 superseded: Mutex::default(),
                 scrubber: Waiting::default(),
+                hung_fetch: Mutex::default(),
                 calls: Calls::default(),
                 traffic: Mutex::default(),
                 throttles: Throttles::default(),
                 credentials,
                 patience,
                 on_event: Box::new(on_event),
-            },
+            }),
             outgoing: Mutex::default(),
             depositors: Crew::new("vault-deposit", Priority::Background, STREAMS),
             fetchers: Crew::new("vault-fetch", Priority::Normal, STREAMS),
@@ -165,7 +167,7 @@ impl Vault {
         let inner = Arc::clone(&self.0);
         self.0.fetchers.submit(from.machine(), move |thread| {
             inner.store.emit(match started(thread).and_then(|()| inner.store.fetch(id, from)) {
-                Ok(file) => Event::Fetched { id, from: from.machine(), file },
+                Ok((file, checksums)) => Event::Fetched { id, from: from.machine(), file, checksums },
                 Err(failure) => Event::FetchFailed { id, from: from.machine(), reason: failure.to_string() },
             });
         });

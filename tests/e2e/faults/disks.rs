@@ -4,6 +4,8 @@ use super::{SEVEN, at, go_on_to_the_end};
 use regrow_tests::{Cluster, DiskCall, Program};
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 /// Stops rank 2 from taking checkpoints, and returns the machines with a copy of its last, its own first.
@@ -104,4 +106,50 @@ fn damage_to_a_spilled_log_is_found_before_it_is_needed() {
     let status = cluster.wait_to_see("a restart", |status| status.ranks[0].incarnation > 0);
     assert!(status.is_up("m0") && cluster.regrow("events job").contains("sender log"));
     go_on_to_the_end(cluster);
+}
+
+/// Spoils the middle of each file that the daemon has open in its store. One that it has fetched may have no name.
+fn damage_what_is_open(cluster: &mut Cluster, name: &str) {
+    let pid =
+        cluster.wait_to_see("a status", |status| status.is_up(name)).machine(name).unwrap().pid.unwrap();
+    let store = format!("store/{name}");
+    for path in std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten().map(|entry| entry.path()) {
+        // The number may be given to another file at any moment, so it is the one that was opened that is looked at.
+        let Ok(file) =
+            File::options().write(true).custom_flags(rustix::fs::OFlags::PATH.bits() as i32).open(path)
+        else {
+            continue;
+        };
+        let own = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        if own.read_link().is_ok_and(|it| it.parent().is_some_and(|it| it.ends_with(&store)))
+            && let Ok(file) = File::options().write(true).open(own)
+        {
+            let len = file.metadata().unwrap().len();
+            file.write_all_at(&vec![1; len as usize / 8], len / 2).unwrap();
+        }
+    }
+}
+
+#[test]
+fn damage_to_a_checkpoint_that_has_been_fetched_does_not_reach_the_rank() {
+    let mut cluster = at("capturing", "-n 3 --machines 5 --checkpoint-every 1s");
+    let before = cluster.status().ranks[0].checkpoints;
+    cluster.wait_for_checkpoints(before + 3);
+    cluster.hang_disk("m0", &[DiskCall::Start]).kill_rank(0);
+    cluster.wait_for_hang(&["m0"], DiskCall::Start);
+    damage_what_is_open(&mut cluster, "m0");
+    cluster.mend_disk("m0");
+    go_on_to_the_end(cluster);
+}
+
+#[test]
+fn damage_to_a_checkpoint_that_has_been_fetched_does_not_reach_an_archive() {
+    let mut cluster = Cluster::init("-n 5 --machines 5 --archive-every 1s", &Program::new("orphans.c", "0"));
+    cluster.hang_in_job_directory("m1", ".0/1").boot_all().wait_for_hang(&["m1"], DiskCall::JobDirectory);
+    damage_what_is_open(&mut cluster, "m1");
+    cluster.mend_disk("m1").wait_for_archive();
+    assert!(
+        cluster.regrow("events job").contains("rank 1 cannot be read back from the store: it is damaged")
+    );
+    cluster.end_orphans();
 }

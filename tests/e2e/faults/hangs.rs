@@ -78,3 +78,25 @@ fn so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing() {
     }
     cluster.end_orphans();
 }
+
+#[test]
+fn a_rank_is_restored_on_a_spare_whose_store_hangs() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1");
+    cluster.wait_to_see("the spare", |status| status.is_up("m5"));
+    cluster.hang_disk("m5", &DiskCall::ALL);
+    assert_eq!(cluster.lose(&["m2"]).wait_for_recovery().ranks_on("m5"), [2]);
+    cluster.end_orphans();
+}
+
+#[test]
+fn archives_and_checkpoints_go_on_while_a_store_hangs() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --archive-every 1s");
+    cluster.hang_disk("m2", &DiskCall::ALL);
+    // The first may have been copied already.
+    for _ in 0..3 {
+        cluster.wait_for_archive();
+    }
+    let before = cluster.status().ranks[2].checkpoints;
+    cluster.wait_for_checkpoints(before + 2);
+    cluster.end_orphans();
+}

@@ -48,7 +48,8 @@ impl Archive {
         rank: Rank,
         number: u64,
         printed: [u64; 2],
-        checkpoint: &File,
+        original_len: u64,
+        read_at: impl Fn(&mut [u8], u64) -> io::Result<()>,
         is_wanted: impl Fn() -> bool,
     ) -> io::Result<()> {
         let directory = self.path();
@@ -57,19 +58,19 @@ impl Archive {
             .try_for_each(files::private_directory)?;
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.part(rank))?;
-        let original_len = checkpoint.metadata()?.len();
         let (mut codec, mut digest, mut len) = (Codec::default(), Xxh3Default::new(), 0);
         let (mut writer, mut buffer) =
-            (BufWriter::with_capacity(BUFFER as usize, &file), vec![0; CHUNK as usize]);
+            (BufWriter::with_capacity(BUFFER as usize, &file), vec![0; BUFFER as usize]);
         for at in (0..original_len).step_by(CHUNK as usize) {
             if !is_wanted() {
                 return Err(io::Error::other("it was given up"));
             }
             if at.is_multiple_of(BUFFER) {
-                self.check_room(&file, (original_len - at).min(BUFFER))?;
+                let len = (original_len - at).min(BUFFER);
+                self.check_room(&file, len)?;
+                read_at(&mut buffer[..len as usize], at)?;
             }
-            let chunk = &mut buffer[..(original_len - at).min(CHUNK) as usize];
-            checkpoint.read_exact_at(chunk, at)?;
+            let chunk = &buffer[(at % BUFFER) as usize..][..(original_len - at).min(CHUNK) as usize];
             let chunk = codec.compress(chunk).unwrap_or(chunk);
             for bytes in [&(chunk.len() as u32).to_le_bytes(), chunk] {
                 digest.update(bytes);

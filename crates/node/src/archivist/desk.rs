@@ -3,19 +3,23 @@
 use super::Done;
 use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
+use crate::log::LargeFile;
 use crate::member::Member;
 use regrow_job::{Index, JobDir};
 use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, ORIGIN, Rank};
 use regrow_undo::Undo;
+use regrow_vault::{Checksums, Source, with_patience};
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// They are done in order, so nothing is written after it has been discarded.
 pub enum Chore {
@@ -81,20 +85,25 @@ impl Desk {
 
     pub fn load(&self, incarnation_id: IncarnationId, blocking: &Blocking) {
         let archive = self.job.origin().expect("only a resumed job loads");
-        let load_into = |mut file: File| {
-            let label = archive.read_part(incarnation_id.rank, &mut file)?;
-            io::Result::Ok(Done::Loaded {
-                incarnation_id,
-                number: label.number,
-                checkpoint: Fetched::open(file, blocking)?,
-            })
+        let patience = crate::watchdog::patience(self.job.description().failure_timeout);
+        let load_into = |file: File| {
+            let landing = Landing { file: LargeFile::new(file), checksums: Checksums::default(), patience };
+            let mut sink = BufWriter::with_capacity(1 << 20, landing);
+            let read = archive.read_part(incarnation_id.rank, &mut sink);
+            let read = read.and_then(|label| sink.flush().map(|()| label));
+            // Dropping the buffer would wait for the store once more.
+            let (Landing { file, checksums, .. }, _) = sink.into_parts();
+            let number = read?.number;
+            let checkpoint = Fetched::open(file, &checksums, patience, blocking)?;
+            io::Result::Ok(Done::Loaded { incarnation_id, number, checkpoint })
         };
         // It is copied, because the archive may be deleted while the rank still needs its tail.
-        let loaded =
-            tempfile::tempfile_in(&self.store).and_then(load_into).or_else(|cause| match cause.kind() {
-                ErrorKind::InvalidData => Err(cause),
-                _ => crate::rank_process::private_memory("regrow-checkpoint").and_then(load_into),
-            });
+        let store = self.store.clone();
+        let on_disk = with_patience(patience, move |_| tempfile::tempfile_in(store)).flatten();
+        let loaded = on_disk.and_then(load_into).or_else(|cause| match cause.kind() {
+            ErrorKind::InvalidData => Err(cause),
+            _ => crate::rank_process::private_memory("regrow-checkpoint").and_then(load_into),
+        });
         let path = archive.path();
         match loaded {
             Ok(done) => (self.notify)(done),
@@ -112,11 +121,23 @@ impl Desk {
         }
     }
 
-    fn write(&self, archive: u64, id: CheckpointId, Fetched { manifest, file, .. }: Fetched) {
+    fn write(&self, archive: u64, id: CheckpointId, checkpoint: Fetched) {
         let is_wanted = || archive > self.discarded.load(Ordering::Relaxed);
         let directory = self.job.own_archive(archive);
-        match directory.write_part(id.rank, id.number, printed(&manifest), file.file(), is_wanted) {
+        let (source, printed) = (checkpoint.pin(), printed(&checkpoint.manifest));
+        let read = |buffer: &mut [u8], at| source.read_at(buffer, at);
+        match directory.write_part(id.rank, id.number, printed, source.len(), read, is_wanted) {
             Ok(()) => (self.notify)(Done::Written { archive, rank: id.rank }),
+            // The next attempt has another checkpoint.
+            Err(cause) if source.failure.get().is_some() => {
+                let reason =
+                    format!("the checkpoint of rank {} cannot be read back from the store: {cause}", id.rank);
+                self.member.propose(Proposal::Archive(Step::GiveUp {
+                    number: archive,
+                    reason,
+                    is_lasting: false,
+                }));
+            }
             Err(cause) => {
                 self.fail(archive, format!("cannot write in {}: {cause}", self.job.path().display()))
             }
@@ -157,6 +178,26 @@ impl Desk {
 
     fn fail(&self, number: u64, reason: String) {
         self.member.propose(Proposal::Archive(Step::GiveUp { number, reason, is_lasting: true }));
+    }
+}
+
+/// A file that may be on the store, with the checksums of what has been written to it.
+struct Landing {
+    file: Arc<LargeFile>,
+    checksums: Checksums,
+    patience: Duration,
+}
+
+impl Write for Landing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (file, copy, at) = (self.file.clone(), bytes.to_vec(), self.checksums.covered());
+        with_patience(self.patience, move |_| file.file().write_all_at(&copy, at))??;
+        self.checksums.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

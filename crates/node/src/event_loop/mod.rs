@@ -108,7 +108,8 @@ impl EventLoop {
             rank_process
                 .check_log(now, patience)
                 .into_iter()
-                .for_each(|unfit| self.state.member.propose(unfit));
+                .chain(rank_process.check_start(now))
+                .for_each(|proposal| self.state.member.propose(proposal));
             rank_process.warm_staging(&self.state.vault, now, interval);
         }
         self.read_gauges(now);

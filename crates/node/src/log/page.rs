@@ -157,10 +157,9 @@ impl Page {
 }
 
 impl Block {
-    /// Takes note of what a file holds now.
-    pub fn found_in(file: &Arc<LargeFile>, offset: u64, len: u64, blocking: &Blocking) -> io::Result<Block> {
-        let block = Block { file: file.clone(), offset, len, checksum: 0, _slot: None };
-        Ok(Block { checksum: crc32fast::hash(&block.read_unchecked(blocking)?), ..block })
+    /// Bytes that are in a file already.
+    pub fn known(file: &Arc<LargeFile>, range: Range<u64>, checksum: u32) -> Block {
+        Block { file: file.clone(), offset: range.start, len: range.end - range.start, checksum, _slot: None }
     }
 
     #[expect(clippy::disallowed_methods, reason = "it may wait")]

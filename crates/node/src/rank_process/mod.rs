@@ -3,6 +3,7 @@
 mod lingering;
 mod listening;
 mod pacing;
+mod slow_start;
 
 pub use listening::News;
 
@@ -96,6 +97,7 @@ pub struct RankProcess {
     /// The process, until it has been started. That waits for the file systems that hold the program and its directory.
     starting: Option<Pending<Process>>,
     _parent: Option<Lifetime>,
+    slow_start: slow_start::SlowStart,
     /// As they were before the process started.
     oom_kills: OomKills,
     pub board: Board<File>,
@@ -167,12 +169,13 @@ impl RankProcess {
             move |blocking: &Blocking| {
                 drop_stale_caches(&job, &launcher, blocking)?;
                 let input = (incarnation_id.rank == 0).then(|| open_input(&job, blocking)).flatten();
+                let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let inherited = Inherited {
                     link: &link_files,
                     staging: staging.file(),
                     receipts: &receipts,
                     board: &board.0,
-                    checkpoint: checkpoint.as_ref(),
+                    image: image.as_ref(),
                     input: input.as_ref(),
                 };
                 let process = launcher.spawn(
@@ -221,6 +224,7 @@ impl RankProcess {
             lingering: lingering::Lingering::new(job.wait_for_machines),
             starting,
             _parent,
+            slow_start: slow_start::SlowStart::new(spawn_config.now),
             oom_kills,
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
@@ -258,14 +262,21 @@ impl RankProcess {
         self.starting.is_some()
     }
 
-    /// A rank whose sender log has been lost is restarted elsewhere, which makes the log again.
+    pub fn check_start(&mut self, now: Time) -> Option<Proposal> {
+        let is_waiting = self.is_starting() || self.phase == Phase::Restoring && self.is_running();
+        is_waiting.then(|| self.slow_start.poll(self.incarnation_id, now)).flatten()
+    }
+
+    /// A rank whose sender log has been lost is restarted elsewhere, which makes the log again. So is one whose
+    /// checkpoint cannot be stored again, since the vaults that it came from still have it.
     pub fn check_log(&mut self, now: Time, patience: Duration) -> Option<Proposal> {
-        let of_tails = self.pinned.as_ref().and_then(|pinned| pinned.failure.get().map(String::as_str));
-        let failure = self.log.tick(&self.link, now, patience).or(of_tails)?;
+        let of_pinned = self.pinned.as_ref().and_then(|pinned| pinned.failure.get().map(String::as_str));
+        let of_log = self.log.tick(&self.link, now, patience).map(|failure| ("sender log", failure));
+        let (what, failure) = of_log.or(of_pinned.map(|failure| ("checkpoint or its sender log", failure)))?;
         if std::mem::replace(&mut self.has_lost_log, true) {
             return None;
         }
-        let reason = format!("its sender log cannot be read back from the store: {failure}");
+        let reason = format!("its {what} cannot be read back from the store: {failure}");
         tracing::warn!("rank {} cannot stay here: {reason}", self.incarnation_id.rank);
         Some(Proposal::Unfit { incarnation_id: self.incarnation_id, reason })
     }

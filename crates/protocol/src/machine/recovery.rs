@@ -159,7 +159,7 @@ impl Recovery {
             return self.finish(base, receipts);
         }
         match self.troubled {
-            Some(since) if cx.now >= since + cx.config.wait_for_machines + PASSED_OVER && self.is_idle() => {
+            Some(_) if self.is_overdue(cx.now, cx) && self.is_idle() => {
                 let what = if self.checkpoint.is_none() { "checkpoint" } else { "receipts" };
                 let failures =
                     self.failed.iter().map(|(&from, (_, why))| format!("{}: {why}", cx.roster.name(from)));
@@ -168,6 +168,10 @@ impl Recovery {
             }
             _ => Progress::Working,
         }
+    }
+
+    fn is_overdue(&self, at: Time, cx: &Context<impl World>) -> bool {
+        self.troubled.is_some_and(|since| at >= since + cx.config.wait_for_machines + PASSED_OVER)
     }
 
     fn is_idle(&self) -> bool {
@@ -204,7 +208,12 @@ impl Recovery {
             }
             Some((None, _)) => self.checkpoint = Some(None),
             Some((Some(id), holders)) => {
-                if let Some(from) = holders.into_iter().find(|holder| !self.fetching.contains_key(holder)) {
+                // Fetches that fail slowly overlap, so there would never be a moment at which to give up.
+                let is_spent =
+                    |holder| self.failed.get(holder).is_some_and(|&(at, _)| self.is_overdue(at, cx));
+                if let Some(&from) =
+                    holders.iter().find(|it| !self.fetching.contains_key(it) && !is_spent(it))
+                {
                     self.fetching.insert(from, (id, cx.now));
                     cx.world.fetch(id, from);
                 }

@@ -115,6 +115,26 @@ fn a_checkpoint_that_cannot_be_fetched_halts_the_job_only_after_the_whole_wait()
 }
 
 #[test]
+fn fetches_that_all_fail_slowly_halt_the_job_although_one_is_always_open() {
+    let (id, mut lone) = (checkpoint(1, 5), restarted());
+    let mut acts = [B, C, D].map(|holder| answer(&mut lone, holder, None, Some(id))).concat();
+    let (began, mut open) = (lone.now, Vec::new());
+    while !halts(&acts) {
+        assert!(lone.now < began + WAIT_FOR_MACHINES + 100 * SECOND, "it never gives up");
+        for act in std::mem::replace(&mut acts, lone.wait(SECOND)) {
+            if let Act::Fetch(_, from) = act {
+                open.push((from, lone.now + 15 * SECOND));
+            }
+        }
+        let now = lone.now;
+        for (from, _) in open.extract_if(.., |(_, end)| *end <= now) {
+            acts.extend(fail_fetch(&mut lone, id, from));
+        }
+    }
+    assert!(lone.now > began + WAIT_FOR_MACHINES);
+}
+
+#[test]
 fn a_long_fetch_is_not_given_up_because_an_earlier_one_failed() {
     let id = checkpoint(1, 5);
     let mut lone = fetching(id);

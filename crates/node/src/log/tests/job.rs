@@ -15,7 +15,7 @@ use regrow_protocol::rank::Capture;
 use regrow_protocol::roster::{self, Circumstance, Proposal};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use regrow_shm::{DaemonEnd, RankEnd, Record, Setup};
-use regrow_vault::Source;
+use regrow_vault::{Checksums, Source};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 use std::ops::Range;
@@ -330,7 +330,11 @@ impl World {
             Arrival::Fetched(id) => {
                 let mut file = private_memory("checkpoint").unwrap();
                 file.write_all(&self.stored[&id]).unwrap();
-                let fetched = Fetched::open(file, &Blocking::outside_the_loop()).unwrap();
+                let mut checksums = Checksums::default();
+                checksums.update(&self.stored[&id]);
+                let blocking = &Blocking::outside_the_loop();
+                let fetched =
+                    Fetched::open(LargeFile::new(file), &checksums, Duration::MAX, blocking).unwrap();
                 if machine.handle_fetched(id, &fetched.manifest) {
                     self.fetched.insert(id.rank, fetched);
                 }
@@ -398,7 +402,7 @@ impl RankProcesses for World {
         let state = fetched.as_ref().map(|fetched| {
             log.inherit(fetched);
             let mut image = vec![0; fetched.manifest.image_len as usize];
-            fetched.file.file().read_exact_at(&mut image, fetched.image_offset).unwrap();
+            fetched.image(&Blocking::outside_the_loop()).unwrap().read_exact_at(&mut image, 0).unwrap();
             postcard::from_bytes::<State>(&image).unwrap()
         });
         let hosted = Hosted {
@@ -432,7 +436,7 @@ impl RankProcesses for World {
 impl Vaults for World {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let hosted = self.rank(id.rank);
-        hosted.pinned = Some(Pinned::new(manifest, &hosted.staging, &hosted.log));
+        hosted.pinned = Some(Pinned::new(manifest, &hosted.staging, &hosted.log, Duration::MAX));
     }
 
     fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {

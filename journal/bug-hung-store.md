@@ -1,0 +1,26 @@
+# One hung store stopped a recovery or the whole job
+
+## How it showed
+
+With one store hung, a rank that was placed on its machine was never restored. With archives, that machine's ranks took no checkpoint for four hours, so the job stood still.
+A checkpoint whose tail had been spilled to that store waited for ever. Nothing was reported.
+
+## Cause
+
+Every fetch landed on the machine's own store, and fell back to memory only on an error. Reads for a deposit or an archive had no deadline, and neither had a start.
+A recovery gave up only when no fetch was open, which never happened if each failed slowly.
+
+## Fix
+
+Such calls are made on a thread that can be left behind (`vault/src/patience.rs`). A fetch whose store makes no progress for 20 s is made again in memory, and later ones go there at once.
+A read that times out counts as a read error. Past its deadline, a recovery tries each vault once more and then halts. A start is reported after a minute, and is tried on
+another machine after 15 (`node/src/rank_process/slow_start.rs`). Reading an archive from a job directory that hangs still has no deadline.
+
+## Cost
+
+A thread is started for each read from the store. What that costs was not measured. A job directory that hangs for over 15 minutes during a restore now costs a restart, and in the end halts the job.
+
+## Test
+
+`a_rank_is_restored_on_a_spare_whose_store_hangs` and `archives_and_checkpoints_go_on_while_a_store_hangs` in `faults::hangs`; `a_deposit_whose_read_never_returns_fails_and_says_so`;
+`fetches_that_all_fail_slowly_halt_the_job_although_one_is_always_open`; `a_start_that_never_ends_is_reported_and_then_given_up`.
