@@ -99,3 +99,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script ran its last lines while its rank was being restarted](bug-script-goes-on-too-early.md) | only a wait for the rank itself stopped a script, so an exit trap or an outer script ran twice |
 | [A fetched checkpoint was never checked again](bug-fetched-checkpoint-unchecked.md) | one wrong bit on one store reached a restored rank, an archive or new copies |
 | [One hung store stopped a recovery or the whole job](bug-hung-store.md) | fetches, reads for a checkpoint and starts had no deadline |
+| [A receive into an array section overwrote the rest of it](bug-section-overwrites-its-neighbour.md) | `mpi_f08` copied a whole section back, over what others had stored there |

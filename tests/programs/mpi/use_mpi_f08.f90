@@ -52,6 +52,21 @@ contains
     if (any(heard /= [10, 12, 6, 8])) error stop 'persistent sections'
   end subroutine
 
+  ! Each receive names its part of a row by where that starts, and by its count.
+  subroutine sections_longer_than_their_messages()
+    integer, asynchronous :: grid(2, 9)
+    type(MPI_Request) :: requests(2)
+    integer :: i
+    grid = 0
+    call MPI_Irecv(grid(1, 5:), 4, MPI_INTEGER, before, 2, MPI_COMM_WORLD, requests(1))
+    call MPI_Irecv(grid(1, 1:), 4, MPI_INTEGER, before, 1, MPI_COMM_WORLD, requests(2))
+    grid(1, 9) = 9
+    call MPI_Send([1, 2, 3, 4], 4, MPI_INTEGER, next, 1, MPI_COMM_WORLD)
+    call MPI_Send([5, 6, 7, 8], 4, MPI_INTEGER, next, 2, MPI_COMM_WORLD)
+    call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE)
+    if (any(grid(1, :) /= [(i, i = 1, 9)]) .or. any(grid(2, :) /= 0)) error stop 'a receive changed more than it got'
+  end subroutine
+
   subroutine add(left, right, count, datatype)
     type(c_ptr), value :: left, right
     integer :: count
@@ -115,6 +130,7 @@ program use_mpi_f08
   before = modulo(rank - 1, ranks)
   call halo_rows_as_sections()
   call awkward_sections()
+  call sections_longer_than_their_messages()
   call collectives()
   call objects()
   if (MPI_Wtime() < 0) error stop 'time'

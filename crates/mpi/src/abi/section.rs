@@ -6,7 +6,8 @@
 //! ```
 //!
 //! MPI treats a section as if its elements were contiguous. So the call works on a contiguous copy,
-//! which lives until the operation completes.
+//! which lives until the operation completes. The operation may use only a part of that, while the program or another
+//! operation changes the rest of the array. So only the bytes that have changed in the copy are copied back.
 
 use super::Slot;
 use crate::request::{self, Request};
@@ -38,7 +39,8 @@ pub struct Section {
     /// Each dimension's number of elements and their distance in bytes, the fastest first.
     dimensions: Vec<(isize, isize)>,
     copy: Scratch,
-    written: bool,
+    /// The copy as it was when it last agreed with the array. Empty if the call only reads it.
+    original: Scratch,
 }
 
 impl Section {
@@ -80,7 +82,7 @@ impl Section {
             element_len: array.element_len,
             dimensions: dimensions.collect(),
             copy: Scratch::zeroed(len as usize),
-            written,
+            original: Scratch::zeroed(if written { len as usize } else { 0 }),
         };
         section.copy_in();
         (section.copy.as_mut_ptr(), Some(section))
@@ -96,21 +98,34 @@ impl Section {
 
     pub fn copy_in(&mut self) {
         // SAFETY: `each_element` gives an element of the live array, and as many bytes of the copy.
-        self.each_element(|element, copy| unsafe { element.copy_to(copy.as_mut_ptr(), copy.len()) });
-    }
-
-    pub fn copy_out(&mut self) {
-        if self.written {
-            // SAFETY: `each_element` gives an element of the live array, and as many bytes of the copy.
-            self.each_element(|element, copy| unsafe { element.copy_from(copy.as_ptr(), copy.len()) });
+        self.each_element(|element, copy, _| unsafe { element.copy_to(copy.as_mut_ptr(), copy.len()) });
+        if !self.original.is_empty() {
+            self.original.copy_from_slice(&self.copy);
         }
     }
 
-    fn each_element(&mut self, visit: impl Fn(*mut u8, &mut [u8])) {
+    pub fn copy_out(&mut self) {
+        if self.original.is_empty() {
+            return;
+        }
+        self.each_element(|element, copy, original| {
+            for (at, (new, old)) in
+                copy.iter().zip(original).enumerate().filter(|(_, (new, old))| **new != **old)
+            {
+                *old = *new;
+                // SAFETY: `each_element` gives an element of the live array, and as many bytes of the copy.
+                unsafe { element.add(at).write(*new) };
+            }
+        });
+    }
+
+    /// Gives `visit` each element, its copy, and its original if there is one.
+    fn each_element(&mut self, visit: impl Fn(*mut u8, &mut [u8], &mut [u8])) {
+        let mut originals = self.original.chunks_exact_mut(self.element_len);
         let mut position = vec![0; self.dimensions.len()];
         let mut element = self.base;
         for copy in self.copy.chunks_exact_mut(self.element_len) {
-            visit(element, copy);
+            visit(element, copy, originals.next().unwrap_or_default());
             for (index, &(count, distance)) in position.iter_mut().zip(&self.dimensions) {
                 *index += 1;
                 element = element.wrapping_offset(distance);
