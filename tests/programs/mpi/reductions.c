@@ -146,6 +146,36 @@ static void predefined(void) {
     LOCATES(long double, MPI_LONG_DOUBLE_INT);
 }
 
+/* Its items are pairs of a value and a rank, but the program counts doubles. */
+static void keep_larger(void *in, void *inout, int *count, MPI_Datatype *type) {
+    double *left = in, *right = inout;
+    for (int i = 0; i + 1 < *count; i += 2)
+        if (left[i] > right[i]) right[i] = left[i], right[i + 1] = left[i + 1];
+}
+
+static int are_largest(const double *pairs, int first, int count) {
+    for (int i = 0; i < count; i++)
+        if (pairs[2 * i] != size - 1 || ((int)pairs[2 * i + 1] + first + i) % size != size - 1) return 0;
+    return 1;
+}
+
+static void an_operation_of_the_program_gets_whole_operands(int share) {
+    int count = share * size + 1, *counts = ints(size);
+    double *own = calloc(2 * count, sizeof(double)), *largest = calloc(2 * count, sizeof(double));
+    MPI_Op op;
+    MPI_Op_create(keep_larger, 1, &op);
+    for (int i = 0; i < count; i++) own[2 * i] = (rank + i) % size, own[2 * i + 1] = rank;
+    MPI_Reduce(own, largest, 2 * count, MPI_DOUBLE, op, size - 1, WORLD);
+    CHECK(rank != size - 1 || are_largest(largest, 0, count));
+    for (int member = 0; member < size; member++) counts[member] = 2 * (share + (member == size - 1));
+    MPI_Reduce_scatter(own, largest, counts, MPI_DOUBLE, op, WORLD);
+    CHECK(are_largest(largest, rank * share, counts[rank] / 2));
+    MPI_Allreduce(MPI_IN_PLACE, own, 2 * count, MPI_DOUBLE, op, WORLD);
+    CHECK(are_largest(own, 0, count));
+    MPI_Op_free(&op);
+    free(own), free(largest), free(counts);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, offsetof(Map, shift)},
@@ -166,6 +196,8 @@ int main(int argc, char **argv) {
         the_bits_do_not_depend_on_the_placement(0, rank % 2);
     }
     predefined();
+    an_operation_of_the_program_gets_whole_operands(50);
+    an_operation_of_the_program_gets_whole_operands(5000);
     MPI_Op_free(&composing);
     return pass("reductions");
 }

@@ -3,11 +3,12 @@
 //! Short operands go through the levels whole. Long ones are cut into smaller shares at each level, so that a rank
 //! moves them twice in all, and mostly within its machine. Either way each item meets the same operands in the same
 //! order. So the bits depend on neither the count, the root nor the placement, and no operation need commute.
+//! A program's own operation always gets its operands whole.
 
 use std::ops::Range;
 
 use super::hierarchy::{Level, Owners};
-use super::{Link, powers_of_two_below};
+use super::{Link, broadcast, powers_of_two_below};
 use crate::datatype::Data;
 use crate::op::Reducer;
 use crate::scratch::Scratch;
@@ -57,6 +58,11 @@ impl<'a> Reduction<'a> {
         let Some((top, lower)) = self.levels.split_last().filter(|_| len > TINY_OPERAND) else {
             return result.unpack(self.allreduce_whole().await.get(0));
         };
+        if !self.reducer.may_split() {
+            let mut bytes = result.room();
+            self.reduce_and_broadcast(&mut bytes).await;
+            return bytes.store();
+        }
         // If every part works out the result for itself, none has to be told it. With two, that moves no more bytes.
         let parts = top.parts.len();
         let is_repeated =
@@ -75,7 +81,8 @@ impl<'a> Reduction<'a> {
     /// Returns the result on `root`, and rubbish or nothing on the others.
     pub async fn reduce(self, root: usize) -> Scratch {
         let len = self.operand.len();
-        let Some(top) = self.levels.last().filter(|_| len >= LONG_OPERAND && self.link.size() > 2) else {
+        let is_split = len >= LONG_OPERAND && self.link.size() > 2 && self.reducer.may_split();
+        let Some(top) = self.levels.last().filter(|_| is_split) else {
             return self.reduce_whole(root).await;
         };
         let values = self.reduce_shares(false).await;
@@ -100,6 +107,12 @@ impl<'a> Reduction<'a> {
             bytes.copy_from_slice(&self.allreduce_whole().await.get(0)[block]);
             return bytes;
         };
+        if !self.reducer.may_split() {
+            let mut whole = Scratch::zeroed(self.operand.len());
+            self.reduce_and_broadcast(&mut whole).await;
+            bytes.copy_from_slice(&whole[block]);
+            return bytes;
+        }
         let (values, share) = (self.reduce_shares(false).await, self.share(&top.whole));
         for member in 0..self.link.size() {
             let run = share.start.max(boundaries[member])..share.end.min(boundaries[member + 1]);
@@ -142,6 +155,13 @@ impl<'a> Reduction<'a> {
         let mut result = Scratch::zeroed(values.len);
         result.copy_from_slice(values.get(0));
         result
+    }
+
+    /// For a long operand that must stay whole. Unlike `allreduce_whole`, this has most members send and hold it only once.
+    async fn reduce_and_broadcast(self, result: &mut [u8]) {
+        let reduced = self.reduce_whole(0).await;
+        result[..reduced.len()].copy_from_slice(&reduced);
+        broadcast(self.link, result).await;
     }
 
     fn own_value(self) -> Values<'a> {

@@ -60,6 +60,11 @@ impl Reducer {
         Ok(Self { datatype, method })
     }
 
+    /// A program's function may count pairs as numbers or structs as bytes, so it gets whole operands, as under MPICH.
+    pub fn may_split(&self) -> bool {
+        matches!(self.method, Method::Kernel(_))
+    }
+
     /// The bytes of one packed item. Operands may be split only between items.
     pub fn item_len(&self) -> usize {
         self.datatype.shape.size
