@@ -176,6 +176,37 @@ static void an_operation_of_the_program_gets_whole_operands(int share) {
     free(own), free(largest), free(counts);
 }
 
+static void add_ints(void *in, void *inout, int *count, MPI_Datatype *type) {
+    int bytes;
+    MPI_Type_size(*type, &bytes);
+    for (int i = 0; i < *count * bytes / 4; i++) ((int *)inout)[i] += ((int *)in)[i];
+}
+
+static int note_deletion(MPI_Datatype type, int key, void *deletions, void *unused) {
+    ++*(int *)deletions;
+    return MPI_SUCCESS;
+}
+
+static void a_datatype_may_be_freed_while_a_reduction_uses_it(void) {
+    int own[4] = {1, 2, 3, 4}, sums[4], key, deletions = 0;
+    MPI_Datatype four, other;
+    MPI_Request request;
+    MPI_Op op;
+    MPI_Op_create(add_ints, 1, &op);
+    MPI_Type_contiguous(4, MPI_INT, &four);
+    MPI_Type_commit(&four);
+    MPI_Type_create_keyval(MPI_TYPE_NULL_COPY_FN, note_deletion, &key, NULL);
+    MPI_Type_set_attr(four, key, &deletions);
+    MPI_Iallreduce(own, sums, 1, four, op, WORLD, &request);
+    MPI_Type_free(&four);
+    MPI_Type_contiguous(2, MPI_INT, &other);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    for (int i = 0; i < 4; i++) CHECK(sums[i] == own[i] * size);
+    CHECK(deletions == 1);
+    MPI_Type_free(&other);
+    MPI_Op_free(&op);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, offsetof(Map, shift)},
@@ -196,6 +227,7 @@ int main(int argc, char **argv) {
         the_bits_do_not_depend_on_the_placement(0, rank % 2);
     }
     predefined();
+    a_datatype_may_be_freed_while_a_reduction_uses_it();
     an_operation_of_the_program_gets_whole_operands(50);
     an_operation_of_the_program_gets_whole_operands(5000);
     MPI_Op_free(&composing);

@@ -166,9 +166,6 @@ pub fn type_commit(datatype: Slot<Datatype>) -> Result<()> {
 }
 
 pub fn type_free(datatype: Slot<Datatype>) -> Result<()> {
-    let handle = datatype.handle()?;
-    if !handle.is_predefined() && handle.is_last_copy() {
-        attribute::delete_all(handle)?;
-    }
-    datatype.free()
+    Datatype::release(datatype.handle()?)?;
+    datatype.set(Handle::NULL)
 }

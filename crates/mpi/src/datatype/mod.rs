@@ -22,7 +22,7 @@ pub use element::Element;
 pub use layout::Run;
 pub use shape::Shape;
 
-use crate::attribute::{Attributes, HasAttributes};
+use crate::attribute::{self, Attributes, HasAttributes};
 use crate::constants::{DATATYPE_NULL, ERR_TYPE};
 use crate::error::{Result, ensure};
 use crate::handle::{Handle, object};
@@ -67,6 +67,14 @@ impl Datatype {
             name: RefCell::default(),
             attributes: Attributes::default(),
         }
+    }
+
+    /// Frees one copy of the handle, and the attributes with the last.
+    pub fn release(handle: Handle<Self>) -> Result<()> {
+        if !handle.is_predefined() && handle.is_last_copy() {
+            attribute::delete_all(handle)?;
+        }
+        handle.release()
     }
 
     /// The datatype, if it is ready to describe data.

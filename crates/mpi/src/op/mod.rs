@@ -42,7 +42,12 @@ pub struct Reducer {
 
 enum Method {
     Kernel(Kernel),
-    Program { function: Callback, proxy: Option<OpProxy>, datatype: Handle<Datatype> },
+    /// The function is given the datatype's handle, so this has a copy of it. The program may free its own meanwhile.
+    Program {
+        function: Callback,
+        proxy: Option<OpProxy>,
+        datatype: Handle<Datatype>,
+    },
 }
 
 impl Reducer {
@@ -50,7 +55,7 @@ impl Reducer {
         let datatype = Datatype::committed(handle)?;
         let method = match &*op.get()? {
             Op::Program { function, proxy, .. } => {
-                Method::Program { function: *function, proxy: proxy.get(), datatype: handle }
+                Method::Program { function: *function, proxy: proxy.get(), datatype: handle.retain() }
             }
             Op::Predefined(op) => match kernels::find(*op, &datatype.shape) {
                 Some(kernel) => Method::Kernel(kernel),
@@ -128,6 +133,17 @@ impl Reducer {
         right_data.unpack(right);
         call(left_start, right_start, count as i64);
         right_data.pack_into(right);
+    }
+}
+
+impl Drop for Reducer {
+    fn drop(&mut self) {
+        if let Method::Program { datatype, .. } = self.method
+            && !datatype.is_predefined()
+        {
+            // No call is left that could report the failure of an attribute's callback.
+            let _ = Datatype::release(datatype);
+        }
     }
 }
 
