@@ -102,3 +102,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A receive into an array section overwrote the rest of it](bug-section-overwrites-its-neighbour.md) | `mpi_f08` copied a whole section back, over what others had stored there |
 | [A program's reduction got operands that were cut up](bug-operation-gets-cut-operands.md) | an operation that counts pairs as numbers was handed half a pair |
 | [A reduction was given the handle of a freed datatype](bug-freed-datatype-in-a-reduction.md) | the handle had come to name another datatype |
+| [A struct took its bounds from a resized member alone](bug-struct-with-a-resized-member.md) | an array of nested structs arrived garbled |

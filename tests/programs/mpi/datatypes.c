@@ -152,10 +152,39 @@ static void names(void) {
     CHECK(length == 8);
 }
 
+static MPI_Datatype struct_of(MPI_Datatype first, MPI_Datatype second, MPI_Aint distance) {
+    MPI_Datatype type;
+    MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, distance}, (MPI_Datatype[]){first, second}, &type);
+    return type;
+}
+
+static int has_bounds(MPI_Datatype type, MPI_Aint lower_bound, MPI_Aint extent) {
+    MPI_Aint found[2];
+    MPI_Type_get_extent(type, &found[0], &found[1]);
+    return found[0] == lower_bound && found[1] == extent;
+}
+
+/* The standard would take the bounds from a resized member alone. */
+static void every_member_counts_for_the_bounds_of_a_struct(void) {
+    MPI_Datatype position, narrow, part, empty;
+    MPI_Type_create_resized(struct_of(MPI_DOUBLE, MPI_INT, 8), 0, 16, &position);
+    MPI_Type_create_resized(MPI_DOUBLE, 0, 12, &narrow);
+    MPI_Type_create_subarray(1, (int[]){4}, (int[]){2}, (int[]){1}, MPI_ORDER_C, MPI_INT, &part);
+    MPI_Type_contiguous(0, MPI_INT, &empty);
+    CHECK(has_bounds(struct_of(position, MPI_DOUBLE, 16), 0, 24));
+    CHECK(has_bounds(struct_of(position, MPI_CHAR, 16), 0, 24));
+    CHECK(has_bounds(struct_of(MPI_INT, part, 4), 0, 20));
+    CHECK(has_bounds(struct_of(narrow, narrow, 16), 0, 28));
+    CHECK(has_bounds(struct_of(MPI_INT, empty, 12), 0, 12));
+    CHECK(has_bounds(struct_of(MPI_DOUBLE, MPI_UB, 4), 0, 4));
+    CHECK(has_bounds(struct_of(struct_of(MPI_INT, MPI_UB, 8), MPI_INT, 8), 0, 12));
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     constructors();
     structs();
+    every_member_counts_for_the_bounds_of_a_struct();
     portable_packing();
     larger_than_an_int();
     an_empty_block_may_have_any_displacement();

@@ -40,17 +40,27 @@ fn block(old: &Datatype, len: i64) -> Result<Shape> {
     old.shape.contiguous(natural(len, ERR_ARG, "A block's length")?)
 }
 
+/// As in MPICH, repeating or joining what has no bytes gives no bounds either.
+fn unless_empty(shape: Shape) -> Shape {
+    if shape.size == 0 && !shape.is_marker() { Shape::empty() } else { shape }
+}
+
 pub fn type_contiguous(count: i64, old: Old, new: New) -> Result<()> {
     let old = old.get()?;
     let shape = old.shape.contiguous(natural(count, ERR_COUNT, "The count")?)?;
-    new.create(Datatype::new(shape, COMBINER_CONTIGUOUS, vec![Count(count)], vec![old]))
+    new.create(Datatype::new(unless_empty(shape), COMBINER_CONTIGUOUS, vec![Count(count)], vec![old]))
 }
 
 fn vector(combiner: i32, unit: Unit, count: i64, len: i64, stride: i64, old: Old) -> Result<Datatype> {
     let old = old.get()?;
     let distance = if count > 1 && len > 0 { unit.bytes(stride, &old)? } else { 0 };
     let shape = block(&old, len)?.repeated(natural(count, ERR_COUNT, "The count")?, distance)?;
-    Ok(Datatype::new(shape, combiner, vec![Count(count), Count(len), unit.argument(stride)], vec![old]))
+    Ok(Datatype::new(
+        unless_empty(shape),
+        combiner,
+        vec![Count(count), Count(len), unit.argument(stride)],
+        vec![old],
+    ))
 }
 
 pub fn type_vector(count: i64, len: i64, stride: i64, old: Old, new: New) -> Result<()> {
@@ -78,16 +88,16 @@ fn listed(
     let blocks = places.iter().zip(lengths.iter().cycle()).zip(olds.iter().cycle());
     // An empty block has no place, so programs leave any number there.
     let blocks = blocks.filter(|&((_, &len), _)| len != 0);
+    // As in MPICH, a struct whose members all have one datatype gets no padding.
+    let mut members = olds.iter().filter(|old| !old.shape.is_marker());
+    let is_mixed = members.next().is_some_and(|first| members.any(|old| !Rc::ptr_eq(old, first)));
     let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
     let shape = Shape::joined(&blocks.collect::<Result<Vec<_>>>()?);
+    let shape = unless_empty(if is_mixed { shape.padded() } else { shape });
+    let shape = shape.resized(shape.lower_bound(), shape.extent());
     let counts = std::iter::once(count).chain(lengths).map(Count);
     let arguments = counts.chain(places.into_iter().map(|place| unit.argument(place))).collect();
-    Ok(Datatype::new(
-        if combiner == COMBINER_STRUCT { shape.padded() } else { shape },
-        combiner,
-        arguments,
-        olds,
-    ))
+    Ok(Datatype::new(shape, combiner, arguments, olds))
 }
 
 pub fn type_indexed(count: i64, lengths: Ints, places: Ints, old: Old, new: New) -> Result<()> {

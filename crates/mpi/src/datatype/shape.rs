@@ -18,9 +18,9 @@ pub struct Shape {
     alignment: i64,
     /// Of the bytes themselves.
     data: Bounds,
-    /// Of the parts, with their padding.
+    /// Of the parts, with their padding, or as they were resized.
     natural: Bounds,
-    /// Set by resizing. These win over the natural ones, in every datatype made from this one too.
+    /// Set by `MPI_LB` and `MPI_UB`. These win over the natural ones in the struct that has them as members.
     marked: Bounds,
 }
 
@@ -60,7 +60,7 @@ pub fn product(count: i64, bytes: i64) -> Result<i64> {
 
 impl Shape {
     pub fn empty() -> Self {
-        Self::joined(&[])
+        Self { natural: Bounds::of(0, 0), ..Self::joined(&[]) }
     }
 
     pub fn of(element: Element) -> Self {
@@ -78,7 +78,7 @@ impl Shape {
 
     /// `MPI_LB` or `MPI_UB`.
     pub fn marker(lower: Option<i64>, upper: Option<i64>) -> Self {
-        Self { marked: Bounds { lower, upper }, ..Self::empty() }
+        Self { marked: Bounds { lower, upper }, ..Self::joined(&[]) }
     }
 
     pub fn lower_bound(&self) -> i64 {
@@ -139,15 +139,23 @@ impl Shape {
 
     /// With the padding that a C compiler puts at the end of a struct.
     pub fn padded(mut self) -> Self {
-        if self.marked.upper.is_none() {
-            self.natural = self.natural.moved(0, (-self.extent()).rem_euclid(self.alignment));
-        }
+        let extent = self.natural.upper.unwrap_or(0) - self.natural.lower.unwrap_or(0);
+        self.natural = self.natural.moved(0, (-extent).rem_euclid(self.alignment));
         self
     }
 
+    /// The standard lets these bounds win in every datatype that is made from this one. Programs that were built against
+    /// MPICH expect its rule instead, by which every member of a struct counts for the struct's bounds.
     pub fn resized(&self, lower_bound: i64, extent: i64) -> Self {
-        let bounds = Bounds::of(lower_bound, lower_bound + extent);
-        Self { natural: bounds, marked: bounds, ..self.clone() }
+        Self {
+            natural: Bounds::of(lower_bound, lower_bound + extent),
+            marked: Bounds::default(),
+            ..self.clone()
+        }
+    }
+
+    pub fn is_marker(&self) -> bool {
+        self.marked.lower.or(self.marked.upper).is_some()
     }
 
     fn with_bounds_moved(&self, lower_by: i64, upper_by: i64) -> Self {

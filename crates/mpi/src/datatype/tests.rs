@@ -94,10 +94,10 @@ fn pairs_are_laid_out_as_c_lays_out_their_structs() {
 }
 
 #[test]
-fn resized_bounds_outlast_joining_and_are_not_padded() {
+fn every_member_counts_for_the_bounds_beside_a_resized_one() {
     let narrow = Shape::of(Element::F64).resized(-2, 5);
     let joined = Shape::joined(&[narrow, Shape::of(Element::F64).shifted(64)]).padded();
-    assert_eq!((joined.lower_bound(), joined.extent(), joined.true_extent()), (-2, 5, 72));
+    assert_eq!((joined.lower_bound(), joined.extent(), joined.true_extent()), (-2, 80, 72));
 }
 
 #[test]
