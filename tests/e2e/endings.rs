@@ -28,6 +28,35 @@ fn mpi_abort_ends_the_job_with_its_code() {
 }
 
 #[test]
+fn a_handler_or_a_second_thread_can_abort_while_the_rank_waits() {
+    for how in ["alarm", "crash", "thread", "reading"] {
+        let outcome = Job::run("-n 2 --machines 5", &Program::new("watchdogs.c", how)).finish_with(7);
+        assert!(outcome.stderr.contains("aborted the job with code 7"), "{how}: {}", outcome.stderr);
+        // A newer C library waits for the stream that is being read, and the rank then ends without flushing.
+        assert!(outcome.stdout.starts_with("last words") || how == "reading", "{how}: {}", outcome.stdout);
+        assert_none_restarted(&outcome);
+    }
+}
+
+#[test]
+fn the_rest_of_a_script_runs_after_such_an_abort_as_after_any_other() {
+    let program = Program::new("watchdogs.c", "crash").through("slow_end.sh");
+    let outcome = Job::run("-n 2 --machines 5", &program).finish_with(7);
+    assert!(outcome.stdout.contains("ended with 7"), "{}", outcome.stdout);
+}
+
+#[test]
+fn a_handler_that_has_interrupted_mpi_is_told_the_time() {
+    Job::run("-n 2 --machines 5", &Program::new("watchdogs.c", "time")).finish();
+}
+
+#[test]
+fn a_handler_that_would_wait_for_the_call_that_it_has_interrupted_ends_the_job() {
+    let outcome = Job::run("-n 2 --machines 5", &Program::new("watchdogs.c", "finalize")).finish_with(15);
+    assert!(outcome.stderr.contains("a signal handler that had interrupted MPI"), "{}", outcome.stderr);
+}
+
+#[test]
 fn a_crash_that_repeats_ends_the_job_with_its_signal() {
     let outcome = ending("crash", 128 + SIGSEGV);
     assert!(outcome.stderr.contains("rank 2"), "{}", outcome.stderr);

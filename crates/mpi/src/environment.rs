@@ -138,9 +138,9 @@ pub fn wtime() -> f64 {
     }
     // Models time their OpenMP loops with this whatever level they asked for. Receipts for those
     // readings would fall among the main thread's in an order that timing decides.
-    let is_racing =
-        THREAD_LEVEL.load(Relaxed) < THREAD_SERIALIZED && MAIN_THREAD.load(Relaxed) != this_thread();
-    if is_racing { regrow_rank::unrecorded_seconds() } else { regrow_rank::seconds() }
+    let is_other = MAIN_THREAD.load(Relaxed) != this_thread();
+    let is_racing = is_other && THREAD_LEVEL.load(Relaxed) < THREAD_SERIALIZED;
+    if is_racing { regrow_rank::unrecorded_seconds() } else { regrow_rank::seconds(is_other) }
 }
 
 pub fn wtick() -> f64 {

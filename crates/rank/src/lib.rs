@@ -5,6 +5,7 @@
 //! a new process on another machine. Threads take turns, and so do the calls that
 //! `regrow_outside` diverts here from the C library.
 
+mod abort;
 mod checkpoint;
 mod foreign_launcher;
 mod guest;
@@ -19,15 +20,17 @@ mod runtime;
 mod stack;
 mod start;
 
+pub use abort::abort;
 pub use regrow_outside::clock_resolution;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
 
+use regrow_outside::Patience;
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::Record;
-use runtime::{ProgramBuffer, Runtime, with};
+use runtime::{ProgramBuffer, Runtime, try_with, with};
 
 regrow_snapshot::interpose_locks!();
 
@@ -55,37 +58,33 @@ pub fn finalize() {
     });
 }
 
-/// Ends the whole job with `code`.
-pub fn abort(code: i32) -> ! {
-    // SAFETY: flushing every stream takes no pointer of ours.
-    unsafe { libc::fflush(std::ptr::null_mut()) };
-    with(|runtime| runtime.reach(Record::Abort(code)));
-    // SAFETY: ending the process is always sound.
-    unsafe { libc::_exit(code) }
-}
-
 /// Tells the user of something that this rank did. `text` follows the words "rank N".
 pub fn warn(text: String) {
     with(|runtime| runtime.tell(Record::Warn(text)));
 }
 
-/// The name of the machine, as recorded.
+/// The name of the machine, as recorded. A signal handler that has interrupted Regrow gets the host's, with no receipt.
 pub fn machine_name() -> String {
-    with(|runtime| {
+    let mut recorded = None;
+    try_with(Patience::Endless, |runtime| {
         match runtime.call(|engine, link| {
             let name = link.machine_name();
             engine.poll_read(link, || Some(Outcome::Bytes(name.into_bytes())))
         }) {
-            Some(Outcome::Bytes(name)) => String::from_utf8_lossy(&name).into_owned(),
+            Some(Outcome::Bytes(name)) => recorded = Some(String::from_utf8_lossy(&name).into_owned()),
             _ => runtime.diverge("it asked for its machine's name at another point"),
         }
-    })
+    });
+    recorded.unwrap_or_else(link::host_name)
 }
 
-/// Seconds on a recorded clock that never runs backwards.
-pub fn seconds() -> f64 {
-    let caller = regrow_outside::Caller::here();
-    with(|runtime| runtime.time(caller)).as_secs_f64()
+/// Seconds on a recorded clock that never runs backwards. A signal handler that has interrupted Regrow gets no receipt.
+/// Nor does a thread that `may_be_watchdog` while another is in a call, since that call may never end.
+pub fn seconds(may_be_watchdog: bool) -> f64 {
+    let (caller, mut recorded) = (regrow_outside::Caller::here(), None);
+    let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };
+    try_with(patience, |runtime| recorded = Some(runtime.time(caller)));
+    recorded.map_or_else(unrecorded_seconds, |time| time.as_secs_f64())
 }
 
 /// The same clock with no receipt, for a thread that may run beside the one that calls in.

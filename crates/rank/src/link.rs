@@ -62,9 +62,13 @@ impl Link {
     pub fn machine_name(&self) -> String {
         match self {
             Link::Daemon(daemon) => daemon.setup().machine.clone(),
-            Link::Alone { .. } => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            Link::Alone { .. } => host_name(),
         }
     }
+}
+
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 /// Ends the process, when there is no daemon to report to.

@@ -82,7 +82,8 @@ static OWNER_LOCK: OwnerLock = OwnerLock::new();
 /// Runs `action` on the process's runtime, starting that if need be.
 #[inline]
 pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
-    under_lock(OWNER_LOCK.take(), action)
+    let wait = || if is_inside() { crate::abort::refuse_handler() } else { OWNER_LOCK.take() };
+    under_lock(OWNER_LOCK.try_take().unwrap_or_else(wait), action)
 }
 
 #[inline]
@@ -103,12 +104,16 @@ fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
     })
 }
 
+pub fn is_in_use() -> bool {
+    OWNER_LOCK.is_taken()
+}
+
 fn is_inside() -> bool {
     OWNER_LOCK.is_mine() || guest::is_me() || crate::heap::is_entered()
 }
 
 /// Like `with`, for a caller that may have interrupted Regrow itself.
-fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
+pub fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
     if is_inside() {
         return;
     }

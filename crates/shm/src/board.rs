@@ -31,7 +31,8 @@ const HAS_CHECKPOINT: u64 = 60;
 const WITNESS: u64 = 64;
 const AWAITED_RANKS: u64 = 68;
 const HAS_RANK_LEFT: u64 = 72;
-const CLAIMS: u64 = 80;
+const ABORT: u64 = 80;
+const CLAIMS: u64 = 88;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
@@ -166,6 +167,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_child_status(&self, status: i32) {
         self.set_word(CHILD_STATUS, status as u32);
+    }
+
+    /// The code of `MPI_Abort`, which a signal handler or a second thread can leave here while the outbox is in use.
+    pub fn abort(&self) -> Option<i32> {
+        Some(self.long_word(ABORT)).filter(|&word| word != 0).map(|word| word as i32)
+    }
+
+    pub fn set_abort(&self, code: i32) {
+        self.set_long_word(ABORT, 1 << 32 | u64::from(code as u32));
     }
 
     /// Whether a rank might come back on a machine with other disks.

@@ -38,6 +38,11 @@ impl RankProcess {
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        if (death.is_some() || lost_inner)
+            && let Some(code) = self.board.abort()
+        {
+            self.enter(Phase::Aborted(code));
+        }
         let death = self.outwait_leftovers(death, news);
         let with_output = death.is_some() || self.may_read();
         if let Err(Corrupt) = self.listen(with_output, now, news, registry) {
@@ -208,7 +213,10 @@ impl RankProcess {
     }
 
     fn enter(&mut self, phase: Phase) {
-        if self.phase != Phase::Accounted {
+        // An abort on the board may be seen before earlier records in the outbox.
+        let is_undoing_abort =
+            matches!((self.phase, phase), (Phase::Aborted(_), Phase::Initialized | Phase::Finalized));
+        if self.phase != Phase::Accounted && !is_undoing_abort {
             self.phase = phase;
         }
     }
