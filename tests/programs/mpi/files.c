@@ -1,6 +1,8 @@
 /* MPI-IO: modes, sizes, views, pointers, and every way to read and write. */
 #include "check.h"
 
+#include <sys/stat.h>
+
 #define NAME "mpi-io.dat"
 #define FRESH (MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE)
 #define OK(call) CHECK((call) == MPI_SUCCESS)
@@ -239,6 +241,23 @@ static void a_view_must_rise(void) {
     close_everywhere(file);
 }
 
+static void writes_to(const char *name, const char *path) {
+    MPI_File file;
+    CHECK(MPI_File_open(WORLD, name, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file) == MPI_SUCCESS);
+    CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    MPI_File_close(&file);
+    if (rank == 0) CHECK(access(path, F_OK) == 0 && MPI_File_delete(name, MPI_INFO_NULL) == MPI_SUCCESS && access(path, F_OK) != 0);
+}
+
+static void names_are_bytes_after_a_prefix_of_either_case(void) {
+    if (rank == 0) CHECK(mkdir("c\xf4te", 0700) == 0);
+    MPI_Barrier(WORLD);
+    writes_to("c\xf4te/mar\xe9" "e", "c\xf4te/mar\xe9" "e");
+    writes_to("ufs:ebb", "ebb");
+    writes_to("UFS:flood", "flood");
+    if (rank == 0) CHECK(rmdir("c\xf4te") == 0);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     modes_and_errors();
@@ -248,5 +267,6 @@ int main(int argc, char **argv) {
     atomic_mode();
     big_endian();
     a_view_must_rise();
+    names_are_bytes_after_a_prefix_of_either_case();
     return pass("files");
 }

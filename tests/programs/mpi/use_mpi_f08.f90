@@ -95,6 +95,18 @@ contains
     if (word /= 'flood') error stop 'characters'
   end subroutine
 
+  subroutine a_name_may_end_as_in_c()
+    type(MPI_File) :: file
+    character(20) :: name
+    integer :: ierror
+    logical :: is_there
+    name = 'tide.bin'//char(0)//'left over'
+    call MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_CREATE + MPI_MODE_WRONLY, MPI_INFO_NULL, file, ierror)
+    inquire (file='tide.bin', exist=is_there)
+    if (ierror /= MPI_SUCCESS .or. .not. is_there) error stop 'a name with a NUL'
+    call MPI_File_close(file)
+  end subroutine
+
   subroutine objects()
     type(MPI_Comm) :: node, copy, graph
     type(MPI_Win) :: window
@@ -133,6 +145,7 @@ program use_mpi_f08
   call sections_longer_than_their_messages()
   call collectives()
   call objects()
+  call a_name_may_end_as_in_c()
   if (MPI_Wtime() < 0) error stop 'time'
   call MPI_Barrier(MPI_COMM_WORLD)
   if (rank == 0) print '(a,i0,a)', 'PASS use_mpi_f08 on ', ranks, ' ranks'

@@ -1,29 +1,53 @@
 //! Strings: ended by NUL in C, and padded with blanks in Fortran.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, OsStr};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use super::Out;
 use crate::constants::ERR_ARG;
 use crate::error::{Result, ensure};
 
+/// What an implementation takes a string as. A file's name must keep its bytes, whatever their encoding.
+pub trait Text {
+    fn of(bytes: &[u8]) -> Self;
+}
+
+impl Text for String {
+    fn of(bytes: &[u8]) -> Self {
+        Self::from_utf8_lossy(bytes).into_owned()
+    }
+}
+
+impl Text for PathBuf {
+    fn of(bytes: &[u8]) -> Self {
+        OsStr::from_bytes(bytes).into()
+    }
+}
+
 /// # Safety
 /// `address` is null, which reads as empty, or a C string.
-pub unsafe fn from_c(address: *mut u8) -> String {
+pub unsafe fn from_c<T: Text>(address: *mut u8) -> T {
     if address.is_null() {
-        return String::new();
+        return T::of(&[]);
     }
     // SAFETY: the caller's promise.
-    unsafe { CStr::from_ptr(address.cast()) }.to_string_lossy().into_owned()
+    T::of(unsafe { CStr::from_ptr(address.cast()) }.to_bytes())
 }
 
 /// # Safety
 /// `address` is valid for `len` bytes.
-pub unsafe fn from_fortran(address: *mut u8, len: usize) -> String {
+pub unsafe fn from_fortran<T: Text>(address: *mut u8, len: usize) -> T {
     if len == 0 {
-        return String::new();
+        return T::of(&[]);
     }
     // SAFETY: the caller's promise.
-    String::from_utf8_lossy(unsafe { std::slice::from_raw_parts(address, len) }).trim_matches(' ').into()
+    let mut bytes = unsafe { std::slice::from_raw_parts(address, len) };
+    while let [b' ', rest @ ..] | [rest @ .., b' '] = bytes {
+        bytes = rest;
+    }
+    // MPICH passes the rest on to C, so programs may end a string with `char(0)`.
+    T::of(CStr::from_bytes_until_nul(bytes).map_or(bytes, CStr::to_bytes))
 }
 
 /// A string that a call writes.

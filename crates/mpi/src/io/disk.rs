@@ -3,27 +3,30 @@
 //! `std::fs` calls the C library, which is what lets these calls be recorded.
 
 use std::cell::Cell;
+use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
 use crate::constants::*;
 use crate::error::{Error, Result};
 
-/// MPICH takes these before a colon to name a kind of file system. Here all kinds are treated alike.
+/// MPICH takes these before a colon, in either case, to name a kind of file system. Here all kinds are treated alike.
 const FILE_SYSTEMS: [&str; 8] = ["ufs", "nfs", "lustre", "gpfs", "panfs", "xfs", "pvfs2", "beegfs"];
 
 pub struct Disk {
     file: fs::File,
-    path: String,
+    path: PathBuf,
     is_unsynced: Cell<bool>,
 }
 
 impl Disk {
     /// `mode` is MPI's. `MPI_MODE_APPEND` only places the pointers, so it is not `O_APPEND`.
-    pub fn open(name: &str, mode: i32) -> Result<Self> {
+    pub fn open(name: &Path, mode: i32) -> Result<Self> {
         let (path, has) = (path_in(name), |flag| mode & flag != 0);
         let creation = match (has(MODE_CREATE), has(MODE_EXCL)) {
             (true, true) => libc::O_CREAT | libc::O_EXCL,
@@ -36,11 +39,11 @@ impl Disk {
         Ok(Self { file, path: path.into(), is_unsynced: Cell::new(false) })
     }
 
-    pub fn delete(name: &str) -> Result<()> {
+    pub fn delete(name: &Path) -> Result<()> {
         fs::remove_file(path_in(name)).map_err(|error| failure(path_in(name), "deleted", &error))
     }
 
-    pub fn path(&self) -> &str {
+    pub fn path(&self) -> &Path {
         &self.path
     }
 
@@ -121,11 +124,14 @@ impl Disk {
     }
 }
 
-fn path_in(name: &str) -> &str {
-    name.split_once(':').filter(|(kind, _)| FILE_SYSTEMS.contains(kind)).map_or(name, |(_, path)| path)
+fn path_in(name: &Path) -> &Path {
+    let mut parts = name.as_os_str().as_bytes().splitn(2, |&byte| byte == b':');
+    let is_known = |kind: &[u8]| FILE_SYSTEMS.iter().any(|known| kind.eq_ignore_ascii_case(known.as_bytes()));
+    let path = parts.next().filter(|kind| is_known(kind)).and(parts.next());
+    path.map_or(name, |path| Path::new(OsStr::from_bytes(path)))
 }
 
-fn failure(path: &str, done: &str, error: &io::Error) -> Error {
+fn failure(path: &Path, done: &str, error: &io::Error) -> Error {
     let class = match error.raw_os_error().unwrap_or(0) {
         libc::ENOENT => ERR_NO_SUCH_FILE,
         libc::EEXIST => ERR_FILE_EXISTS,
@@ -137,5 +143,5 @@ fn failure(path: &str, done: &str, error: &io::Error) -> Error {
         libc::ENAMETOOLONG | libc::ENOTDIR | libc::EISDIR | libc::ELOOP => ERR_BAD_FILE,
         _ => ERR_IO,
     };
-    Error::new(class, format!("{path} could not be {done}: {error}."))
+    Error::new(class, format!("{} could not be {done}: {error}.", path.display()))
 }

@@ -58,7 +58,7 @@ impl File {
             self.mode & MODE_SEQUENTIAL == 0,
             ERR_UNSUPPORTED_OPERATION,
             "{} was opened with MPI_MODE_SEQUENTIAL, so only the shared pointer can be used.",
-            self.disk.path()
+            self.disk.path().display()
         );
         Ok(())
     }

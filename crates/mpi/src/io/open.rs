@@ -1,6 +1,7 @@
 //! Opening, closing and deleting.
 
 use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
 
 use super::view::View;
 use super::{Disk, File, SharedPointer, highest, once, together};
@@ -37,7 +38,7 @@ fn check_mode(mode: i32, comm: &Comm) -> Result<()> {
 
 pub fn file_open(
     comm: Handle<Comm>,
-    name: String,
+    name: PathBuf,
     mode: i32,
     hints: Handle<Info>,
     out: Slot<File>,
@@ -80,6 +81,6 @@ pub fn file_close(slot: Slot<File>) -> Result<()> {
     slot.free()
 }
 
-pub fn file_delete(name: String, _hints: Handle<Info>) -> Result<()> {
+pub fn file_delete(name: PathBuf, _hints: Handle<Info>) -> Result<()> {
     Disk::delete(&name)
 }

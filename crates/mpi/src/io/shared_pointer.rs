@@ -6,7 +6,9 @@
 //! program's own, and its lock outlives a rank, so a failure in a rank's turn needs no code here.
 
 use std::cell::{Cell, OnceCell};
-use std::path::{Path, absolute};
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf, absolute};
 
 use super::{Disk, highest, together};
 use crate::collective;
@@ -19,7 +21,7 @@ pub struct SharedPointer {
     /// The side file holds the same pair, and the greater of the two counts.
     known: Cell<(u64, u64)>,
     /// Of the side file, which is made when it is first needed.
-    path: String,
+    path: PathBuf,
     side: OnceCell<Disk>,
 }
 
@@ -28,10 +30,10 @@ impl SharedPointer {
     pub fn new(comm: &Comm, data: &Disk, position: u64) -> Result<Self> {
         let is_naming = comm.rank == 0 && comm.group.len() > 1;
         let path = together(comm, is_naming.then(|| name_beside(data.path())).transpose())?;
-        let mut path = path.unwrap_or_default().into_bytes();
+        let mut path = path.unwrap_or_default().into_os_string().into_vec();
         path.resize(highest(comm, path.len() as u64)? as usize, 0);
         collective::run(comm, async |link| collective::broadcast(link, &mut path).await)?;
-        let path = String::from_utf8_lossy(&path).into_owned();
+        let path = OsString::from_vec(path).into();
         Ok(Self { known: Cell::new((0, position)), path, side: OnceCell::new() })
     }
 
@@ -96,14 +98,13 @@ impl SharedPointer {
 }
 
 /// A name that no other opening of any file has, in this job or another. The random number is recorded like any other.
-fn name_beside(data: &str) -> Result<String> {
+fn name_beside(data: &Path) -> Result<PathBuf> {
     let mut number = 0u64;
     // SAFETY: this fills the bytes of `number`, for which any value is valid.
     if unsafe { libc::getrandom((&raw mut number).cast(), size_of_val(&number), 0) } < 0 {
         return Err(Error::new(ERR_IO, "There is no random number to name the shared file pointer by."));
     }
-    let path = Path::new(data).with_file_name(format!(".shared-pointer.{number:016x}"));
+    let path = data.with_file_name(format!(".shared-pointer.{number:016x}"));
     // The program may change its directory before the file is made.
-    let whole = absolute(&path).ok().and_then(|whole| whole.into_os_string().into_string().ok());
-    Ok(whole.unwrap_or_else(|| path.display().to_string()))
+    Ok(absolute(&path).unwrap_or(path))
 }

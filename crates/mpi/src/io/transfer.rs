@@ -26,7 +26,7 @@ impl Direction for Reading {
     const LOCK: i32 = libc::F_RDLCK;
 
     fn check(file: &File) -> Result<()> {
-        let path = file.disk.path();
+        let path = file.disk.path().display();
         ensure!(file.mode & MODE_WRONLY == 0, ERR_ACCESS, "{path} was opened with MPI_MODE_WRONLY.");
         Ok(())
     }
@@ -65,7 +65,7 @@ impl Direction for Writing {
     const LOCK: i32 = libc::F_WRLCK;
 
     fn check(file: &File) -> Result<()> {
-        let path = file.disk.path();
+        let path = file.disk.path().display();
         ensure!(file.mode & MODE_RDONLY == 0, ERR_READ_ONLY, "{path} was opened with MPI_MODE_RDONLY.");
         Ok(())
     }
