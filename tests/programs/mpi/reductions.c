@@ -207,6 +207,21 @@ static void a_datatype_may_be_freed_while_a_reduction_uses_it(void) {
     MPI_Op_free(&op);
 }
 
+/* Every item has the same operands, so every item must get the same bits. Each rank's NaNs are its own. */
+static void the_bits_of_a_nan_do_not_depend_on_its_place(MPI_Datatype type, int is_single, int parts, MPI_Op op) {
+    enum { COUNT = 1003 };
+    static unsigned char own[COUNT * 16], all[COUNT * 16], alone[16];
+    int width = is_single ? 4 : 8, item = parts * width;
+    for (int i = 0; i < COUNT * parts; i++) {
+        uint64_t sign = (rank + i % parts) % 2, payload = 2 * rank + i % parts;
+        uint64_t nan = is_single ? sign << 31 | 0x7fc00000 | payload : sign << 63 | 0x7ff8000000000000 | payload;
+        memcpy(own + i * width, &nan, width);
+    }
+    MPI_Allreduce(own, alone, 1, type, op, WORLD);
+    MPI_Allreduce(own, all, COUNT, type, op, WORLD);
+    for (int i = 0; i < COUNT; i++) CHECK(!memcmp(all + i * item, alone, item));
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, offsetof(Map, shift)},
@@ -220,6 +235,10 @@ int main(int argc, char **argv) {
     in_rank_order(0);
     in_rank_order(3);
     in_rank_order(701);
+    for (int i = 0; i < 8 && is_regrow(); i++) {
+        MPI_Datatype types[] = {MPI_DOUBLE, MPI_FLOAT, MPI_C_DOUBLE_COMPLEX, MPI_C_FLOAT_COMPLEX};
+        the_bits_of_a_nan_do_not_depend_on_its_place(types[i % 4], i % 2, 1 + i % 4 / 2, i < 4 ? MPI_SUM : MPI_PROD);
+    }
     if (is_regrow()) {
         the_bits_depend_on_neither_count_nor_root();
         the_bits_do_not_depend_on_the_placement(0, rank);

@@ -38,10 +38,27 @@ macro_rules! integer {
     };
 }
 
+/// Of two NaNs the processor keeps the first, and the compiler may swap operands in one part of a loop and not in another.
+/// So a NaN on the left takes the right operand's place too, and the bits do not depend on where an item lies in its share.
+#[inline(always)]
+fn right_operand<T: Real>(left: T, right: T) -> T {
+    if left.is_nan() { left } else { right }
+}
+
+#[inline(always)]
+fn sum<T: Real>(left: T, right: T) -> T {
+    left + right_operand(left, right)
+}
+
+#[inline(always)]
+fn product<T: Real>(left: T, right: T) -> T {
+    left * right_operand(left, right)
+}
+
 fn real<T: Real>(op: i32) -> Option<Kernel> {
     match op {
-        SUM => kernel!(T, |a, b| a + b),
-        PROD => kernel!(T, |a, b| a * b),
+        SUM => kernel!(T, sum),
+        PROD => kernel!(T, product),
         MAX => kernel!(T, |a, b| if a > b { a } else { b }),
         MIN => kernel!(T, |a, b| if a < b { a } else { b }),
         // MPI defines these for integers only, but MPICH takes reals too.
@@ -55,7 +72,10 @@ fn real<T: Real>(op: i32) -> Option<Kernel> {
 fn complex<T: Real>(op: i32) -> Option<Kernel> {
     match op {
         SUM => real::<T>(SUM),
-        PROD => kernel!((T, T), |a, b| (a.0 * b.0 - a.1 * b.1, a.0 * b.1 + a.1 * b.0)),
+        PROD => kernel!((T, T), |a, b| (
+            product(a.0, b.0) - product(a.1, b.1),
+            sum(product(a.0, b.1), product(a.1, b.0))
+        )),
         _ => None,
     }
 }

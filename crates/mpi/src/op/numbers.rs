@@ -14,6 +14,11 @@ pub trait Number: Copy {
 pub trait Real:
     Number + From<bool> + PartialOrd + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self>
 {
+    /// By a comparison that raises no floating-point exception for a quiet NaN.
+    #[inline(always)]
+    fn is_nan(self) -> bool {
+        self.ne(&self)
+    }
 }
 impl<T: Number + From<bool> + PartialOrd + Add<Output = T> + Sub<Output = T> + Mul<Output = T>> Real for T {}
 
