@@ -106,3 +106,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`MPI_Abort` from a handler or a second thread hung](bug-abort-from-a-handler-hangs.md) | it waited for the lock of the call that it was meant to end |
 | [MPI-IO opened another file, or none](bug-mpi-io-opens-another-file.md) | names were taken as UTF-8, with a NUL in them, and with a capital prefix as their start |
 | [The bits of a NaN in a sum depended on placement](bug-nan-bits-depend-on-placement.md) | a loop and its tail added their operands in different orders |
+| [A nonblocking collective got the tag of a persistent one](bug-collective-tags-wrap.md) | the count of both kinds wrapped after 2^31 |

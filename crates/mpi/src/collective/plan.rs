@@ -40,14 +40,14 @@ impl<F: AsyncFn(Link<'_>) + 'static> Plan<F> {
     }
 
     pub fn start(self, out: Slot<Request>) -> Result<()> {
-        let tag = self.comm.next_collective_tag();
+        let tag = self.comm.tags.next_nonblocking();
         request::give(Rc::new(self).spawn(tag), out)
     }
 
     /// The tag is taken now, since members may start their persistent collectives in different orders.
     pub fn persist(self, _hints: Handle<Info>, out: Slot<Request>) -> Result<()> {
-        let (tag, plan) = (self.comm.next_collective_tag(), Rc::new(self));
-        request::give_persistent(out, move || plan.clone().spawn(tag))
+        let (tag, plan) = (self.comm.tags.next_persistent()?, Rc::new(self));
+        request::give_persistent(out, move || plan.clone().spawn(*tag))
     }
 
     fn spawn(self: Rc<Self>, tag: i32) -> State {

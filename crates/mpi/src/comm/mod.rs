@@ -5,12 +5,14 @@ pub mod create;
 mod hints;
 pub mod inspect;
 pub mod inter;
+mod tags;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 pub use context::Context;
 use hints::Hints;
+use tags::Tags;
 
 use crate::abi::Slot;
 use crate::attribute::{Attributes, HasAttributes, Value};
@@ -36,8 +38,7 @@ pub struct Comm {
     /// Worked out by the first collective that needs it.
     pub hierarchy: OnceCell<Hierarchy>,
     pub errhandler: RefCell<Rc<Errhandler>>,
-    /// Counts the nonblocking and persistent collectives, which all members make in the same order.
-    collectives: Cell<i32>,
+    pub tags: Tags,
     name: RefCell<String>,
     hints: Hints,
     attributes: Attributes,
@@ -70,7 +71,7 @@ impl Comm {
             topology: None,
             hierarchy: OnceCell::new(),
             errhandler: RefCell::new(errhandler),
-            collectives: Cell::new(0),
+            tags: Tags::default(),
             name: RefCell::default(),
             hints: Hints::default(),
             attributes: Attributes::default(),
@@ -111,12 +112,6 @@ impl Comm {
     #[inline]
     pub fn peers(&self) -> &Rc<Group> {
         self.remote.as_ref().unwrap_or(&self.group)
-    }
-
-    /// A positive tag that tells one collective's messages from those of others in progress.
-    pub fn next_collective_tag(&self) -> i32 {
-        self.collectives.update(|count| count % i32::MAX + 1);
-        self.collectives.get()
     }
 }
 
