@@ -115,6 +115,46 @@ static void a_synchronous_send_to_self_is_complete_once_received(void) {
     }
 }
 
+/* Says whether the request at `place` was among those that one call completed. */
+static int completes(int call, MPI_Request requests[2], int place) {
+    int count = 1, which[2] = {-1, -1}, flag;
+    if (call == 0) MPI_Waitsome(2, requests, &count, which, MPI_STATUSES_IGNORE);
+    if (call == 1) MPI_Testsome(2, requests, &count, which, MPI_STATUSES_IGNORE);
+    if (call == 2) MPI_Waitany(2, requests, which, MPI_STATUS_IGNORE);
+    if (call == 3) MPI_Testany(2, requests, which, &flag, MPI_STATUS_IGNORE);
+    return which[0] == place || (count == 2 && which[1] == place);
+}
+
+/* The array always has a request that is complete: a send, or a receive. The other is a receive or a barrier whose messages have come. */
+static void renewed_requests_do_not_starve_another(int call, int is_receiving, int is_barrier) {
+    MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    MPI_Comm pair;
+    MPI_Comm_split(WORLD, rank / 2, 0, &pair);
+    int peer = size_of(pair) - 1 - rank_in(pair), calls = 0;
+    /* One rank of each pair sends all that the other needs, and then says so. */
+    if (rank_in(pair) == 1) {
+        if (is_barrier) MPI_Ibarrier(pair, &requests[1]);
+        else MPI_Send(NULL, 0, MPI_INT, 0, 1, pair);
+        MPI_Send(NULL, 0, MPI_INT, 0, 2, pair);
+        MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+    }
+    if (peer == 0) return (void)MPI_Comm_free(&pair);
+    MPI_Recv(NULL, 0, MPI_INT, peer, 2, pair, MPI_STATUS_IGNORE);
+    if (is_barrier) MPI_Ibarrier(pair, &requests[1]);
+    else MPI_Irecv(NULL, 0, MPI_INT, peer, 1, pair, &requests[1]);
+    do {
+        CHECK(++calls < 200);
+        if (requests[0] != MPI_REQUEST_NULL) continue;
+        if (!is_receiving) MPI_Isend(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD, &requests[0]);
+        if (!is_receiving) continue;
+        MPI_Irecv(NULL, 0, MPI_INT, 0, 3, MPI_COMM_SELF, &requests[0]);
+        MPI_Send(NULL, 0, MPI_INT, 0, 3, MPI_COMM_SELF);
+        MPI_Sendrecv(NULL, 0, MPI_INT, 0, 4, NULL, 0, MPI_INT, 0, 4, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+    } while (!completes(call, requests, 1));
+    MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+    MPI_Comm_free(&pair);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     for (enum Way way = 0; way < WAYS; way++) each_request_is_reported_once(way);
@@ -123,5 +163,7 @@ int main(int argc, char **argv) {
     a_freed_send_still_arrives();
     a_synchronous_send_to_self_is_complete_once_received();
     generalized();
+    /* Only the calls for some have to be fair. */
+    for (int i = 0; i < (is_regrow() ? 16 : 8); i++) renewed_requests_do_not_starve_another(i / 4, i % 2, i / 2 % 2);
     return pass("requests");
 }

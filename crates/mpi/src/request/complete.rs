@@ -2,6 +2,10 @@
 //!
 //! Asking `regrow_rank` which request is complete makes a receipt. So these ask only when they do not
 //! know: a request that is complete already is chosen first, and waiting for all needs no choice.
+//! But a program that keeps adding such requests must not starve the others, which are looked at once they have been passed over enough.
+//! That depends only on what the program was told before, so replay asks at the same points.
+
+use std::cmp::Reverse;
 
 use super::state::Stage;
 use super::{NULL, Outcome, Request, SENT, State, generalized, remove, take_state, with};
@@ -12,6 +16,9 @@ use crate::global::Global;
 use crate::handle::Handle;
 use crate::progress;
 use crate::status::Status;
+
+/// Using up an array passes a request over at most once for each of the others. This many more mean that they are being renewed.
+const FURTHER_PASSES: usize = 64;
 
 #[inline(always)]
 fn stage(handle: Handle<Request>) -> Result<Stage> {
@@ -60,10 +67,22 @@ fn finish_many(
     first_error.map_or(Ok(()), |error| Err(error.with_class(ERR_IN_STATUS)))
 }
 
+fn passes(handle: Handle<Request>) -> usize {
+    if handle == SENT { 0 } else { with(handle, |request| request.passes).unwrap_or(0) }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    One,
+    Some,
+}
+
 /// The active requests of an array, sorted by what is known of them.
 #[derive(Default)]
 struct Survey {
     complete: Vec<usize>,
+    /// The places and handles of all that have entries, complete or not.
+    entries: Vec<(usize, Handle<Request>)>,
     /// The places in the array of those in `pending`.
     places: Vec<usize>,
     pending: Vec<regrow_rank::Request>,
@@ -86,11 +105,17 @@ impl Survey {
     /// Says whether any request is active.
     fn take(&mut self, count: i32, requests: &Handles<Request>) -> Result<bool> {
         self.complete.clear();
+        self.entries.clear();
         self.places.clear();
         self.pending.clear();
         (self.in_background, self.with_program) = (0, 0);
         for index in 0..natural(count, ERR_COUNT, "The count")? {
-            match stage(requests.get(index)?)? {
+            let handle = requests.get(index)?;
+            let stage = stage(handle)?;
+            if stage != Stage::Idle && handle != SENT {
+                self.entries.push((index, handle));
+            }
+            match stage {
                 Stage::Idle => {}
                 Stage::Complete => self.complete.push(index),
                 Stage::Pending(request) => {
@@ -102,6 +127,40 @@ impl Survey {
             }
         }
         Ok(self.complete.len() + self.pending.len() + self.in_background + self.with_program > 0)
+    }
+
+    /// Like `take`, and also looks at all that are not known to be complete if any request has been passed over enough.
+    fn take_fairly(&mut self, count: i32, requests: &Handles<Request>, wanted: Wanted) -> Result<bool> {
+        let is_active = self.take(count, requests)?;
+        // A call for some returns all that it knows of, so it finds more only if they have been renewed.
+        let is_renewed = wanted == Wanted::Some && !self.complete.is_empty();
+        let patience = if is_renewed { 1 } else { count as usize + FURTHER_PASSES };
+        if self.entries.iter().all(|&(_, handle)| passes(handle) < patience) {
+            return Ok(is_active);
+        }
+        progress::poll_background();
+        self.take(count, requests)?;
+        if !self.pending.is_empty() {
+            self.complete.extend(regrow_rank::test_some(&self.pending).into_iter().map(|it| self.places[it]));
+        }
+        self.complete.sort_unstable();
+        for &(_, handle) in
+            self.entries.iter().filter(|(place, _)| self.complete.binary_search(place).is_err())
+        {
+            with(handle, |request| request.passes = 0)?;
+        }
+        if wanted == Wanted::One {
+            self.complete.sort_by_cached_key(|&place| Reverse(requests.get(place).map_or(0, passes)));
+        }
+        Ok(is_active)
+    }
+
+    /// The places of the complete requests, for a call that returns some of them and passes over the others.
+    fn chosen(&self) -> &[usize] {
+        for &(_, handle) in self.entries.iter().filter(|_| !self.complete.is_empty()) {
+            let _ = with(handle, |request| request.passes += 1);
+        }
+        &self.complete
     }
 
     /// If none is known to be complete, `ask` chooses among the pending ones.
@@ -121,15 +180,16 @@ impl Survey {
         &mut self,
         count: i32,
         requests: &Handles<Request>,
+        wanted: Wanted,
         ask: impl Fn(&[regrow_rank::Request]) -> I,
     ) -> Result<Option<&[usize]>> {
-        while self.take(count, requests)? {
+        while self.take_fairly(count, requests, wanted)? {
             if self.complete.len() + self.pending.len() + self.in_background == 0 {
                 return Err(generalized::never_completes());
             }
             self.choose(&ask);
             if !self.complete.is_empty() {
-                return Ok(Some(&self.complete));
+                return Ok(Some(self.chosen()));
             }
         }
         Ok(None)
@@ -140,14 +200,15 @@ impl Survey {
         &mut self,
         count: i32,
         requests: &Handles<Request>,
+        wanted: Wanted,
         ask: impl Fn(&[regrow_rank::Request]) -> I,
     ) -> Result<Option<&[usize]>> {
         progress::poll_background();
-        let is_active = self.take(count, requests)?;
+        let is_active = self.take_fairly(count, requests, wanted)?;
         if !self.pending.is_empty() {
             self.choose(ask);
         }
-        Ok(is_active.then_some(&self.complete))
+        Ok(is_active.then_some(self.chosen()))
     }
 }
 
@@ -191,7 +252,7 @@ pub fn waitall(count: i32, requests: Handles<Request>, statuses: Statuses) -> Re
 
 pub fn waitany(count: i32, requests: Handles<Request>, index: Out, status: Statuses) -> Result<()> {
     Survey::with(|survey| {
-        let chosen = survey.wait_for(count, &requests, progress::wait_any)?;
+        let chosen = survey.wait_for(count, &requests, Wanted::One, progress::wait_any)?;
         report_one(&requests, chosen.map(|chosen| chosen[0]), index, status)
     })
 }
@@ -206,7 +267,7 @@ pub fn waitsome(
     Survey::with(|survey| {
         report_some(
             &requests,
-            survey.wait_for(count, &requests, progress::wait_some)?,
+            survey.wait_for(count, &requests, Wanted::Some, progress::wait_some)?,
             done,
             indices,
             statuses,
@@ -244,7 +305,7 @@ pub fn testany(
     status: Statuses,
 ) -> Result<()> {
     Survey::with(|survey| {
-        let chosen = survey.test_for(count, &requests, regrow_rank::test_any)?;
+        let chosen = survey.test_for(count, &requests, Wanted::One, regrow_rank::test_any)?;
         flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
         report_one(&requests, chosen.and_then(|chosen| chosen.first().copied()), index, status)
     })
@@ -260,7 +321,7 @@ pub fn testsome(
     Survey::with(|survey| {
         report_some(
             &requests,
-            survey.test_for(count, &requests, regrow_rank::test_some)?,
+            survey.test_for(count, &requests, Wanted::Some, regrow_rank::test_some)?,
             done,
             indices,
             statuses,

@@ -31,6 +31,8 @@ pub struct Request {
     /// What `MPI_Start` does, if the request is persistent.
     start: Option<Rc<dyn Fn() -> State>>,
     sections: Vec<Section>,
+    /// How many calls have returned other requests since this one was started or last looked at.
+    passes: usize,
 }
 
 #[inline(always)]
@@ -77,11 +79,16 @@ fn take_state(handle: Handle<Request>) -> Result<State> {
 /// Gives the program a request for an operation that has begun.
 #[inline(always)]
 pub fn give(state: State, out: Slot<Request>) -> Result<()> {
-    out.set(insert(Request { state, start: None, sections: Vec::new() }))
+    out.set(insert(Request { state, start: None, sections: Vec::new(), passes: 0 }))
 }
 
 pub fn give_persistent(out: Slot<Request>, start: impl Fn() -> State + 'static) -> Result<()> {
-    out.set(insert(Request { state: State::Inactive, start: Some(Rc::new(start)), sections: Vec::new() }))
+    out.set(insert(Request {
+        state: State::Inactive,
+        start: Some(Rc::new(start)),
+        sections: Vec::new(),
+        passes: 0,
+    }))
 }
 
 /// Keeps a Fortran array section's copy for as long as the request may use it.
@@ -99,7 +106,7 @@ fn start_one(handle: Handle<Request>) -> Result<()> {
         _ => bail!(ERR_REQUEST, "Only a persistent request that is not active can be started."),
     })??;
     let state = start();
-    with(handle, |request| request.state = state)
+    with(handle, |request| (request.state, request.passes) = (state, 0))
 }
 
 pub fn start(request: Slot<Request>) -> Result<()> {
