@@ -623,7 +623,7 @@ module mpi_f08
     subroutine MPI_Accumulate_f08ts(origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
         target_count, target_datatype, op, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
+      type(*), intent(in) :: origin_addr(..)
       integer, intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -637,7 +637,7 @@ module mpi_f08
     subroutine MPI_Accumulate_f08ts_large(origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
         target_count, target_datatype, op, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
+      type(*), intent(in) :: origin_addr(..)
       integer(MPI_COUNT_KIND), intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -692,10 +692,10 @@ module mpi_f08
     subroutine MPI_Allgather_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -704,10 +704,10 @@ module mpi_f08
     subroutine MPI_Allgather_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -748,10 +748,10 @@ module mpi_f08
     subroutine MPI_Allgatherv_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcounts, &
         displs, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer, intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -761,10 +761,10 @@ module mpi_f08
     subroutine MPI_Allgatherv_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcounts, &
         displs, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -819,8 +819,8 @@ module mpi_f08
     subroutine MPI_Allreduce_f08ts(sendbuf, recvbuf, count, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -830,8 +830,8 @@ module mpi_f08
     subroutine MPI_Allreduce_f08ts_large(sendbuf, recvbuf, count, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -871,10 +871,10 @@ module mpi_f08
     subroutine MPI_Alltoall_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -883,10 +883,10 @@ module mpi_f08
     subroutine MPI_Alltoall_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -927,11 +927,11 @@ module mpi_f08
     subroutine MPI_Alltoallv_f08ts(sendbuf, sendcounts, sdispls, sendtype, recvbuf, &
         recvcounts, rdispls, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcounts(*)
       integer, intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer, intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -941,11 +941,11 @@ module mpi_f08
     subroutine MPI_Alltoallv_f08ts_large(sendbuf, sendcounts, sdispls, sendtype, recvbuf, &
         recvcounts, rdispls, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -993,11 +993,11 @@ module mpi_f08
     subroutine MPI_Alltoallw_f08ts(sendbuf, sendcounts, sdispls, sendtypes, recvbuf, &
         recvcounts, rdispls, recvtypes, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcounts(*)
       integer, intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtypes(*)
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer, intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtypes(*)
@@ -1007,11 +1007,11 @@ module mpi_f08
     subroutine MPI_Alltoallw_f08ts_large(sendbuf, sendcounts, sdispls, sendtypes, recvbuf, &
         recvcounts, rdispls, recvtypes, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtypes(*)
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtypes(*)
@@ -1075,7 +1075,7 @@ module mpi_f08
     subroutine MPI_Bcast_f08ts(buffer, count, datatype, root, comm, &
         ierror)
       import
-      type(*), asynchronous :: buffer(..)
+      type(*) :: buffer(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: root
@@ -1085,7 +1085,7 @@ module mpi_f08
     subroutine MPI_Bcast_f08ts_large(buffer, count, datatype, root, comm, &
         ierror)
       import
-      type(*), asynchronous :: buffer(..)
+      type(*) :: buffer(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: root
@@ -1123,7 +1123,7 @@ module mpi_f08
     subroutine MPI_Bsend_f08ts(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -1134,7 +1134,7 @@ module mpi_f08
     subroutine MPI_Bsend_f08ts_large(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -1639,9 +1639,9 @@ module mpi_f08
     subroutine MPI_Compare_and_swap_f08ts(origin_addr, compare_addr, result_addr, datatype, target_rank, &
         target_disp, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
-      type(*), asynchronous, intent(in) :: compare_addr(..)
-      type(*), asynchronous :: result_addr(..)
+      type(*), intent(in) :: origin_addr(..)
+      type(*), intent(in) :: compare_addr(..)
+      type(*) :: result_addr(..)
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: target_rank
       integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
@@ -1744,8 +1744,8 @@ module mpi_f08
     subroutine MPI_Exscan_f08ts(sendbuf, recvbuf, count, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -1755,8 +1755,8 @@ module mpi_f08
     subroutine MPI_Exscan_f08ts_large(sendbuf, recvbuf, count, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -1802,8 +1802,8 @@ module mpi_f08
     subroutine MPI_Fetch_and_op_f08ts(origin_addr, result_addr, datatype, target_rank, target_disp, &
         op, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
-      type(*), asynchronous :: result_addr(..)
+      type(*), intent(in) :: origin_addr(..)
+      type(*) :: result_addr(..)
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: target_rank
       integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
@@ -2199,7 +2199,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2209,7 +2209,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2221,7 +2221,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2231,7 +2231,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2271,7 +2271,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2282,7 +2282,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2295,7 +2295,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2306,7 +2306,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2349,7 +2349,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2359,7 +2359,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2398,7 +2398,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2408,7 +2408,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2490,7 +2490,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2500,7 +2500,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2512,7 +2512,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2522,7 +2522,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2562,7 +2562,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2573,7 +2573,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2586,7 +2586,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2597,7 +2597,7 @@ module mpi_f08
       import
       type(MPI_File), intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2640,7 +2640,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2650,7 +2650,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2689,7 +2689,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2699,7 +2699,7 @@ module mpi_f08
         ierror)
       import
       type(MPI_File), intent(in) :: fh
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Status) :: status
@@ -2730,10 +2730,10 @@ module mpi_f08
     subroutine MPI_Gather_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: root
@@ -2743,10 +2743,10 @@ module mpi_f08
     subroutine MPI_Gather_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: root
@@ -2792,10 +2792,10 @@ module mpi_f08
     subroutine MPI_Gatherv_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcounts, &
         displs, recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer, intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -2806,10 +2806,10 @@ module mpi_f08
     subroutine MPI_Gatherv_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcounts, &
         displs, recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -2858,7 +2858,7 @@ module mpi_f08
     subroutine MPI_Get_f08ts(origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
         target_count, target_datatype, win, ierror)
       import
-      type(*), asynchronous :: origin_addr(..)
+      type(*) :: origin_addr(..)
       integer, intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -2871,7 +2871,7 @@ module mpi_f08
     subroutine MPI_Get_f08ts_large(origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
         target_count, target_datatype, win, ierror)
       import
-      type(*), asynchronous :: origin_addr(..)
+      type(*) :: origin_addr(..)
       integer(MPI_COUNT_KIND), intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -2887,10 +2887,10 @@ module mpi_f08
         result_datatype, target_rank, target_disp, target_count, target_datatype, &
         op, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
+      type(*), intent(in) :: origin_addr(..)
       integer, intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
-      type(*), asynchronous :: result_addr(..)
+      type(*) :: result_addr(..)
       integer, intent(in) :: result_count
       type(MPI_Datatype), intent(in) :: result_datatype
       integer, intent(in) :: target_rank
@@ -2905,10 +2905,10 @@ module mpi_f08
         result_datatype, target_rank, target_disp, target_count, target_datatype, &
         op, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
+      type(*), intent(in) :: origin_addr(..)
       integer(MPI_COUNT_KIND), intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
-      type(*), asynchronous :: result_addr(..)
+      type(*) :: result_addr(..)
       integer(MPI_COUNT_KIND), intent(in) :: result_count
       type(MPI_Datatype), intent(in) :: result_datatype
       integer, intent(in) :: target_rank
@@ -4255,7 +4255,7 @@ module mpi_f08
     subroutine MPI_Mrecv_f08ts(buf, count, datatype, message, status, &
         ierror)
       import
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Message) :: message
@@ -4265,7 +4265,7 @@ module mpi_f08
     subroutine MPI_Mrecv_f08ts_large(buf, count, datatype, message, status, &
         ierror)
       import
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Message) :: message
@@ -4277,10 +4277,10 @@ module mpi_f08
     subroutine MPI_Neighbor_allgather_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -4289,10 +4289,10 @@ module mpi_f08
     subroutine MPI_Neighbor_allgather_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -4333,10 +4333,10 @@ module mpi_f08
     subroutine MPI_Neighbor_allgatherv_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcounts, &
         displs, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer, intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -4346,10 +4346,10 @@ module mpi_f08
     subroutine MPI_Neighbor_allgatherv_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcounts, &
         displs, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -4395,10 +4395,10 @@ module mpi_f08
     subroutine MPI_Neighbor_alltoall_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -4407,10 +4407,10 @@ module mpi_f08
     subroutine MPI_Neighbor_alltoall_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       type(MPI_Comm), intent(in) :: comm
@@ -4451,11 +4451,11 @@ module mpi_f08
     subroutine MPI_Neighbor_alltoallv_f08ts(sendbuf, sendcounts, sdispls, sendtype, recvbuf, &
         recvcounts, rdispls, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcounts(*)
       integer, intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer, intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -4465,11 +4465,11 @@ module mpi_f08
     subroutine MPI_Neighbor_alltoallv_f08ts_large(sendbuf, sendcounts, sdispls, sendtype, recvbuf, &
         recvcounts, rdispls, recvtype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtype
@@ -4517,11 +4517,11 @@ module mpi_f08
     subroutine MPI_Neighbor_alltoallw_f08ts(sendbuf, sendcounts, sdispls, sendtypes, recvbuf, &
         recvcounts, rdispls, recvtypes, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtypes(*)
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtypes(*)
@@ -4531,11 +4531,11 @@ module mpi_f08
     subroutine MPI_Neighbor_alltoallw_f08ts_large(sendbuf, sendcounts, sdispls, sendtypes, recvbuf, &
         recvcounts, rdispls, recvtypes, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: sdispls(*)
       type(MPI_Datatype), intent(in) :: sendtypes(*)
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: rdispls(*)
       type(MPI_Datatype), intent(in) :: recvtypes(*)
@@ -4624,10 +4624,10 @@ module mpi_f08
     subroutine MPI_Pack_f08ts(inbuf, incount, datatype, outbuf, outsize, &
         position, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer, intent(in) :: incount
       type(MPI_Datatype), intent(in) :: datatype
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer, intent(in) :: outsize
       integer :: position
       type(MPI_Comm), intent(in) :: comm
@@ -4636,10 +4636,10 @@ module mpi_f08
     subroutine MPI_Pack_f08ts_large(inbuf, incount, datatype, outbuf, outsize, &
         position, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: incount
       type(MPI_Datatype), intent(in) :: datatype
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: outsize
       integer(MPI_COUNT_KIND) :: position
       type(MPI_Comm), intent(in) :: comm
@@ -4651,10 +4651,10 @@ module mpi_f08
         outsize, position, ierror)
       import
       character(len=*), intent(in) :: datarep
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer, intent(in) :: incount
       type(MPI_Datatype), intent(in) :: datatype
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer(MPI_ADDRESS_KIND), intent(in) :: outsize
       integer(MPI_ADDRESS_KIND) :: position
       integer, optional :: ierror
@@ -4663,10 +4663,10 @@ module mpi_f08
         outsize, position, ierror)
       import
       character(len=*), intent(in) :: datarep
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: incount
       type(MPI_Datatype), intent(in) :: datatype
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: outsize
       integer(MPI_COUNT_KIND) :: position
       integer, optional :: ierror
@@ -4804,7 +4804,7 @@ module mpi_f08
     subroutine MPI_Put_f08ts(origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
         target_count, target_datatype, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
+      type(*), intent(in) :: origin_addr(..)
       integer, intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -4817,7 +4817,7 @@ module mpi_f08
     subroutine MPI_Put_f08ts_large(origin_addr, origin_count, origin_datatype, target_rank, target_disp, &
         target_count, target_datatype, win, ierror)
       import
-      type(*), asynchronous, intent(in) :: origin_addr(..)
+      type(*), intent(in) :: origin_addr(..)
       integer(MPI_COUNT_KIND), intent(in) :: origin_count
       type(MPI_Datatype), intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -4873,7 +4873,7 @@ module mpi_f08
     subroutine MPI_Recv_f08ts(buf, count, datatype, source, tag, &
         comm, status, ierror)
       import
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: source
@@ -4885,7 +4885,7 @@ module mpi_f08
     subroutine MPI_Recv_f08ts_large(buf, count, datatype, source, tag, &
         comm, status, ierror)
       import
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: source
@@ -4925,8 +4925,8 @@ module mpi_f08
     subroutine MPI_Reduce_f08ts(sendbuf, recvbuf, count, datatype, op, &
         root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -4937,8 +4937,8 @@ module mpi_f08
     subroutine MPI_Reduce_f08ts_large(sendbuf, recvbuf, count, datatype, op, &
         root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -4981,8 +4981,8 @@ module mpi_f08
     subroutine MPI_Reduce_local_f08ts(inbuf, inoutbuf, count, datatype, op, &
         ierror)
       import
-      type(*), asynchronous, intent(in) :: inbuf(..)
-      type(*), asynchronous :: inoutbuf(..)
+      type(*), intent(in) :: inbuf(..)
+      type(*) :: inoutbuf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -4991,8 +4991,8 @@ module mpi_f08
     subroutine MPI_Reduce_local_f08ts_large(inbuf, inoutbuf, count, datatype, op, &
         ierror)
       import
-      type(*), asynchronous, intent(in) :: inbuf(..)
-      type(*), asynchronous :: inoutbuf(..)
+      type(*), intent(in) :: inbuf(..)
+      type(*) :: inoutbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5003,8 +5003,8 @@ module mpi_f08
     subroutine MPI_Reduce_scatter_f08ts(sendbuf, recvbuf, recvcounts, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcounts(*)
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5014,8 +5014,8 @@ module mpi_f08
     subroutine MPI_Reduce_scatter_f08ts_large(sendbuf, recvbuf, recvcounts, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcounts(*)
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5027,8 +5027,8 @@ module mpi_f08
     subroutine MPI_Reduce_scatter_block_f08ts(sendbuf, recvbuf, recvcount, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5038,8 +5038,8 @@ module mpi_f08
     subroutine MPI_Reduce_scatter_block_f08ts_large(sendbuf, recvbuf, recvcount, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5247,7 +5247,7 @@ module mpi_f08
     subroutine MPI_Rsend_f08ts(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5258,7 +5258,7 @@ module mpi_f08
     subroutine MPI_Rsend_f08ts_large(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5297,8 +5297,8 @@ module mpi_f08
     subroutine MPI_Scan_f08ts(sendbuf, recvbuf, count, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5308,8 +5308,8 @@ module mpi_f08
     subroutine MPI_Scan_f08ts_large(sendbuf, recvbuf, count, datatype, op, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
-      type(*), asynchronous :: recvbuf(..)
+      type(*), intent(in) :: sendbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Op), intent(in) :: op
@@ -5349,10 +5349,10 @@ module mpi_f08
     subroutine MPI_Scatter_f08ts(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: root
@@ -5362,10 +5362,10 @@ module mpi_f08
     subroutine MPI_Scatter_f08ts_large(sendbuf, sendcount, sendtype, recvbuf, recvcount, &
         recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: root
@@ -5411,11 +5411,11 @@ module mpi_f08
     subroutine MPI_Scatterv_f08ts(sendbuf, sendcounts, displs, sendtype, recvbuf, &
         recvcount, recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcounts(*)
       integer, intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: root
@@ -5425,11 +5425,11 @@ module mpi_f08
     subroutine MPI_Scatterv_f08ts_large(sendbuf, sendcounts, displs, sendtype, recvbuf, &
         recvcount, recvtype, root, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcounts(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: displs(*)
       type(MPI_Datatype), intent(in) :: sendtype
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: root
@@ -5477,7 +5477,7 @@ module mpi_f08
     subroutine MPI_Send_f08ts(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5488,7 +5488,7 @@ module mpi_f08
     subroutine MPI_Send_f08ts_large(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5528,12 +5528,12 @@ module mpi_f08
         recvbuf, recvcount, recvtype, source, recvtag, &
         comm, status, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer, intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
       integer, intent(in) :: dest
       integer, intent(in) :: sendtag
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer, intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: source
@@ -5546,12 +5546,12 @@ module mpi_f08
         recvbuf, recvcount, recvtype, source, recvtag, &
         comm, status, ierror)
       import
-      type(*), asynchronous, intent(in) :: sendbuf(..)
+      type(*), intent(in) :: sendbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: sendcount
       type(MPI_Datatype), intent(in) :: sendtype
       integer, intent(in) :: dest
       integer, intent(in) :: sendtag
-      type(*), asynchronous :: recvbuf(..)
+      type(*) :: recvbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: recvcount
       type(MPI_Datatype), intent(in) :: recvtype
       integer, intent(in) :: source
@@ -5565,7 +5565,7 @@ module mpi_f08
     subroutine MPI_Sendrecv_replace_f08ts(buf, count, datatype, dest, sendtag, &
         source, recvtag, comm, status, ierror)
       import
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5579,7 +5579,7 @@ module mpi_f08
     subroutine MPI_Sendrecv_replace_f08ts_large(buf, count, datatype, dest, sendtag, &
         source, recvtag, comm, status, ierror)
       import
-      type(*), asynchronous :: buf(..)
+      type(*) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5681,7 +5681,7 @@ module mpi_f08
     subroutine MPI_Ssend_f08ts(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer, intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -5692,7 +5692,7 @@ module mpi_f08
     subroutine MPI_Ssend_f08ts_large(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: buf(..)
+      type(*), intent(in) :: buf(..)
       integer(MPI_COUNT_KIND), intent(in) :: count
       type(MPI_Datatype), intent(in) :: datatype
       integer, intent(in) :: dest
@@ -6326,10 +6326,10 @@ module mpi_f08
     subroutine MPI_Unpack_f08ts(inbuf, insize, position, outbuf, outcount, &
         datatype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer, intent(in) :: insize
       integer :: position
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer, intent(in) :: outcount
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Comm), intent(in) :: comm
@@ -6338,10 +6338,10 @@ module mpi_f08
     subroutine MPI_Unpack_f08ts_large(inbuf, insize, position, outbuf, outcount, &
         datatype, comm, ierror)
       import
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: insize
       integer(MPI_COUNT_KIND) :: position
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: outcount
       type(MPI_Datatype), intent(in) :: datatype
       type(MPI_Comm), intent(in) :: comm
@@ -6353,10 +6353,10 @@ module mpi_f08
         outcount, datatype, ierror)
       import
       character(len=*), intent(in) :: datarep
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer(MPI_ADDRESS_KIND), intent(in) :: insize
       integer(MPI_ADDRESS_KIND) :: position
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer, intent(in) :: outcount
       type(MPI_Datatype), intent(in) :: datatype
       integer, optional :: ierror
@@ -6365,10 +6365,10 @@ module mpi_f08
         outcount, datatype, ierror)
       import
       character(len=*), intent(in) :: datarep
-      type(*), asynchronous, intent(in) :: inbuf(..)
+      type(*), intent(in) :: inbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: insize
       integer(MPI_COUNT_KIND) :: position
-      type(*), asynchronous :: outbuf(..)
+      type(*) :: outbuf(..)
       integer(MPI_COUNT_KIND), intent(in) :: outcount
       type(MPI_Datatype), intent(in) :: datatype
       integer, optional :: ierror

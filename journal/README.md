@@ -108,3 +108,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The bits of a NaN in a sum depended on placement](bug-nan-bits-depend-on-placement.md) | a loop and its tail added their operands in different orders |
 | [A nonblocking collective got the tag of a persistent one](bug-collective-tags-wrap.md) | the count of both kinds wrapped after 2^31 |
 | [`MPI_Waitsome` and `MPI_Testsome` starved a receive](bug-waitsome-starves-a-receive.md) | while the array held a complete send, nothing else was looked at |
+| [Programs that work under MPICH were refused](bug-programs-that-mpich-takes-are-refused.md) | a null datatype for no data, a negative color, a handle as `class(*)` and a vector subscript |

@@ -1,6 +1,7 @@
 //! The programs in `tests/programs/mpi/`, which check the MPI calls themselves and pass under MPICH.
 
-use regrow_tests::{Job, Program, repository};
+use regrow_tests::{Job, Program, repository, staged_build, succeed};
+use std::process::Command;
 
 /// Runs them all, and then names every one that failed.
 fn every_program_passes(options: &str) {
@@ -94,4 +95,14 @@ fn no_rank_returns_from_mpi_finalize_before_all_have_called_it() {
     job.kill_machines(&["m0", "m1"]).wait_for_recovery();
     job.tell("go");
     assert!(job.finish().stdout.contains("sum 15\n"));
+}
+
+#[test]
+fn fortran_may_pass_a_handle_as_any_type_and_send_a_vector_subscript() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (source, path) = (repository().join("tests/programs/any_type.f90"), scratch.path().join("program"));
+    succeed(Command::new(staged_build().join("bin/mpifort")).arg(source).arg("-o").arg(&path));
+    for program in [Program { path, args: String::new() }, Program::new("any_type.f90", "")] {
+        Job::run("-n 2", &program).finish().assert_passed();
+    }
 }

@@ -131,6 +131,8 @@ fn declare(text: &mut String, call: &Call, parameter: &Parameter, f08: bool) {
         _ if *array => "(*)",
         _ => "",
     };
+    let outlives_call = call.parameters.iter().any(|other| other.kind == Kind::Handle("Request"))
+        || ["_begin", "_end", "_attach", "_sync_reg"].iter().any(|ending| call.name.ends_with(ending));
     let declared = match kind {
         Kind::Function(_) => return emit!(text, "      external :: {name}"),
         // Old programs pass scalars for arrays and the reverse, which MPICH's module lets through.
@@ -138,6 +140,8 @@ fn declare(text: &mut String, call: &Call, parameter: &Parameter, f08: bool) {
             emit!(text, "      !GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}");
             return emit!(text, "      type(*) :: {name}(*)");
         }
+        // A vector subscript cannot be passed to an asynchronous argument, and MPICH's blocking calls take one.
+        Kind::Buffer if !outlives_call => "type(*)".into(),
         Kind::Buffer | Kind::Location => "type(*), asynchronous".into(),
         Kind::Handle(handle) if f08 => format!("type(MPI_{handle})"),
         Kind::Status => "type(MPI_Status)".into(),

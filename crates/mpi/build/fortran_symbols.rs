@@ -41,6 +41,11 @@ pub fn rust(constants: &[Constant]) -> String {
     for handle in HANDLES.map(str::to_lowercase) {
         operators(&mut text, &handle);
     }
+    // The second is the module of MPICH's that `use mpi` takes its types from.
+    for module in ["mpi_f08_types", "mpi_constants"] {
+        HANDLES.iter().for_each(|handle| type_table(&mut text, module, &handle.to_lowercase(), "1"));
+        type_table(&mut text, module, "status", "crate::constants::F_STATUS_SIZE as usize");
+    }
     for (name, _, size) in SIZEOFS {
         let symbols = [format!("mpi_sizeof_{name}_"), format!("__mpi_f08_types_MOD_mpi_sizeof_{name}")];
         sizeof(&mut text, &symbols, size);
@@ -72,6 +77,22 @@ fn operators(text: &mut String, handle: &str) {
         export(text, &symbols, &pointers(&["a", "b"]), "i32", &format!("i32::from(*a {operator} *b)"));
     }
     export(text, &[typed("c2f"), typed("f2c")], &[("handle".into(), "i32")], "i32", "handle");
+}
+
+/// What gfortran needs to pass a derived type of so many integers as `class(*)`.
+fn type_table(text: &mut String, module: &str, name: &str, integers: &str) {
+    let name = format!("{module}_Mpi_{name}");
+    let [table, default, copy] =
+        ["vtab", "def_init", "copy"].map(|what| format!("__{module}_MOD___{what}_{name}"));
+    let hash = name.bytes().fold(0_u32, |hash, byte| hash.wrapping_mul(65599).wrapping_add(byte.into()))
+        % 100_000_000;
+    emit!(text, "#[unsafe(no_mangle)] static {default}: [i32; {integers}] = [0; {integers}];");
+    let body = format!("from.copy_to(to, {integers})");
+    export(text, std::slice::from_ref(&copy), &pointers(&["from", "to"]), "()", &body);
+    emit!(
+        text,
+        "#[unsafe(no_mangle)] static {table}: fortran::TypeTable = fortran::TypeTable::new({hash}, &{default}, {copy});"
+    );
 }
 
 fn sizeof(text: &mut String, symbols: &[String], size: u32) {

@@ -115,10 +115,21 @@ static void intercommunicators(void) {
     CHECK(rank_in(merged) == rank_in(local) + (side ? 0 : remote_size) && sum_over(merged, 1) == size);
 }
 
+/* The standard allows neither, but MPICH does. */
+static void a_color_may_be_negative_and_an_empty_message_needs_no_datatype(void) {
+    MPI_Comm part;
+    MPI_Comm_split(WORLD, -1 - rank % 2, 0, &part);
+    CHECK(rank_in(part) == rank / 2 && size_of(part) == (size + 1 - rank % 2) / 2);
+    MPI_Sendrecv(NULL, 0, MPI_DATATYPE_NULL, along(1), 0, NULL, 0, MPI_DATATYPE_NULL, along(-1), 0, WORLD, MPI_STATUS_IGNORE);
+    MPI_Bcast(NULL, 0, MPI_DATATYPE_NULL, 0, part);
+    MPI_Comm_free(&part);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     groups();
     a_split_renumbers_sources();
+    a_color_may_be_negative_and_an_empty_message_needs_no_datatype();
     duplicates_keep_messages_apart();
     if (size > 1) intercommunicators();
     return pass("communicators");

@@ -116,11 +116,7 @@ fn of_color(group: &Group, choices: &[u8], color: i32) -> Rc<Group> {
 
 pub fn comm_split(comm: Handle<Comm>, color: i32, key: i32, out: Slot<Comm>) -> Result<()> {
     let comm = comm.get()?;
-    ensure!(
-        color >= 0 || color == UNDEFINED,
-        ERR_ARG,
-        "The color is {color}. Use MPI_UNDEFINED to stay out."
-    );
+    // MPI forbids negative colors, but MPICH takes them, and programs pass hashes.
     let choice = [color, key].map(i32::to_le_bytes).concat();
     let child = collective::run(&comm, async |link: Link<'_>| {
         let context = Context::agree(link).await;

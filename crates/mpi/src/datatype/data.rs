@@ -7,7 +7,7 @@ use super::Datatype;
 use super::layout::{Layout, Run};
 use super::shape::product;
 use crate::abi::Buffer;
-use crate::constants::{ERR_BUFFER, ERR_COUNT};
+use crate::constants::{BYTE, ERR_BUFFER, ERR_COUNT};
 use crate::error::{Result, ensure, natural};
 use crate::handle::Handle;
 use crate::scratch::Scratch;
@@ -30,7 +30,10 @@ enum Storage<'a> {
 impl Data {
     #[inline(always)]
     pub fn new(buffer: Buffer, count: i64, datatype: Handle<Datatype>) -> Result<Self> {
-        Self::of(buffer, natural(count, ERR_COUNT, "The count")?, Datatype::committed(datatype)?)
+        let count = natural(count, ERR_COUNT, "The count")?;
+        // MPICH does not look at the datatype of an empty message, so programs leave it null.
+        let stand_in = |error| if count == 0 { Handle::new(BYTE).get() } else { Err(error) };
+        Self::of(buffer, count, Datatype::committed(datatype).or_else(stand_in)?)
     }
 
     #[inline(always)]
