@@ -109,3 +109,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A nonblocking collective got the tag of a persistent one](bug-collective-tags-wrap.md) | the count of both kinds wrapped after 2^31 |
 | [`MPI_Waitsome` and `MPI_Testsome` starved a receive](bug-waitsome-starves-a-receive.md) | while the array held a complete send, nothing else was looked at |
 | [Programs that work under MPICH were refused](bug-programs-that-mpich-takes-are-refused.md) | a null datatype for no data, a negative color, a handle as `class(*)` and a vector subscript |
+| [`MPI_Comm_rank` from two threads crashed the rank](bug-comm-rank-from-threads.md) | it skipped the lock for every communicator, and was safe only for the world |

@@ -122,6 +122,10 @@ impl<T: Object> Handle<T> {
         self.0 == T::NULL
     }
 
+    pub fn index_if_made(self) -> Option<usize> {
+        (self.0 & !INDEX == MADE | T::NULL).then_some((self.0 & INDEX) as usize)
+    }
+
     pub fn is_predefined(self) -> bool {
         position(self.0) < FIRST_MADE_ENTRY
     }
@@ -141,7 +145,7 @@ impl<T: Object> Handle<T> {
         Ok(object)
     }
 
-    fn invalid(self) -> Error {
+    pub fn invalid(self) -> Error {
         let detail = match self.is_null() {
             true => format!("The {} is the null handle.", T::NOUN),
             false => format!("{:#010x} names no {}. It was freed, or never made.", self.0, T::NOUN),

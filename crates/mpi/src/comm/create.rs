@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use super::{Comm, Context, Hints};
+use super::{Comm, Context, Hints, places};
 use crate::abi::Slot;
 use crate::collective::{self, Channel, Link, Plan};
 use crate::constants::*;
@@ -157,6 +157,7 @@ pub fn comm_split_type(
 pub fn comm_free(comm: Slot<Comm>) -> Result<()> {
     if !comm.handle()?.is_predefined() {
         attribute::delete_all(comm.handle()?)?;
+        places::set(comm.handle()?, None);
     }
     comm.free()
 }

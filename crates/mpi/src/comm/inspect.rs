@@ -2,27 +2,20 @@
 
 use std::rc::Rc;
 
-use super::Comm;
+use super::{Comm, places};
 use crate::abi::{Out, OutText, Slot};
-use crate::constants::{COMM_WORLD, CONGRUENT, ERR_COMM, IDENT, MAX_OBJECT_NAME, UNEQUAL};
-use crate::environment;
+use crate::constants::{CONGRUENT, ERR_COMM, IDENT, MAX_OBJECT_NAME, UNEQUAL};
 use crate::error::{Error, Result};
 use crate::group::Group;
 use crate::handle::Handle;
 use crate::info::Info;
 
-// Programs ask for the world's rank and size inside parallel regions, whatever their thread level.
-// So those two touch no shared state.
 pub fn comm_size(comm: Handle<Comm>, size: Out) -> Result<()> {
-    if comm.raw() == COMM_WORLD {
-        size.set(environment::world_size())
-    } else {
-        size.set(comm.get()?.group.len())
-    }
+    size.set(places::get(comm).ok_or_else(|| comm.invalid())?.1)
 }
 
 pub fn comm_rank(comm: Handle<Comm>, rank: Out) -> Result<()> {
-    if comm.raw() == COMM_WORLD { rank.set(environment::world_rank()) } else { rank.set(comm.get()?.rank) }
+    rank.set(places::get(comm).ok_or_else(|| comm.invalid())?.0)
 }
 
 pub fn comm_group(comm: Handle<Comm>, group: Slot<Group>) -> Result<()> {

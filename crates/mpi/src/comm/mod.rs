@@ -5,6 +5,7 @@ pub mod create;
 mod hints;
 pub mod inspect;
 pub mod inter;
+mod places;
 mod tags;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -98,6 +99,7 @@ impl Comm {
     pub fn give(comm: Option<impl Into<Rc<Self>>>, out: Slot<Self>) -> Result<()> {
         let Some(comm) = comm.map(Into::into) else { return out.set(Handle::NULL) };
         comm.handle.set(Handle::insert(comm.clone()));
+        places::set(comm.handle.get(), Some(&comm));
         out.set(comm.handle.get())
     }
 
