@@ -106,3 +106,11 @@ fn fortran_may_pass_a_handle_as_any_type_and_send_a_vector_subscript() {
         Job::run("-n 2", &program).finish().assert_passed();
     }
 }
+
+#[test]
+fn a_callback_may_use_as_much_stack_as_the_program_even_after_a_restore() {
+    let program = Program::new("deep_callback.c", "").through("large_stack.sh");
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 500ms", &program);
+    job.wait_for_checkpoints(1).kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}

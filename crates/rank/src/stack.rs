@@ -5,30 +5,58 @@
 //! those leavings up. Replay would then send other bytes, and the job would halt for nothing.
 
 use crate::owner_lock::OwnerLock;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::process::{Resource, getrlimit};
 use std::arch::asm;
-use std::cell::UnsafeCell;
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
-/// The program's callbacks and signal handlers run here too. Pages that are never touched cost nothing.
-const SIZE: usize = 64 << 20;
+/// The program's callbacks and signal handlers run here too, so between these sizes it is as large as the program's
+/// own may become. Pages that are never touched cost nothing.
+const SMALLEST: u64 = 64 << 20;
+const LARGEST: u64 = 1 << 30;
+
+/// As large as the gap that the kernel keeps below a stack.
+const GUARD: usize = 1 << 20;
 
 /// About as deep as a send or a receive goes in another MPI.
 const WIPED: usize = 2048;
 
-#[repr(C, align(4096))]
-struct Stack(UnsafeCell<[u8; SIZE]>);
-
-// SAFETY: only the thread that has `OWNER_LOCK` runs on it.
-unsafe impl Sync for Stack {}
-
-static STACK: Stack = Stack(UnsafeCell::new([0; SIZE]));
+/// Only the thread that has `OWNER_LOCK` uses these, or runs on the stack.
+static BOTTOM: AtomicPtr<u8> = AtomicPtr::new(null_mut());
+static SIZE: AtomicUsize = AtomicUsize::new(0);
 static OWNER_LOCK: OwnerLock = OwnerLock::new();
+
+#[cold]
+#[inline(never)]
+fn map() {
+    let limit = |resource| getrlimit(resource).current.unwrap_or(u64::MAX);
+    // These limits count pages that are never touched, and the program needs most of what they allow.
+    let affordable = limit(Resource::As).min(limit(Resource::Data)) / 16;
+    for size in [limit(Resource::Stack).min(affordable).clamp(SMALLEST, LARGEST), SMALLEST] {
+        let size = (size as usize).next_multiple_of(GUARD);
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: the kernel chooses an address that is not in use.
+        if let Ok(start) = unsafe { mmap_anonymous(null_mut(), GUARD + size, access, flags) } {
+            // SAFETY: this is the lowest part of that mapping, which nothing uses yet.
+            let _ = unsafe { mprotect(start, GUARD, MprotectFlags::empty()) };
+            BOTTOM.store(start.cast::<u8>().wrapping_add(GUARD), Relaxed);
+            return SIZE.store(size, Relaxed);
+        }
+    }
+    crate::link::die("this rank has no memory for the library's stack")
+}
 
 /// Runs `action` on the library's stack, or where it is if this thread or another is there already.
 #[inline]
 pub fn apart<T>(action: impl FnOnce() -> T) -> T {
     let Some(_lock) = OWNER_LOCK.try_take() else { return action() };
+    if SIZE.load(Relaxed) == 0 {
+        map();
+    }
     // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
-    let result = unsafe { psm::on_stack(STACK.0.get().cast(), SIZE, action) };
+    let result = unsafe { psm::on_stack(BOTTOM.load(Relaxed), SIZE.load(Relaxed), action) };
     wipe_below();
     clear_scratch_registers();
     result
