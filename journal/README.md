@@ -111,3 +111,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Programs that work under MPICH were refused](bug-programs-that-mpich-takes-are-refused.md) | a null datatype for no data, a negative color, a handle as `class(*)` and a vector subscript |
 | [`MPI_Comm_rank` from two threads crashed the rank](bug-comm-rank-from-threads.md) | it skipped the lock for every communicator, and was safe only for the world |
 | [A callback overran the library's stack](bug-callback-overruns-the-stack.md) | the stack had 64 MiB whatever `ulimit -s` said, and no guard |
+| [A window's address depended on timing](bug-window-address-depends-on-timing.md) | its memory came from Regrow's own heap |

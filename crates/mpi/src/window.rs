@@ -15,10 +15,10 @@ use crate::error::{Result, ensure, natural};
 use crate::group::Group;
 use crate::handle::{Handle, object};
 use crate::info::Info;
-use crate::scratch::Scratch;
 
 pub struct Win {
-    memory: Scratch,
+    len: usize,
+    /// From the program's allocator, since the addresses in Regrow's own heap depend on timing.
     base: i64,
     unit: i64,
     group: Rc<Group>,
@@ -29,6 +29,13 @@ pub struct Win {
 }
 
 object!(Win, "window", WIN_NULL, ERR_WIN, |_| None);
+
+impl Drop for Win {
+    fn drop(&mut self) {
+        // SAFETY: it is null or came from `calloc`, and the program may not use it once the window is freed.
+        unsafe { libc::free(std::ptr::with_exposed_provenance_mut(self.base as usize)) };
+    }
+}
 
 impl HasErrhandler for Win {
     fn with_errhandler<R>(handle: Handle<Self>, visit: impl FnOnce(&mut Rc<Errhandler>) -> R) -> Result<R> {
@@ -44,7 +51,7 @@ impl HasAttributes for Win {
     fn predefined_attribute(&self, key: i32) -> Option<Value> {
         Some(match key {
             WIN_BASE => Value::Pointer(self.base),
-            WIN_SIZE => Value::integer(self.memory.len() as i64),
+            WIN_SIZE => Value::integer(self.len as i64),
             WIN_DISP_UNIT => Value::integer(self.unit),
             WIN_CREATE_FLAVOR => Value::integer(WIN_FLAVOR_SHARED.into()),
             WIN_MODEL => Value::integer(WIN_UNIFIED.into()),
@@ -69,16 +76,18 @@ pub fn win_allocate_shared(
          Use a communicator from MPI_Comm_split_type with MPI_COMM_TYPE_SHARED."
     );
     ensure!(unit > 0, ERR_DISP, "The displacement unit is {unit}, and must be positive.");
-    let mut memory = Scratch::zeroed(natural(size, ERR_SIZE, "The size")?);
-    let base = if memory.is_empty() { 0 } else { memory.as_mut_ptr().expose_provenance() as i64 };
+    let (len, hints) = (natural(size, ERR_SIZE, "The size")?, Info::hints(hints)?);
+    // SAFETY: has no preconditions.
+    let base = if len == 0 { 0 } else { unsafe { libc::calloc(len, 1) }.expose_provenance() as i64 };
+    ensure!(base != 0 || len == 0, ERR_NO_MEM, "{len} bytes could not be allocated.");
     address.set(base)?;
     win.create(Win {
-        memory,
+        len,
         base,
         unit,
         group,
         name: RefCell::default(),
-        hints: Info::hints(hints)?,
+        hints,
         errhandler: Rc::new(Errhandler::Unset).into(),
         attributes: Attributes::default(),
     })
@@ -87,7 +96,7 @@ pub fn win_allocate_shared(
 pub fn win_shared_query(win: Handle<Win>, rank: i32, size: Out, unit: Out, address: Out) -> Result<()> {
     win_flush(rank, win)?;
     let win = win.get()?;
-    size.set(win.memory.len())?;
+    size.set(win.len)?;
     unit.set(win.unit)?;
     address.set(win.base)
 }

@@ -1,6 +1,8 @@
 /* Threads, attributes, info objects, and shared-memory windows. */
 #include "check.h"
 
+#include <malloc.h>
+
 #include <pthread.h>
 
 static void *take_a_turn(void *is_main) {
@@ -135,6 +137,17 @@ static void shared_table(void) {
     MPI_Win_free(&window);
 }
 
+/* Replay repeats the addresses that `malloc` gives, but not those of Regrow's own heap. */
+static void a_window_is_memory_of_the_program(void) {
+    MPI_Win window;
+    char *memory;
+    struct mallinfo2 before = mallinfo2();
+    MPI_Win_allocate_shared(50000, 1, MPI_INFO_NULL, MPI_COMM_SELF, &memory, &window);
+    CHECK(mallinfo2().uordblks >= before.uordblks + 50000);
+    MPI_Win_free(&window);
+    CHECK(mallinfo2().uordblks < before.uordblks + 50000);
+}
+
 int main(int argc, char **argv) {
     int flag, provided, length;
     char name[MPI_MAX_PROCESSOR_NAME];
@@ -152,6 +165,7 @@ int main(int argc, char **argv) {
     a_communicator_reports_only_the_hints_that_it_knows();
     info();
     shared_table();
+    if (is_regrow()) a_window_is_memory_of_the_program();
     CHECK(MPI_Wtime() >= began);
     pass("environment");
     MPI_Finalized(&flag);
