@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::environment::this_thread;
+use crate::global::Global;
 
 const NOBODY: u64 = 0;
 
@@ -15,10 +16,10 @@ static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 static LOCK: Mutex<()> = Mutex::new(());
 /// The holder comes in again if one of the program's callbacks calls MPI.
 static HOLDER: AtomicU64 = AtomicU64::new(NOBODY);
+/// Only the holder uses this. It is not on the stack, so that the lock can be given up further down.
+static GUARD: Global<Option<MutexGuard<'static, ()>>> = Global::new(None);
 
-pub struct EntryLock {
-    _guard: MutexGuard<'static, ()>,
-}
+pub struct EntryLock(());
 
 impl EntryLock {
     pub fn enable() {
@@ -33,16 +34,41 @@ impl EntryLock {
 
     #[inline(never)]
     fn wait() -> Option<Self> {
-        (HOLDER.load(Relaxed) != this_thread()).then(|| {
-            let _guard = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
-            HOLDER.store(this_thread(), Relaxed);
-            Self { _guard }
-        })
+        (!is_mine()).then(acquire).map(Self)
+    }
+
+    /// For an error handler of the program's, which may leave by `longjmp` and never come back.
+    pub fn without<T>(action: impl FnOnce() -> T) -> T {
+        if !is_mine() {
+            return action();
+        }
+        release();
+        let result = action();
+        acquire();
+        result
     }
 }
 
 impl Drop for EntryLock {
     fn drop(&mut self) {
-        HOLDER.store(NOBODY, Relaxed);
+        // A handler may have jumped out of a nested call, and into the callback that made it.
+        if is_mine() {
+            release();
+        }
     }
+}
+
+fn is_mine() -> bool {
+    HOLDER.load(Relaxed) == this_thread()
+}
+
+fn acquire() {
+    let guard = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    HOLDER.store(this_thread(), Relaxed);
+    GUARD.with(|kept| *kept = Some(guard));
+}
+
+fn release() {
+    let _guard = GUARD.with(Option::take);
+    HOLDER.store(NOBODY, Relaxed);
 }

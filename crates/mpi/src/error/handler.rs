@@ -6,6 +6,7 @@ use std::rc::Rc;
 use super::{Result, codes, end_job, ensure};
 use crate::abi::{Callback, Slot};
 use crate::constants::*;
+use crate::entry_lock::EntryLock;
 use crate::handle::{Handle, KIND, Object, object};
 
 /// C++'s way in: the kind of object, its handle, the code, and the program's function.
@@ -67,7 +68,7 @@ impl Errhandler {
         // Wide enough for C's MPI_File. Read as an int, it gives any other handle on a little-endian machine.
         let mut object = i64::from(object);
         // SAFETY: a handler takes a handle and a code by reference in every language, and is not null.
-        unsafe {
+        EntryLock::without(|| unsafe {
             match proxy {
                 Some(proxy) => proxy(kind_for_proxy, &mut object, &mut code, function.address()),
                 None => function.function::<unsafe extern "C" fn(*mut i64, *mut i32, ...)>()(
@@ -75,7 +76,7 @@ impl Errhandler {
                     &mut code,
                 ),
             }
-        }
+        });
         // C++'s bindings would take any other code for an error that has yet to be handled.
         if proxy.is_some() { SUCCESS } else { code }
     }
