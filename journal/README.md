@@ -113,3 +113,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A callback overran the library's stack](bug-callback-overruns-the-stack.md) | the stack had 64 MiB whatever `ulimit -s` said, and no guard |
 | [A window's address depended on timing](bug-window-address-depends-on-timing.md) | its memory came from Regrow's own heap |
 | [An error handler that jumped out kept other threads out of MPI](bug-error-handler-keeps-the-lock.md) | the lock of `MPI_THREAD_MULTIPLE` stayed taken |
+| [A late stdin](bug-late-stdin.md) | rank 0 got an empty one |

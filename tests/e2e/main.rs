@@ -19,6 +19,7 @@ mod files;
 mod forecasts;
 mod install;
 mod kill;
+mod late_input;
 mod late_names;
 mod lateness;
 mod limits;

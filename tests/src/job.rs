@@ -60,6 +60,14 @@ impl Job {
         job
     }
 
+    /// `... | regrow run OPTIONS -- PROGRAM`, and the other end of that pipe.
+    pub fn run_with_pipe(options: &str, program: &Program) -> (Job, std::io::PipeWriter) {
+        let (mut job, (reader, writer)) = (Job::new(&staged_build(), options), std::io::pipe().unwrap());
+        let mut run = job.describe("run --job job", options, program);
+        job.console = Some(job.workspace.spawn("console", run.stdin(reader)));
+        (job, writer)
+    }
+
     /// `regrow init`. The test starts the nodes, and attaches.
     pub fn init(options: &str, program: &Program) -> Job {
         let mut job = Job::new(&staged_build(), options);

@@ -105,7 +105,7 @@ impl JobDir {
         &self.description
     }
 
-    /// The file that rank 0 has as its stdin. Without it, that is empty.
+    /// The file that rank 0 has as its stdin, unless that comes late.
     pub fn input(&self) -> PathBuf {
         self.path.join(INPUT)
     }
@@ -123,6 +123,11 @@ impl JobDir {
     /// The same for the job in `path`, whichever format it has.
     pub fn code_in(path: &Path) -> PathBuf {
         path.join(CODE)
+    }
+
+    /// Publishes one of the files that hold a stdin which comes late.
+    pub fn keep_late_input(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        files::publish(&self.path, name, bytes).map_err(Error::io("write in", &self.path))
     }
 
     /// Call before any daemon starts.

@@ -56,6 +56,7 @@ static DIVERTED: OnceLock<Result<(), String>> = OnceLock::new();
 pub fn divert_system_calls() {
     DIVERTED.get_or_init(patch::install);
     code::divert_loader();
+    files::late_input::watch();
     script::watch();
     undoing::others::watch();
 }

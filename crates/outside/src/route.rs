@@ -173,6 +173,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if call.number == SYS_exit_group {
         children::note_exit();
     }
+    files::late_input::before_call(call);
     let result = match kind {
         Kind::Memory | Kind::Sleep => None,
         Kind::Deadline => time::wait(call),
@@ -190,7 +191,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         Kind::Clock if threads::is_rank() => time::answer(call, caller),
         _ => answer(call, kind),
     };
-    let mut result = result.or_else(|| code::before_kernel(call));
+    let mut result = files::late_input::after_call(call, result.or_else(|| code::before_kernel(call)));
     if result.is_none() && (threads::is_open() || script::is_watched()) {
         result = time::wait_through_checkpoints(call);
     }

@@ -4,8 +4,8 @@
 //! | turn | has changed files | first process | rank's process | child's status | spans hosts | cut |
 //! 0      4                   8               12               16               20            24    32
 //!
-//! | writes made | incarnation | rank | claims | undo | regrow | code server | complaint |
-//! 32            48            52     56       4152   8248     12344         16440
+//! | writes made | incarnation | rank | claims | undo | regrow | code server | complaint | has late input |
+//! 32            48            52     56       4152   8248     12344         16440       18488
 //! ```
 //!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
@@ -38,6 +38,7 @@ const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
 pub const CODE_SERVER_AT: u64 = REGROW + LONGEST_PATH as u64;
 const COMPLAINT: u64 = CODE_SERVER_AT + LONGEST_PATH as u64;
+const HAS_LATE_INPUT: u64 = COMPLAINT + LONGEST_COMPLAINT as u64;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -187,6 +188,15 @@ impl<F: AsFd> Board<F> {
         self.set_word(SPANS_HOSTS, spans_hosts.into());
     }
 
+    /// Whether the rank's stdin is [late](crate::late_input).
+    pub fn has_late_input(&self) -> bool {
+        self.word(HAS_LATE_INPUT) != 0
+    }
+
+    pub fn note_late_input(&self) {
+        self.set_word(HAS_LATE_INPUT, 1);
+    }
+
     /// The latest cut that the job has passed. Zero if none.
     pub fn cut(&self) -> u64 {
         self.long_word(CUT)
@@ -259,7 +269,7 @@ impl<F: AsFd> Board<F> {
     /// Why the job has to halt. The daemon looks once the first process has ended.
     pub fn complaint(&self) -> Option<String> {
         let mut text = [0; LONGEST_COMPLAINT];
-        let len = rustix::io::pread(&self.0, &mut text[..], COMPLAINT).ok().filter(|&len| len > 0)?;
+        let len = rustix::io::pread(&self.0, &mut text[..], COMPLAINT).ok().filter(|_| text[0] != 0)?;
         Some(String::from_utf8_lossy(&text[..len]).trim_end_matches('\0').to_owned())
     }
 

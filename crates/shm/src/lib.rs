@@ -16,6 +16,7 @@ mod holds;
 mod interleavings;
 #[expect(unsafe_code, reason = "maps shared memory, and renumbers sockets")]
 pub mod lane;
+pub mod late_input;
 #[expect(unsafe_code, reason = "maps shared memory")]
 mod layout;
 #[expect(unsafe_code, reason = "writes shared memory")]

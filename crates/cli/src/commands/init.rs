@@ -13,6 +13,9 @@ pub fn init(path: &Path, options: &JobOptions) -> Result<i32> {
     if options.store.is_some() && description.hosts.iter().all(|host| address::is_local(host.address.ip())) {
         checks::writable(&description.store)?;
     }
-    warn_of_one_machine(create(path, description, input::read()?)?.description());
+    let input = input::read()?;
+    let job = create(path, description, &input)?;
+    input.give_up_rest(&job)?;
+    warn_of_one_machine(job.description());
     Ok(0)
 }

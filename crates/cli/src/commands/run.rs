@@ -28,8 +28,9 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
 
     let input = input::read()?;
     let signals = Signals::catch()?;
-    let job = describe::create(&path, description, input)?;
+    let job = describe::create(&path, description, &input)?;
     let _directory = Litter(is_throwaway.then(|| path.clone()));
+    let _receiver = input.receive_rest(&job);
     if !is_throwaway {
         describe::warn_of_one_machine(job.description());
         if run.job.is_none() {

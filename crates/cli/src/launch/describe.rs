@@ -1,6 +1,7 @@
 //! Checks the user's options, and turns them into a job's description.
 
 use crate::args::JobOptions;
+use crate::launch::input::Input;
 use crate::launch::installation::Installation;
 use crate::launch::slurm::Allocation;
 use crate::launch::{machines, program};
@@ -16,9 +17,9 @@ use std::time::SystemTime;
 
 const DEFAULT_K: u32 = 3;
 
-pub fn create(path: &Path, description: Description, input: Option<Vec<u8>>) -> Result<JobDir> {
+pub fn create(path: &Path, description: Description, input: &Input) -> Result<JobDir> {
     let job = JobDir::create(path, description)?;
-    input.map_or(Ok(()), |input| job.keep_input(&input))?;
+    input.keep(&job)?;
     if job.description().protection {
         regrow_node::keep_build(&job).map_err(|cause| {
             refusal!(

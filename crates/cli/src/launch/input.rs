@@ -2,43 +2,122 @@
 
 use crate::words::{Result, refusal, say};
 use bytesize::ByteSize;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use regrow_job::JobDir;
+use regrow_shm::late_input::{DATA, END, RENEW_EVERY};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
-use std::io::{Read, stdin};
+use rustix::io::Errno;
+use std::fs::File;
+use std::io::{self, Write, stdin};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
 
-const MOST: u64 = 256 << 20;
+const MOST: usize = 256 << 20;
 
-/// Schedulers and test runners hand down pipes that they never write to or close.
-const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+/// Schedulers and test runners hand down pipes that they never write to or close. So the job starts after this long.
+const PATIENCE: Duration = Duration::from_millis(200);
 
-/// All of a file or a pipe. A terminal gives nothing.
-pub fn read() -> Result<Option<Vec<u8>>> {
-    let stdin = stdin();
-    let has_input = match rustix::fs::fstat(&stdin).map(|status| FileType::from_raw_mode(status.st_mode)) {
-        Ok(FileType::RegularFile) => true,
-        Ok(FileType::Fifo | FileType::Socket) => {
-            let is_ready = poll(&mut [PollFd::new(&stdin, PollFlags::IN)], Some(&PATIENCE)) == Ok(1);
-            if !is_ready {
-                say(
-                    "nothing came on stdin, so rank 0 will find it empty. Give it a file instead, or /dev/null",
-                );
-            }
-            is_ready
+pub enum Input {
+    Whole(Vec<u8>),
+    /// A pipe on which nothing has come yet.
+    Late,
+}
+
+/// All of a file, or of a pipe that is not silent. A terminal gives nothing.
+pub fn read() -> Result<Input> {
+    match rustix::fs::fstat(stdin()).map(|status| FileType::from_raw_mode(status.st_mode)) {
+        Ok(FileType::Fifo | FileType::Socket) if !is_ready(PATIENCE) => Ok(Input::Late),
+        Ok(FileType::RegularFile | FileType::Fifo | FileType::Socket) => read_to_end(|| ())
+            .map(Input::Whole)
+            .map_err(|cause| refusal!("cannot store stdin, because {cause}.")),
+        Ok(_) | Err(Errno::BADF) => Ok(Input::Whole(Vec::new())),
+        Err(cause) => Err(refusal!("cannot read stdin: {cause}.")),
+    }
+}
+
+fn is_ready(within: Duration) -> bool {
+    poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], within.try_into().ok().as_ref()) == Ok(1)
+}
+
+/// Calls `renew` now and then. The error follows "because".
+fn read_to_end(mut renew: impl FnMut()) -> std::result::Result<Vec<u8>, String> {
+    let (mut input, mut piece, mut renewed) = (Vec::new(), vec![0; 1 << 16], Instant::now());
+    while input.len() <= MOST {
+        if renewed.elapsed() >= RENEW_EVERY {
+            renew();
+            renewed = Instant::now();
         }
-        _ => false,
-    };
-    let mut input = Vec::new();
-    if has_input {
-        stdin
-            .take(MOST + 1)
-            .read_to_end(&mut input)
-            .map_err(|cause| refusal!("cannot read stdin: {cause}."))?;
+        match is_ready(RENEW_EVERY).then(|| rustix::io::read(stdin(), &mut piece[..])) {
+            Some(Ok(0)) => return Ok(input),
+            Some(Ok(len)) => input.extend(&piece[..len]),
+            None | Some(Err(Errno::INTR | Errno::AGAIN)) => {}
+            Some(Err(cause)) => return Err(format!("it cannot be read: {cause}")),
+        }
     }
-    if input.len() as u64 > MOST {
-        return Err(refusal!(
-            "stdin is longer than {}, which is too much to store with the job. Have the program open the file itself.",
-            ByteSize(MOST)
-        ));
+    Err(format!(
+        "it is longer than {}, which is too much to store with the job. Have the program open the file itself",
+        ByteSize(MOST as u64)
+    ))
+}
+
+impl Input {
+    /// Call before any daemon starts.
+    pub fn keep(&self, job: &JobDir) -> Result<()> {
+        match self {
+            Input::Whole(bytes) => job.keep_input(bytes)?,
+            Input::Late => [END, DATA].into_iter().try_for_each(|name| job.keep_late_input(name, &[]))?,
+        }
+        Ok(())
     }
-    Ok(Some(input).filter(|input| !input.is_empty()))
+
+    /// For a command that cannot stay.
+    pub fn give_up_rest(self, job: &JobDir) -> Result<()> {
+        if let Input::Late = self {
+            say("nothing came on stdin, so rank 0 cannot read it. Give it a file instead, or /dev/null");
+            job.keep_late_input(END, b"nothing had come when `regrow init` ended")?;
+        }
+        Ok(())
+    }
+
+    /// Stores a late stdin when it has come, for as long as the result lives.
+    pub fn receive_rest(self, job: &JobDir) -> Option<Receiver> {
+        let Input::Late = self else { return None };
+        let (receiver, job) = (Receiver(Arc::new(Mutex::new(Some(job.clone())))), job.clone());
+        let shared = Receiver(receiver.0.clone());
+        std::thread::spawn(move || {
+            let open = |name| File::options().write(true).open(job.path().join(name));
+            // In place, because rank 0 has it open.
+            let store = |bytes: &[u8]| -> io::Result<()> {
+                let mut data = open(DATA)?;
+                data.write_all(bytes)?;
+                data.sync_all()
+            };
+            let stored = read_to_end(|| _ = open(END).and_then(|end| end.set_modified(SystemTime::now())))
+                .and_then(|bytes| match store(&bytes) {
+                    Ok(()) => Ok(bytes.len()),
+                    Err(cause) => Err(format!("it cannot be written in the job directory: {cause}")),
+                })
+                .inspect_err(|cause| say(format_args!("rank 0 cannot read its stdin, because {cause}")));
+            shared.end(&stored.map_or_else(|cause| cause, |len| len.to_string()));
+        });
+        Some(receiver)
+    }
+}
+
+/// Holds the job until the end of its stdin has been written down.
+pub struct Receiver(Arc<Mutex<Option<JobDir>>>);
+
+impl Receiver {
+    /// If this fails, a reader gives up by itself.
+    fn end(&self, text: &str) {
+        if let Ok(mut job) = self.0.lock() {
+            job.take().inspect(|job| _ = job.keep_late_input(END, text.as_bytes()));
+        }
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.end("it had not all come when the command that started the job ended");
+    }
 }

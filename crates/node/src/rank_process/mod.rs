@@ -1,5 +1,6 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
+mod input;
 mod lingering;
 mod listening;
 mod pacing;
@@ -168,8 +169,9 @@ impl RankProcess {
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
                 drop_stale_caches(&job, &launcher, blocking)?;
-                let input = (incarnation_id.rank == 0).then(|| open_input(&job, blocking)).flatten();
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
+                let input =
+                    if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
                 let inherited = Inherited {
                     link: &link_files,
                     staging: staging.file(),
@@ -354,12 +356,6 @@ fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io:
         *is_done = true;
     }
     Ok(())
-}
-
-/// What rank 0 reads as its stdin, if that file exists.
-#[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn open_input(job: &Job, blocking: &Blocking) -> Option<File> {
-    File::open(job.directory(blocking).input()).ok()
 }
 
 pub fn private_memory(name: &str) -> io::Result<File> {

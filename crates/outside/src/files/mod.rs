@@ -24,6 +24,7 @@ mod claims;
 mod copy;
 mod descriptors;
 pub mod handlers;
+pub mod late_input;
 mod leg;
 mod lending;
 mod location;
