@@ -114,3 +114,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A window's address depended on timing](bug-window-address-depends-on-timing.md) | its memory came from Regrow's own heap |
 | [An error handler that jumped out kept other threads out of MPI](bug-error-handler-keeps-the-lock.md) | the lock of `MPI_THREAD_MULTIPLE` stayed taken |
 | [A late stdin](bug-late-stdin.md) | rank 0 got an empty one |
+| [A clock that stood still](bug-clock-stands-still.md) | it did so for minutes after a restart or a resume |
+| [Clocks that ran backwards](bug-clocks-run-backwards.md) | processor time after a restore, and a reading beside a thread in MPI |
+| [A poll that blocked](bug-poll-blocks.md) | after a restart it waited for a source that was out of MPI |
+| [Replays that halted needlessly](bug-sound-replay-halts.md) | a seek between wildcards, a long run of readings, and `MPI_Wtick` |

@@ -21,7 +21,7 @@ A stop is the same cut, never released. A rank that is computing [is not waited 
 **An archive holds no receipts.** Nothing that a rank did after its capture has reached anyone before the cut. So the archive is the state
 of a job in which every rank crashed just after a checkpoint, with no later receipt saved, and ordinary recovery handles that: a
 resumed rank is incarnation 1, and the archive stands where the program's start would. The cut waits for replays to end, but not for a
-restarted rank to stop following forecasts. Those are in its image, and it follows them again.
+restarted rank to stop following forecasts. Those are in its image, and it follows them again. Any other rank starts on new ground.
 
 **It is copied from a vault, and not from staging.** Staging is needed for the next checkpoint, and at the target's rate a sender log fills in
 under half a minute (calculated). The cut's captures become durable in an ordinary round, which also leaves their tails out. A rank takes no

@@ -124,3 +124,16 @@ fn checkpoints_and_restores_end_no_wait_of_another_thread() {
     job.wait_for_checkpoints(3).kill_rank(0).wait_for_recovery();
     job.stop().assert_passed();
 }
+
+#[test]
+fn processor_time_goes_on_after_a_restore_in_every_thread() {
+    let mut job =
+        Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 1s", &Program::new("steady_clocks.c", "used"));
+    job.wait_for_checkpoints(2).kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("steady_clocks.c", "beside")).finish().assert_passed();
+}

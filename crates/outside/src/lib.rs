@@ -189,6 +189,7 @@ impl Session<'_> {
     pub fn before_capture(&mut self) {
         self.keep_script();
         self.prepare_files_for_capture();
+        self.outside.clocks.note_capture();
         time::freeze();
         threads::forget_process();
     }

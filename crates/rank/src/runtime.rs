@@ -435,10 +435,11 @@ impl Runtime {
             self.engine.skip_to(legacy.call);
         }
         if daemon.setup().incarnation > 0 {
+            let resume = if daemon.setup().is_resumed { Engine::resume_from_cut } else { Engine::resume };
             self.session(|session| session.require_recording());
             let receipts = read_last(inherited(fd::RECEIPTS), legacy.map(|legacy| legacy.unreplayed))
                 .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));
-            self.engine.resume(&mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
+            resume(&mut self.engine, &mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
         }
     }
 

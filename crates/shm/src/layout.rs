@@ -49,6 +49,8 @@ pub struct Setup {
     pub ranks: u32,
     pub first_placement: regrow_protocol::FirstPlacement,
     pub protected: bool,
+    /// Whether this is the first incarnation since the job was resumed.
+    pub is_resumed: bool,
     pub machine: String,
     /// When the job was created, since 1970.
     pub created: std::time::Duration,

@@ -667,6 +667,7 @@ mod tests {
             incarnation,
             ranks: 3,
             protected: true,
+            is_resumed: false,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

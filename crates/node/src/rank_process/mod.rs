@@ -131,6 +131,7 @@ impl RankProcess {
             ranks: job.ranks,
             first_placement: job.first_placement.clone(),
             protected: job.protection,
+            is_resumed: job.resumed.is_some() && incarnation_id.incarnation == 1,
             machine: spawn_config.machine.to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
             daemon: std::process::id(),

@@ -13,7 +13,7 @@
 use super::call_sites::CallSite;
 use super::readings::Source;
 use super::resolution;
-use super::ticks::{Budget, Ledger, Must, Reading};
+use super::ticks::{Budget, LONGEST_TICK, Ledger, Must, Reading};
 use regrow_protocol::receipt::{Call, GLANCE_BITS, is_glance};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ const SPINNING_AFTER: u32 = 16;
 const MARGIN: u32 = 2;
 const LEAST_PERMIT: u32 = 64;
 const GREATEST_PERMIT: u32 = 1 << 20;
+/// Readings are counted for this long, to see how many a tick may have.
+const WINDOW: u64 = 1 << 26;
 
 /// Between receipts a clock creeps on by a nanosecond for each reading, so that a program can divide by any interval.
 /// Replay may take more or fewer readings between two other calls, so each such call counts as this many.
@@ -93,6 +95,10 @@ pub struct Clock {
     carried: [u64; 2],
     read_at: u64,
     close_readings: u32,
+    /// When the current window began, its readings so far, and those of the longest tick at the last window's rate.
+    window_began: u64,
+    readings_in_window: u64,
+    readings_in_tick: u64,
     budget: Budget,
     is_ticking: bool,
     ledger: Ledger,
@@ -138,8 +144,8 @@ impl Clock {
     }
 
     /// Whether a predecessor that got this far may have been silent. None was once this incarnation has read the true time.
-    pub fn may_have_been_silent(&self) -> bool {
-        self.has_replayed && self.is_permitted(MARGIN)
+    pub fn may_have_been_silent(&self, call: Call) -> bool {
+        is_glance(call) && self.has_replayed && self.is_permitted(MARGIN)
     }
 
     fn is_permitted(&self, margin: u32) -> bool {
@@ -163,6 +169,11 @@ impl Clock {
 
     pub fn note_replay(&mut self) {
         self.has_replayed = true;
+    }
+
+    /// Makes this live reading show the true time, which the program has seen in a reading that was not recorded.
+    pub fn catch_up(&mut self) {
+        (self.has_replayed, self.has_slept) = (true, true);
     }
 
     /// Every reading ends with this.
@@ -197,6 +208,7 @@ impl Clock {
             self.shown = self.shown.max(self.latest.time);
             self.ledger.restart(self.shown);
         }
+        self.count_in_window(now);
         let [truth, system] = self.carry(look.measured);
         let unmoved = self.unmoved(call);
         let is_ticking = self.budget.is_spent(now, self.readings_since_send == 0, hold);
@@ -214,7 +226,8 @@ impl Clock {
         }
 
         let has_begun = !std::mem::replace(&mut self.is_ticking, is_ticking);
-        let resolution = if is_ticking { resolution::widen(self.ledger.resolution_wanted()) } else { 0 };
+        // It widens only when the receipt is applied, since replay must report the same.
+        let resolution = if is_ticking { resolution::if_widened(self.ledger.resolution_wanted()) } else { 0 };
         let site = if is_ticking { site(has_begun) } else { CallSite::default() };
         let time = self.ledger.advance(Reading {
             now,
@@ -237,7 +250,11 @@ impl Clock {
         // The kernel's part of what is shown is its part of what was owed.
         let (paid, owed) = (u128::from(time - self.shown), u128::from(truth - self.shown).max(1));
         let system = self.latest.system + (u128::from(system - self.latest.system) * paid / owed) as u64;
-        let permit = self.latest.permit.max(self.readings_since_advance.saturating_mul(2));
+        // A successor's clock stands still for the whole permit, so that must shrink when readings become rare.
+        let used = self.readings_since_advance.saturating_mul(2);
+        let needed = (2 * self.readings_in_tick).try_into().unwrap_or(u32::MAX);
+        let is_used_up = self.readings_since_advance >= self.latest.permit;
+        let permit = if is_used_up { used } else { self.latest.permit.max(used).min(needed) };
         Some(Advance {
             time,
             system,
@@ -245,6 +262,16 @@ impl Clock {
             resolution: resolution.max(1).ilog2() as u8,
             sends: if is_ticking { self.sends } else { 0 },
         })
+    }
+
+    fn count_in_window(&mut self, now: u64) {
+        self.readings_in_window += 1;
+        let elapsed = now.saturating_sub(self.window_began);
+        let in_tick = self.readings_in_window * LONGEST_TICK / elapsed.clamp(WINDOW, LONGEST_TICK);
+        self.readings_in_tick = if elapsed < WINDOW { self.readings_in_tick.max(in_tick) } else { in_tick };
+        if elapsed >= WINDOW {
+            (self.window_began, self.readings_in_window) = (now, 0);
+        }
     }
 
     /// Processor time starts again from zero in each incarnation, and the clock goes on from where it was.
@@ -255,5 +282,58 @@ impl Clock {
         let least = (self.shown - self.latest.system).max(self.ledger.truth().saturating_sub(system));
         *user_carried = least.saturating_sub(user).max(*user_carried);
         [user + *user_carried + system, system]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first reading after a send and a wait. Says whether it made a receipt.
+    fn read(clock: &mut Clock, step: u64, now: u64, hold: u64) -> bool {
+        let call = step * (GLANCE_BITS + 1) + 1;
+        clock.count(step, 0);
+        let look = Look { now, measured: [now, 0], hold, waited: 0, zero: 0, grain: 0 };
+        let advance = clock.decide(call, look, |_| CallSite::default());
+        advance.inspect(|&advance| clock.apply(call, advance));
+        clock.show(call);
+        advance.is_some()
+    }
+
+    /// One that has ticked for 10,000 steps of 100 us.
+    fn ticking() -> Clock {
+        let mut clock = Clock::new(Source::Job);
+        (1..=10_000).for_each(|step| _ = read(&mut clock, step, step * 100 * MICROSECOND, 100 * MICROSECOND));
+        clock
+    }
+
+    /// `MPI_Wtick` may be called after any reading, and replay learns of a wider resolution only from a receipt.
+    #[test]
+    fn the_resolution_does_not_widen_at_a_silent_reading() {
+        let (mut clock, first) = (ticking(), resolution::current());
+        for step in 10_001..60_000 {
+            let before = resolution::current();
+            let has_receipt = read(&mut clock, step, step * 100 * MICROSECOND, 2 * MILLISECOND);
+            assert!(has_receipt || resolution::current() == before, "no receipt says so, in step {step}");
+        }
+        assert!(resolution::current() > first);
+    }
+
+    #[test]
+    fn the_permit_shrinks_soon_after_readings_have_become_rare() {
+        let mut clock = ticking();
+        assert!(clock.latest.permit > 4 * LEAST_PERMIT);
+        (1..=20).for_each(|step| {
+            _ = read(&mut clock, 10_000 + step, SECOND + step * 9 * MILLISECOND, 100 * MICROSECOND)
+        });
+        assert!(clock.latest.permit <= 2 * LEAST_PERMIT, "{}", clock.latest.permit);
+    }
+
+    /// Such a glance has the number of an ordinary call, so the next successor needs its receipt.
+    #[test]
+    fn a_successor_is_not_silent_at_a_glance_that_has_overflowed() {
+        let (mut clock, overflowed) = (ticking(), 10_001 * (GLANCE_BITS + 1));
+        clock.note_replay();
+        assert!(clock.may_have_been_silent(overflowed - 1) && !clock.may_have_been_silent(overflowed));
     }
 }

@@ -11,6 +11,7 @@ mod readings;
 mod resolution;
 mod ticks;
 mod timeline;
+mod unrecorded;
 mod waits;
 
 pub use call_sites::Caller;
@@ -73,7 +74,7 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
 fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
     let recorded = if_recorded(|session| session.read_clock(source, zero, grain, caller));
-    Some(zero + recorded.or_else(|| source.is_elapsed_time().then(timeline::now_for_any_thread))?)
+    Some(zero + recorded.or_else(|| unrecorded::read(source))?)
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
@@ -116,18 +117,32 @@ pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
     match call.number {
         libc::SYS_clock_gettime => call.output(1, timespec(read(call.int(0), Duration::ZERO, caller)?)),
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
-            call.output(1, if_recorded(|session| session.read_usage(caller))?);
+            match if_recorded(|session| session.read_usage(caller)) {
+                Some(usage) => call.output(1, usage),
+                None if call.execute() == 0 => call.output(1, unrecorded::usage().map(timeval)),
+                None => return None,
+            }
         }
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_CHILDREN => {
             call.output(1, if_recorded(|session| session.read_usage_of_children())?.words());
         }
         libc::SYS_getrusage => {
-            return if_recorded(|session| session.observe(call, 1, size_of::<libc::rusage>()));
+            let recorded = if_recorded(|session| session.observe(call, 1, size_of::<libc::rusage>()));
+            match recorded.unwrap_or_else(|| call.execute()) {
+                0 => unrecorded::carry_thread_usage(call),
+                failed => return Some(failed),
+            }
         }
         libc::SYS_times => {
             let (used, now) = if_recorded(|session| {
                 let used = session.read_times(caller);
                 (used, session.read_clock(Source::Job, Duration::ZERO, Duration::from_millis(10), caller))
+            })
+            .or_else(|| {
+                let (mut of_kernel, [user, system]) = ([0u64; 4], unrecorded::usage());
+                call.with(0, of_kernel.as_mut_ptr() as usize).execute();
+                let [_, _, children, in_kernel] = of_kernel.map(|it| Duration::from_millis(it * 10));
+                Some(([user, system, children, in_kernel], unrecorded::read(Source::Job)?))
             })?;
             call.output(0, used.map(ticks));
             return Some(ticks(source_of(libc::CLOCK_MONOTONIC)?.1 + now));

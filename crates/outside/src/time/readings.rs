@@ -2,7 +2,7 @@
 
 use super::call_sites::{CallSites, Caller};
 use super::clock::{Advance, Clock, Look};
-use super::{Used, deadlines, machine_clock, timeline, timeval};
+use super::{Used, deadlines, machine_clock, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
@@ -29,7 +29,8 @@ impl Source {
     }
 }
 
-const SOURCES: [Source; 5] = [Source::Job, Source::Calendar, Source::Process, Source::Thread, Source::Usage];
+pub const SOURCES: [Source; 5] =
+    [Source::Job, Source::Calendar, Source::Process, Source::Thread, Source::Usage];
 
 type Counters = [i64; 14];
 
@@ -91,7 +92,12 @@ impl Clocks {
         }
     }
 
+    pub fn note_capture(&mut self) {
+        unrecorded::before_capture();
+    }
+
     pub fn note_restore(&mut self) {
+        unrecorded::after_restore();
         self.clocks.iter_mut().for_each(Clock::note_replay);
     }
 
@@ -149,9 +155,12 @@ impl Session<'_> {
         let Clocks { clocks, call_sites, .. } = &mut self.outside.clocks;
         let clock = &mut clocks[source as usize];
         let mut live_at = None;
-        if glance == Glance::Replayed || may_trail && clock.may_have_been_silent() {
+        if glance == Glance::Replayed || may_trail && clock.may_have_been_silent(call) {
             clock.note_replay();
         } else {
+            if unrecorded::take_is_ahead(source) {
+                clock.catch_up();
+            }
             let mut times = std::iter::repeat_with(|| nanoseconds(timeline::now()));
             let now = *live_at.insert(times.find(|&now| !clock.is_too_soon(now)).expect("time goes on"));
             let look = Look {
@@ -220,7 +229,7 @@ fn nanoseconds(time: Duration) -> u64 {
 
 /// A clock of processor time takes a system call even at a silent reading, as it does without Regrow. Nothing else
 /// could say how much of it each interval is owed.
-fn measure(source: Source, now: u64) -> [u64; 2] {
+pub fn measure(source: Source, now: u64) -> [u64; 2] {
     match source {
         Source::Job | Source::Calendar => [now, 0],
         Source::Process => [nanoseconds(machine_clock(ClockId::ProcessCPUTime)), 0],

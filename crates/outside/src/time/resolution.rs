@@ -27,8 +27,12 @@ pub fn current() -> u64 {
     RESOLUTION.load(Relaxed) & !IS_TOLD
 }
 
-/// Returns what it now is.
-pub fn widen(to: u64) -> u64 {
+/// What [`widen`] would make it.
+pub fn if_widened(to: u64) -> u64 {
+    let now = RESOLUTION.load(Relaxed);
+    if now & IS_TOLD == 0 { now.max(to) } else { now & !IS_TOLD }
+}
+
+pub fn widen(to: u64) {
     let _ = RESOLUTION.fetch_update(Relaxed, Relaxed, |now| (now & IS_TOLD == 0).then_some(now.max(to)));
-    current()
 }

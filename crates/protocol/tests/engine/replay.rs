@@ -1,9 +1,9 @@
 //! A faithful replay is told what its predecessor was.
 
-use crate::solo::{ANY, Solo, acknowledgement, from, synchronous_message};
+use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any};
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
-use regrow_protocol::rank::{Address, Pattern, Recalled, Stall};
+use regrow_protocol::rank::{Address, Answer, Pattern, Recalled, Stall};
 use regrow_protocol::receipt::Outcome;
 
 #[test]
@@ -104,5 +104,53 @@ fn a_receive_that_is_never_waited_for_is_filled_as_early_as_it_was_the_first_tim
         }
         run(&mut rank, later);
         run(&mut rank.successor(), later);
+    }
+}
+
+/// The first may have printed the source, which waits for every receipt that it has written, and for no later one.
+#[test]
+fn a_forecast_is_followed_beyond_a_call_that_was_passed() {
+    let mut first = Solo::plain();
+    first.foresee(1);
+    assert_eq!(first.recall(), Ok(Recalled::Live));
+    first.engine.pass();
+    first.hear_from([1]);
+    assert_eq!(first.receive(ANY), 1);
+
+    let mut second = first.successor();
+    second.hear_from([2, 1]);
+    if second.recall() == Ok(Recalled::Live) {
+        second.engine.pass();
+    }
+    assert_eq!(second.receive(ANY), 1);
+}
+
+#[test]
+fn a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart() {
+    let exchange = |rank: &mut Solo| {
+        let request = rank.post(from(2));
+        rank.hear_from([2]);
+        assert_eq!(rank.ask(test_any(&[request])), Ok(Answer::One(0)));
+        rank.wait(request).unwrap();
+    };
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Named { count: 100 });
+    first.forecast(ORIGIN, Outcomes::Choices { count: 100 });
+    assert_eq!(first.ask(probe(from(1))), Ok(Answer::Missed));
+    exchange(&mut first);
+
+    let mut second = first.successor();
+    assert_eq!(second.ask(probe(from(1))), Ok(Answer::Missed));
+    exchange(&mut second);
+    assert_eq!(second.ask(probe(from(1))), Ok(Answer::Missed));
+}
+
+#[test]
+fn a_rank_that_is_resumed_is_on_new_ground_unless_it_was_behind_a_predecessor_at_the_cut() {
+    let mut first = Solo::plain();
+    first.foresee(1);
+    for (mut rank, was_behind) in [(first.successor().checkpoint(), true), (first.checkpoint(), false)] {
+        rank.engine.resume_from_cut(&mut rank.link, Vec::new()).unwrap();
+        assert_eq!(rank.engine.may_trail_predecessor(), was_behind);
     }
 }

@@ -22,6 +22,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             ranks: 1,
             first_placement: Default::default(),
             protected: true,
+            is_resumed: false,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

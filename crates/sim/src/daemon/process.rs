@@ -191,7 +191,11 @@ impl Process {
 
     fn work(&mut self, env: &mut Env) -> Result<(), Stall> {
         if let Some(script) = self.script.take() {
-            self.program.engine.resume(&mut self.link, script)?;
+            if env.scenario.origin.is_some() && self.incarnation_id.incarnation == 1 {
+                self.program.engine.resume_from_cut(&mut self.link, script)?;
+            } else {
+                self.program.engine.resume(&mut self.link, script)?;
+            }
         }
         if self.holds_out_until.take_if(|deadline| env.now >= *deadline).is_some() {
             let is_poll = self.program.engine.would_miss();

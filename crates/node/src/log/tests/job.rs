@@ -389,6 +389,7 @@ impl RankProcesses for World {
             ranks: shape.ranks,
             first_placement: Default::default(),
             protected: true,
+            is_resumed: false,
             machine: String::new(),
             created: Duration::ZERO,
             daemon: 0,

@@ -20,7 +20,7 @@ const BURST: u64 = 64;
 
 const SHORTEST_TICK: u64 = 1 << 20;
 /// A site is paid within a tick and a half, which is then 2% of 20 s.
-const LONGEST_TICK: u64 = 1 << 28;
+pub const LONGEST_TICK: u64 = 1 << 28;
 
 /// An interval of this many holds is shown at once.
 const LONG: u64 = 32;

@@ -53,6 +53,8 @@ pub struct Engine<B> {
     call: Call,
     /// The latest missed poll that has no receipt yet.
     missed: Option<Call>,
+    /// Whether that run includes a call that was passed, of which the daemon knows nothing.
+    has_passed: bool,
     /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
     told_of_miss: Call,
     skipped_glances: Vec<(Call, Outcome)>,
@@ -88,6 +90,7 @@ impl<B: Buffer> Engine<B> {
             reliance: Reliance::default(),
             call: ORIGIN,
             missed: None,
+            has_passed: false,
             told_of_miss: 0,
             skipped_glances: Vec::new(),
             probed: None,

@@ -73,6 +73,6 @@ impl<B: Buffer> Engine<B> {
 
     /// A miss that timing did not decide, so that nothing need wait for it to be saved.
     pub fn pass(&mut self) {
-        self.missed = Some(self.call);
+        (self.missed, self.has_passed) = (Some(self.call), true);
     }
 }

@@ -142,7 +142,17 @@ impl<B: Buffer> Engine<B> {
         port.missed(self.call);
     }
 
+    /// Comes before the program learns what a forecast may have decided. A successor breaks new ground at a call that was
+    /// passed and has no receipt, and would decide otherwise. Forecasts of named receives decide nothing.
+    #[inline]
+    pub(super) fn record_passes(&mut self, port: &mut impl Port) {
+        if self.has_passed && (self.cycles.plan.end() > 0 || self.choices.plan.end() > 0) {
+            self.record_misses(port);
+        }
+    }
+
     pub(super) fn record_misses(&mut self, port: &mut impl Port) {
+        self.has_passed = false;
         if let Some(through) = self.missed.take() {
             port.report(Report::Receipt(Receipt::Missed { through }));
         }

@@ -59,6 +59,17 @@ impl<B: Buffer> Engine<B> {
         self.replay_receipts(port).map(drop)
     }
 
+    /// Starts the first incarnation after an archive's cut. Nothing that a rank did after its capture has reached anyone,
+    /// so the ground is new, unless it was itself still behind a predecessor.
+    pub fn resume_from_cut(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
+        let is_new = receipts.is_empty() && !self.may_trail_predecessor();
+        self.resume(port, receipts)?;
+        if is_new {
+            self.break_new_ground(port);
+        }
+        Ok(())
+    }
+
     /// Whether receipts remain to be replayed.
     pub fn is_replaying_receipts(&self) -> bool {
         self.replay_log.remaining() > 0

@@ -44,6 +44,7 @@ impl<B: Buffer> Engine<B> {
                 } else {
                     self.mailbox.reach.note_collected(Some(status.source).filter(|_| !status.cancelled));
                 }
+                self.record_passes(port);
                 self.choices.note_wait();
                 self.polls.note_work();
                 return Ok((status, buffer));
@@ -65,7 +66,7 @@ impl<B: Buffer> Engine<B> {
     /// Answers a query, without using up its requests.
     pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
         let foreseeable = self.in_order(query);
-        let in_order = foreseeable.filter(|_| query.blocking || !self.polls.is_in_loop());
+        let in_order = foreseeable.filter(|_| query.blocking || self.polls.is_choice(query));
         let answer = match self.replay_query(port, query, in_order)? {
             Some(answer) => answer,
             None => self.decide_query(port, query, in_order)?,
@@ -79,6 +80,7 @@ impl<B: Buffer> Engine<B> {
             self.polls.note_work();
         }
         if in_order.is_some() {
+            self.record_passes(port);
             match answer {
                 Answer::Missed | Answer::Probed(_) => self.choices.pass(),
                 _ => self.choices.made(query.requests.len()),
