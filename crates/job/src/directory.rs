@@ -86,6 +86,13 @@ impl JobDir {
         Ok(JobDir::new(path, leg, description, key))
     }
 
+    /// Whether another job has been made at this one's path, which has been moved or removed.
+    pub fn is_replaced(&self) -> bool {
+        // The key is much shorter than the description.
+        !fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex())
+            && JobDir::open(&self.path).is_ok_and(|there| there.description.id != self.description.id)
+    }
+
     /// Absolute.
     pub fn path(&self) -> &Path {
         &self.path

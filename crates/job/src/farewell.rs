@@ -2,6 +2,8 @@
 //!
 //! A view grows with the job, and nearly all daemons leave with the same one. It is therefore kept
 //! apart, once for each roster version, and a daemon's own file holds only its own ranks.
+//!
+//! Every name has the job's id in it, because the daemons of a job that was moved away still write to its old path.
 
 use crate::{Costs, JobDir, RankReport, files};
 use regrow_control::View;
@@ -48,8 +50,8 @@ impl Note {
         (self.committed, self.version)
     }
 
-    fn view_name(&self) -> String {
-        format!("{}.{}", self.version, if self.committed { COMMITTED } else { "alone" })
+    fn view_name(&self, job: &JobDir) -> String {
+        format!("{}{}.{}", job.stamp(), self.version, if self.committed { COMMITTED } else { "alone" })
     }
 }
 
@@ -66,18 +68,18 @@ impl JobDir {
             version: view.roster.version,
         };
         let views = self.leg_path().join(VIEWS);
-        if !views.join(note.view_name()).exists() {
-            files::publish(&views, &note.view_name(), &encode(view))?;
+        if !views.join(note.view_name(self)).exists() {
+            files::publish(&views, &note.view_name(self), &encode(view))?;
         }
         // A cut-off daemon must not overwrite what its successor of the same name has committed.
-        let name = format!("{machine}.{}", note.view_name());
+        let name = format!("{machine}.{}", note.view_name(self));
         files::publish(&self.leg_path().join(NOTES), &name, &encode(&note))
     }
 
     /// The end that some daemon has left with, if it was committed. Only one file is read, so all can afford to ask.
     pub fn committed_end(&self) -> Option<End> {
         let directory = self.leg_path().join(NOTES);
-        let mut committed = files::published(&directory).filter(|name| name.ends_with(COMMITTED));
+        let mut committed = self.own_names(&directory).filter(|name| name.ends_with(COMMITTED));
         committed.find_map(|name| read::<Note>(&directory.join(name))).map(|note| note.end)
     }
 
@@ -85,11 +87,11 @@ impl JobDir {
     pub fn last_farewell(&self) -> Option<Farewell> {
         let directory = self.leg_path().join(NOTES);
         let mut notes: Vec<Note> =
-            files::published(&directory).filter_map(|name| read(&directory.join(name))).collect();
+            self.own_names(&directory).filter_map(|name| read(&directory.join(name))).collect();
         notes.sort_by_key(Note::authority);
         let views = self.leg_path().join(VIEWS);
         let (best, view) =
-            notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;
+            notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name(self)))?)))?;
         Some(Farewell {
             machine: best.machine.clone(),
             view,
@@ -98,6 +100,15 @@ impl JobDir {
             end: best.end.clone(),
             committed: best.committed,
         })
+    }
+
+    fn stamp(&self) -> String {
+        format!("{:016x}.", self.description().id)
+    }
+
+    fn own_names(&self, directory: &Path) -> impl Iterator<Item = String> + use<> {
+        let stamp = self.stamp();
+        files::published(directory).filter(move |name| name.contains(&stamp))
     }
 }
 

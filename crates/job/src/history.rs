@@ -13,7 +13,7 @@ const HISTORY: &str = "history.jsonl";
 impl JobDir {
     /// Adds `events`, some of which may be there already.
     pub fn keep_history(&self, events: &[Event]) -> io::Result<()> {
-        if events.is_empty() {
+        if events.is_empty() || self.is_replaced() {
             return Ok(());
         }
         // The first newline ends whatever a writer that died has left.

@@ -44,9 +44,9 @@ pub(crate) fn path(job: &Path, leg: u32) -> PathBuf {
 }
 
 impl JobDir {
-    /// Whether the job has been resumed since this was opened.
+    /// Whether the job has been resumed since this was opened, or another has taken its directory.
     pub fn is_superseded(&self) -> io::Result<bool> {
-        Ok(latest(self.path())? > self.leg())
+        Ok(latest(self.path())? > self.leg() || self.is_replaced())
     }
 
     /// The directory of this leg or another.

@@ -122,3 +122,17 @@ fn left_output_comes_back_in_order_of_position() {
     assert_eq!(pieces.iter().map(|piece| piece.positions.clone()).collect::<Vec<_>>(), [98..103, 100..105]);
     assert_eq!(fs::read(&pieces[0].path).unwrap(), b"early");
 }
+
+#[test]
+fn what_a_job_that_was_moved_away_writes_is_nothing_to_the_next() {
+    let (scratch, old) = job();
+    fs::rename(old.path(), scratch.path().join("old")).unwrap();
+    assert!(!old.is_superseded().unwrap());
+    let id = old.description().id ^ 1;
+    let new = JobDir::create(old.path(), Description { id, ..old.description().clone() }).unwrap();
+    old.say_farewell(&farewell("m0", 0, 7, 0, true)).unwrap();
+    assert!(new.last_farewell().is_none() && new.committed_end().is_none());
+    assert!(old.is_superseded().unwrap() && !new.is_superseded().unwrap());
+    old.leave_output(0, Destination::Stdout, 100, b"old").unwrap();
+    assert!(new.left_output().iter().all(|piece| new.read_left_output(piece).unwrap().is_none()));
+}

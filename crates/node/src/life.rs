@@ -36,7 +36,7 @@ enum Parting {
     Missed(End),
     CutOff(End),
     Lost,
-    /// The job has been resumed on other daemons.
+    /// The job has been resumed on other daemons, or another job has taken its directory.
     Superseded,
     Drained,
     Signalled(i32),
@@ -86,7 +86,9 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
             None
         }
         Parting::Superseded => {
-            tracing::warn!("the job has been resumed without this daemon, which therefore leaves");
+            tracing::warn!(
+                "the job has been resumed without this daemon, or another has taken its directory, so the daemon leaves"
+            );
             Some(SUPERSEDED)
         }
     };
@@ -124,7 +126,9 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
             (Standing::CutOff(end), ..) => return Ok(Parting::CutOff(end.clone())),
             _ => {}
         }
-        if event_loop.state.fence.as_ref().is_some_and(Fence::is_superseded) {
+        if event_loop.state.fence.as_ref().is_some_and(Fence::is_superseded)
+            || lookout.is_replaced(&event_loop.state)
+        {
             return Ok(Parting::Superseded);
         }
         if let Some(end) = lookout.poll(&event_loop.state, event_loop.view.has_quorum) {

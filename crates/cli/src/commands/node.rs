@@ -48,6 +48,10 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
     // that this one cannot. But if the job directory cannot be read at all, that is the error to report.
     let (job, is_own_build) = (JobDir::open(&args.job), build::become_regrow_of(&args.job));
     let job = job.inspect_err(|error| *has_run = error.is_outage())?;
+    if restart.has_served_another(&job) {
+        say("another job has taken the directory of this daemon's, so the daemon leaves");
+        return Ok(HALTED);
+    }
     restart.learn(&job);
     let is_claimed = job.may_be_claimed(&args.name);
     is_own_build.inspect_err(|_| *has_run = is_claimed)?;

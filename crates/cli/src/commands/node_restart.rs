@@ -34,6 +34,7 @@ pub struct Restart {
 #[derive(Default, Serialize, Deserialize)]
 struct State {
     served_leg: Option<u32>,
+    served_job: Option<u64>,
     patience: Option<Duration>,
     /// Tries are counted and not timed, since one may hang for the whole of an outage and only then fail.
     failed_tries: u32,
@@ -57,6 +58,11 @@ impl Restart {
         self.state.served_leg
     }
 
+    /// Whether this process has been a daemon of another job, which had the same path.
+    pub fn has_served_another(&self, job: &JobDir) -> bool {
+        self.state.served_job.is_some_and(|id| id != job.description().id)
+    }
+
     pub fn learn(&mut self, job: &JobDir) {
         let description = job.description();
         self.state.patience = Some(description.wait_for_machines.max(2 * description.failure_timeout));
@@ -65,6 +71,7 @@ impl Restart {
     /// Becomes a new daemon, which has a new identity and joins as a spare. Returns only if that cannot be run.
     pub fn after_serving(&mut self, job: &JobDir) -> Refusal {
         (self.state.served_leg, self.state.failed_tries) = (Some(job.leg()), 0);
+        self.state.served_job = Some(job.description().id);
         self.exec()
     }
 

@@ -264,7 +264,8 @@ impl Console {
     }
 
     fn take_over(&mut self) {
-        if self.collector.is_some() {
+        // It must not keep another job's console from its lock.
+        if self.collector.is_some() || self.job.is_replaced() {
             return;
         }
         let outcome = Collector::take_over(&self.job).and_then(|collector| {

@@ -20,7 +20,9 @@ pub fn is_interruption(end: &End) -> bool {
 }
 
 pub fn after_failure(job: &JobDir) -> String {
-    if job.is_superseded().unwrap_or(false) {
+    if job.is_replaced() {
+        return format!("Another job has been started in {} since.", job.path().display());
+    } else if job.is_superseded().unwrap_or(false) {
         return format!(
             "The job has been resumed since. Watch it with: regrow attach {}",
             job.path().display()

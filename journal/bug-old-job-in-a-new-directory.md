@@ -1,0 +1,25 @@
+# An old job ended into a new job's directory
+
+## How it showed
+
+`regrow run` was killed, so its job went on. The user moved the job directory away, and ran again under the same name. When the old job
+ended, the new one printed its last lines and exited with its 0 in place of its own 3.
+
+## Cause
+
+Daemons and consoles find the job directory by its path, and nothing that they wrote there named their job.
+
+## Fix
+
+Farewells and views have the job's id in their names, and left output and the journal have it in their checksums and tags. Readers ignore
+what is another job's. A daemon looks every 2 s whether another job has been made at its path, and then leaves, as it does for a later leg.
+It does not come back as a spare of that job. The old job writes no history there, and prunes no archives or undo records.
+
+## Cost
+
+The old job ends, where it used to run on. Each daemon reads one short file every 2 s, off its event loop. Until that look, the old ranks can still
+write claims into the new directory.
+
+## Test
+
+`what_a_job_that_was_moved_away_writes_is_nothing_to_the_next` in `crates/job/tests/directory.rs`, and `endings::a_job_leaves_when_another_takes_its_directory`.
