@@ -119,3 +119,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A poll that blocked](bug-poll-blocks.md) | after a restart it waited for a source that was out of MPI |
 | [Replays that halted needlessly](bug-sound-replay-halts.md) | a seek between wildcards, a long run of readings, and `MPI_Wtick` |
 | [An old job ended into a new job's directory](bug-old-job-in-a-new-directory.md) | the new job printed the old one's lines, and exited with its code |
+| [The summary counted repeated losses once](bug-repeated-losses.md) | a machine that was lost twice within one recovery counted once |

@@ -25,11 +25,15 @@ pub struct Failure {
 
     /// Names and racks.
     pub machines: BTreeMap<String, String>,
+    /// How often one of those was lost. It may have come back, and been lost again.
+    pub losses: usize,
     /// Silent machines that the job could not do without.
     pub awaited: BTreeSet<String>,
     /// Every rank that was restarted, and those of them whose machine lived.
     pub ranks: BTreeSet<Rank>,
     pub crashed: BTreeSet<Rank>,
+    /// How often one of the latter was restarted.
+    pub crashes: usize,
     /// The first that was given.
     pub reason: String,
     /// Whether any of it is due to something other than a signal that asks a process to end.
@@ -85,6 +89,8 @@ impl Failure {
         (self.restored_ms, self.ended_ms) = (later.restored_ms, later.ended_ms);
         self.is_accident |= later.is_accident;
         self.machines.extend(later.machines);
+        self.losses += later.losses;
+        self.crashes += later.crashes;
         self.awaited.extend(later.awaited);
         self.ranks.extend(later.ranks);
         self.crashed.extend(later.crashed);

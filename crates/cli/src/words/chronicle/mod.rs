@@ -131,6 +131,7 @@ impl Chronicle {
                 let is_accident = !self.signalled.contains(machine);
                 let failure = self.fail(at, *silent_ms, Some(reason), is_accident);
                 failure.machines.insert(machine.clone(), rack.clone());
+                failure.losses += 1;
                 self.count_machines(at, -1);
             }
             What::RankRestarted { rank, reason, .. } => {
@@ -139,7 +140,10 @@ impl Chronicle {
                 self.last_signal_ms = was_asked.then_some(at).or(self.last_signal_ms);
                 let failure = self.fail(at, 0, Some(reason), was_killed && !was_asked);
                 failure.ranks.insert(*rank);
-                failure.crashed.extend((was_killed || failure.machines.is_empty()).then_some(*rank));
+                if was_killed || failure.machines.is_empty() {
+                    failure.crashed.insert(*rank);
+                    failure.crashes += 1;
+                }
                 self.replaying.insert(*rank);
             }
             &What::RankGivenUp { rank, since_ms } => {

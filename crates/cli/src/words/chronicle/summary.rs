@@ -40,8 +40,8 @@ impl Chronicle {
     pub fn toll(&self) -> String {
         let total = |of: fn(&Failure) -> usize| self.survived().map(of).sum();
         let parts = [
-            (total(|failure| failure.machines.len()), "machine", " lost"),
-            (total(|failure| failure.crashed.len()), "rank", " crashed"),
+            (total(|failure| failure.losses), "machine", " lost"),
+            (total(|failure| failure.crashes), "rank", " crashed"),
             (total(|failure| usize::from(!failure.awaited.is_empty())), "wait", " for silent machines"),
         ];
         let parts = parts.into_iter().filter(|&(number, ..)| number > 0);
@@ -111,6 +111,16 @@ mod tests {
             "{long:?}"
         );
         assert!(long[2].starts_with("done again"), "{long:?}");
+    }
+
+    #[test]
+    fn what_fails_again_within_one_recovery_counts_again() {
+        let toll = |then: fn(&mut Story) -> &mut Story| {
+            Chronicle::of(&then(Story::start(8).wait(20_000)).wait(9000).end(0).events, Present::Unknown)
+                .toll()
+        };
+        assert_eq!(toll(|story| story.lose(1..2).wait(500).lose(1..2).catch_up(8..16)), "2 machines lost");
+        assert_eq!(toll(|story| story.crash(3).wait(500).crash(3).catch_up(3..4)), "2 ranks crashed");
     }
 
     #[test]
