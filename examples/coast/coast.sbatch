@@ -17,8 +17,11 @@ while regrow resume --check "$job"; state=$?; ((state == 2 && SLURM_RESTART_COUN
 done
 case $state in
 0)  regrow resume "$job" "${options[@]}" & ;;
-1)  # There is no archive: this is the first attempt, or the last one did not get that far.
-    [ -e "$job" ] && mv "$job" "$job.$(date +%s)"
+1)  # There is no archive. An earlier attempt that did not get that far has left files, which nothing can take back.
+    if [ -e "$job" ]; then
+        echo "To start again, remove $job and the files that the model has written." >&2
+        exit 2
+    fi
     regrow run --job "$job" "${options[@]}" -- ./coast --cells 256 --tides 50 --history "$job-history" "$@" & ;;
 3)  exit 0 ;;   # it has finished
 *)  exit 2 ;;   # it is still running, or its archives are damaged

@@ -6,8 +6,9 @@ mod failures;
 mod launching;
 mod requeueing;
 
-use regrow_tests::{Job, Outcome, Program, Slurm, Status, repository};
+use regrow_tests::{Job, Outcome, Program, Slurm, Status, output_of, repository};
 use std::fs;
+use std::process::Command;
 
 /// A small bay, so that one rank can soon check a job that ran for as long as Slurm kept it waiting.
 const MODEL: &str = "--cells 64 --until stop";
@@ -51,4 +52,17 @@ fn finish(slurm: &Slurm, mut job: Job) -> Outcome {
 fn the_guide_gives_the_script_that_is_tested() {
     let read = |path| fs::read_to_string(repository().join(path)).unwrap();
     assert!(read("docs/slurm.md").contains(&read("examples/coast/coast.sbatch")));
+}
+
+#[test]
+fn the_script_does_not_start_again_over_an_attempt_that_has_no_archive() {
+    let job = Job::init("-n 1 --machines 1", &Program::coast(""));
+    let script = repository().join("examples/coast/coast.sbatch");
+    let path = format!("{}/bin:/usr/bin:/bin", regrow_tests::staged_build().display());
+    let mut bash = Command::new("bash");
+    let output =
+        output_of(bash.arg(script).current_dir(job.path("")).env("SLURM_JOB_NAME", "job").env("PATH", path));
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && stderr.contains("To start again"), "{stderr}");
+    assert!(job.path("job/key").exists());
 }

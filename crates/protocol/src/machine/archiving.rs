@@ -24,6 +24,8 @@ const CUT_PATIENCE: Duration = Duration::from_secs(5);
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 /// A job directory that takes longer than this to write to is taken to be stuck.
 const WRITE_PATIENCE: Duration = Duration::from_secs(4 * 3600);
+/// Until the first archive, a job whose allocation ends can neither go on, nor have its files put back for a new start.
+const FIRST_WITHIN: Duration = Duration::from_secs(60);
 /// The rest between two attempts is at least this fraction of the interval. It grows to all of it with failures.
 const REST: u32 = 4;
 
@@ -62,7 +64,8 @@ impl Archiving {
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) -> bool {
         let (archives, every) = (&cx.roster.archives, cx.config.archive_every.unwrap_or_default());
         if self.began.is_none() {
-            (self.began, self.due) = (Some(cx.now), cx.now + every);
+            let first = if archives.cut == 0 { every.min(FIRST_WITHIN) } else { every };
+            (self.began, self.due) = (Some(cx.now), cx.now + first);
         }
         let (old, new) = (std::mem::replace(&mut self.attempt, archives.attempt), archives.attempt);
         if old.map(|it| it.number) != new.map(|it| it.number) {

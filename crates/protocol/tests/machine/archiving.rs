@@ -57,6 +57,18 @@ fn the_root_alone_asks_for_an_archive_in_each_interval_and_one_that_is_kept_is_n
 }
 
 #[test]
+fn the_first_comes_after_a_minute_however_long_the_interval() {
+    let mut lone = running(Config { archive_every: Some(HOUR), ..config() });
+    assert_eq!(after(60 * SECOND, &mut lone), [begin(1)]);
+    enter(&mut lone, 1, Phase::Preparing);
+    lone.decide(|roster| {
+        roster.archives.attempt = None;
+        roster.archives.kept.push(Archived { number: 1, unix_ms: 0, bytes: 1000 });
+    });
+    assert_eq!(after(HOUR, &mut lone), [begin(2)]);
+}
+
+#[test]
 fn a_stop_asks_for_one_as_soon_as_no_rank_is_recovering() {
     let mut lone = running(config());
     lone.decide(|roster| {
