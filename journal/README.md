@@ -121,3 +121,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An old job ended into a new job's directory](bug-old-job-in-a-new-directory.md) | the new job printed the old one's lines, and exited with its code |
 | [The summary counted repeated losses once](bug-repeated-losses.md) | a machine that was lost twice within one recovery counted once |
 | [The batch script started again over half-written files](bug-second-start.md) | a requeue before the first archive ran the model a second time over its own files |
+| [A short outage of the file server halted a recovery, a stop or the end](bug-short-outage.md) | errors that pass were taken for lasting ones in a restore, an archive and the last notes |

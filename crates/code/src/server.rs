@@ -6,6 +6,7 @@
 use crate::resolver::Asker;
 use crate::{Form, Found, Name, Resolver};
 use regrow_shm::{Board, Turn, fd};
+use regrow_undo::outage::outlast;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 use std::ffi::{OsStr, OsString};
@@ -88,7 +89,8 @@ fn converse(resolver: &Resolver, connection: &OwnedFd, pid: u32) -> io::Result<(
     let answer = match question.split_first() {
         Some((0, request)) => answer(resolver, pid, postcard::from_bytes(request).map_err(io::Error::other)?),
         _ => {
-            let path = substitute(resolver, asker(pid)?, Path::new(OsStr::from_bytes(&question)))?;
+            let path =
+                outlast(|| substitute(resolver, asker(pid)?, Path::new(OsStr::from_bytes(&question))))?;
             [path.as_os_str().as_bytes(), b"\0"].concat()
         }
     };
@@ -108,8 +110,8 @@ fn substitute(resolver: &Resolver, asker: Asker, path: &Path) -> io::Result<Path
 }
 
 fn answer(resolver: &Resolver, pid: u32, request: Request) -> Vec<u8> {
-    fn encode<T: Serialize>(answer: impl FnOnce() -> io::Result<T>) -> Vec<u8> {
-        postcard::to_stdvec(&answer().map_err(|cause| cause.to_string())).expect("a Vec has room")
+    fn encode<T: Serialize>(answer: impl FnMut() -> io::Result<T>) -> Vec<u8> {
+        postcard::to_stdvec(&outlast(answer).map_err(|cause| cause.to_string())).expect("a Vec has room")
     }
     match request {
         Request::Load { path, is_rank } => encode(|| {

@@ -69,10 +69,13 @@ pub fn check_build(job: &JobDir) -> io::Result<()> {
 
 /// Where a file is on this machine, of which a checkpoint has the path.
 pub fn locate(path: &[u8]) -> Result<Vec<u8>, String> {
-    match Name::in_path(path).zip(Client::inherited()) {
-        Some((name, client)) => client.locate(&name),
-        None => Ok(path.into()),
-    }
+    let path = match Name::in_path(path).zip(Client::inherited()) {
+        Some((name, client)) => client.locate(&name)?,
+        None => path.into(),
+    };
+    // The restore cannot try again, so an outage is waited out here. Any other error is its own to report.
+    let _ = regrow_undo::outage::outlast(|| fs::metadata(OsStr::from_bytes(&path)));
+    Ok(path)
 }
 
 fn is_go(program: &Path) -> bool {

@@ -12,6 +12,7 @@ use crate::start::{NodeOptions, StartError, start};
 use regrow_control::{Standing, What};
 use regrow_job::{Farewell, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
+use regrow_undo::outage::outlast;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
 use std::sync::Arc;
@@ -226,8 +227,9 @@ fn say_farewell(
     let farewell =
         Farewell { machine: state.name.clone(), view: event_loop.view.clone(), ranks, costs, end, committed };
     let job = state.job.clone();
-    let writing =
-        state.workers.run("farewell", move |blocking| job.directory(blocking).say_farewell(&farewell));
+    let writing = state
+        .workers
+        .run("farewell", move |blocking| outlast(|| job.directory(blocking).say_farewell(&farewell)));
     let mut outcome = Err(io::ErrorKind::TimedOut.into());
     serve_until(event_loop, deadline, signal, |_| writing.poll().map(|written| outcome = written).is_some())?;
     if let Err(error) = outcome {

@@ -2,6 +2,7 @@
 
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
+use std::io;
 use std::time::Duration;
 
 /// How long a file server may be out of reach before the job halts. It is as long as lost machines are waited for.
@@ -14,6 +15,19 @@ pub fn is_outage(errno: Errno) -> bool {
     let connection = [ECONNABORTED, ECONNRESET, ECONNREFUSED, EPIPE, EINTR];
     let file = [EIO, EREMOTEIO, ESTALE, EBADFD];
     [&network[..], &connection, &file].concat().contains(&errno.raw_os_error())
+}
+
+/// The same for an error of the standard library. One that has been given a path or a reason, as `tempfile`'s are, keeps
+/// its number only in its text.
+pub fn may_pass(error: &io::Error) -> bool {
+    let text = error.to_string();
+    let number = text.rsplit_once("(os error ").and_then(|(_, rest)| rest.split_once(')')?.0.parse().ok());
+    number.is_some_and(|number| (1..4096).contains(&number) && is_outage(Errno::from_raw_os_error(number)))
+}
+
+/// [`wait_out`] for such errors.
+pub fn outlast<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    wait_out(may_pass, |_| attempt())
 }
 
 /// Tries again for as long as the error `may_pass`, up to [`LONGEST_OUTAGE`]. `attempt` is told how long ago it first

@@ -36,3 +36,31 @@ fn so_does_a_failed_sync_of_an_append() {
     let stderr = with_outage_in("append").finish_with(70).stderr;
     assert!(stderr.contains("server/file could not be stored"), "{stderr}");
 }
+
+#[test]
+fn a_restore_waits_for_the_program_and_its_kept_copy() {
+    let mut cluster = Cluster::run_orphans("-n 3 --machines 3 --spares 1 -k 2");
+    let status = cluster.fail_opens("m3", "/programs/orphans").lose(&["m1"]).wait_for_recovery();
+    assert_eq!((status.ranks_on("m3"), status.ranks[1].incarnation), (vec![1], 1));
+    assert!(cluster.has_outlasted_errors("m3"));
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_stop_waits_for_the_job_directory() {
+    let mut cluster = Cluster::run_orphans("-n 3 --machines 3 -k 2");
+    let (code, stderr) = cluster.fail_opens("m1", "job/archives/").command("stop job");
+    assert!(code == 75 && cluster.has_outlasted_errors("m1"), "{stderr}");
+    cluster.finish_with(75);
+}
+
+#[test]
+fn so_does_the_note_that_the_job_has_ended() {
+    let mut cluster = Cluster::init("-n 1 --machines 1", &Program::new("chatter.c", "10"));
+    cluster.fail_opens("m0", "job/views/").boot("m0");
+    let farewells = cluster.path("job/farewells");
+    cluster.wait("the daemon's farewell", |_| farewells.exists().then_some(()));
+    assert!(cluster.has_outlasted_errors("m0"));
+    cluster.attach();
+    cluster.finish_with(0);
+}

@@ -3,9 +3,11 @@
  * $FAULTY_DISK is a directory. A call such as Write blocks for as long as the file of that name there is
  * locked, and leaves Write.reached as a sign. While there is a file named slow, every call takes seconds.
  * JobDirectory is any call on a path in the job directory that contains what its file holds.
+ * If there is a file named errors, the next twelve opens of paths that contain what it holds fail, as in an outage.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
 #include <stdarg.h>
@@ -71,6 +73,19 @@ static void delay_on(const char *call, int file) {
     if (readlink(link, path, sizeof path - 1) > 0) delay(call, path);
 }
 
+static int must_fail(const char *path) {
+    char part[NAME_MAX] = "";
+    int errors = open_control("errors", "", O_RDONLY);
+    if (errors < 0) return 0;
+    int is_meant = read(errors, part, sizeof part - 1) > 0 && strstr(path, part);
+    close(errors);
+    if (!is_meant) return 0;
+    int made = open_control("errors", ".made", O_WRONLY | O_CREAT | O_APPEND);
+    int is_due = write(made, "x", 1) == 1 && lseek(made, 0, SEEK_CUR) <= 12;
+    close(made);
+    return is_due;
+}
+
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
     delay_on("Write", file);
     return REAL(pwrite64)(file, bytes, count, at);
@@ -103,6 +118,7 @@ int open64(const char *path, int flags, ...) {
     int mode = va_arg(rest, int);
     va_end(rest);
     delay_in_job(path);
+    if (must_fail(path)) return errno = EIO, -1;
     return REAL(open64)(path, flags, mode);
 }
 

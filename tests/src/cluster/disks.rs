@@ -43,6 +43,17 @@ impl Cluster {
         self
     }
 
+    /// The daemon's next twelve opens of paths that contain `part` fail, as in an outage of their file server.
+    pub fn fail_opens(&mut self, name: &str, part: &str) -> &mut Cluster {
+        fs::write(self.control(name, "errors"), part).unwrap();
+        self
+    }
+
+    /// Whether an open has followed the last of those.
+    pub fn has_outlasted_errors(&self, name: &str) -> bool {
+        self.control(name, "errors.made").metadata().is_ok_and(|made| made.len() > 12)
+    }
+
     /// Every call takes seconds.
     pub fn slow_disk(&mut self, name: &str) -> &mut Cluster {
         File::create(self.control(name, "slow")).unwrap();

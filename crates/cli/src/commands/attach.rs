@@ -28,6 +28,6 @@ pub fn attach(job: &Path, tag_output: bool) -> Result<i32> {
             console.printer.say("waiting for the job's machines to start");
         }
     };
-    let code = console.conclude(ending);
+    let code = console.conclude(ending, None);
     Ok(console.wait_for_printer(code, None))
 }

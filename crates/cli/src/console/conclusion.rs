@@ -1,21 +1,26 @@
 //! What a console does once the job's end is known: the last output, the summary, and the exit code.
 
+use super::collector::Collector;
 use super::{Console, Ending};
 use crate::signals::Signals;
-use crate::words::{lateness, way_on};
+use crate::words::{lateness, say, way_on};
 use regrow_control::View;
 use regrow_job::Farewell;
 use regrow_protocol::roster::End;
+use regrow_undo::outage::may_pass;
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::time::Duration;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
 
 /// Takes the place of a code of 0, if not all output has been printed.
 const INCOMPLETE: i32 = 1;
 
 impl Console {
     /// Completes the journal, and has the printer finish with `ending`'s report. Gives the job's code.
-    pub fn conclude(&mut self, ending: Ending) -> i32 {
+    pub fn conclude(&mut self, ending: Ending, signals: Option<&Signals>) -> i32 {
+        // After a halt or an interruption, nothing is gained by waiting.
+        let mut is_patient = ending.committed && !ending.end.halted && !way_on::is_interruption(&ending.end);
+        self.despite_outage(&mut is_patient, signals, Console::catch_up);
         // A guess gives way to a farewell that has only now been written.
         let last = self.job.last_farewell();
         let Ending { end, committed } = match &last {
@@ -55,21 +60,51 @@ impl Console {
         // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
         if last.is_none_or(|last| committed && !last.committed) {
             let (machine, view) = ("console".to_owned(), self.view().clone());
-            // Only a later `regrow status` misses it, and says that no machine answers.
-            let _ = self.job.say_farewell(&Farewell {
-                machine,
-                view,
-                ranks: Vec::new(),
-                costs: [].into(),
-                end,
-                committed,
-            });
+            let farewell = Farewell { machine, view, ranks: Vec::new(), costs: [].into(), end, committed };
+            // Without it, `regrow status` and `regrow resume` take the job for halted.
+            self.despite_outage(&mut is_patient, signals, |console| console.job.say_farewell(&farewell));
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
             let _ = regrow_undo::Undo::in_job(self.job.path()).forget_before(u64::MAX);
         }
         if is_in_doubt { INCOMPLETE } else { code }
+    }
+
+    /// A signal ends the wait, and so does `--wait-for-machines`.
+    fn despite_outage(
+        &mut self,
+        is_patient: &mut bool,
+        signals: Option<&Signals>,
+        attempt: impl Fn(&mut Console) -> io::Result<()>,
+    ) {
+        let (deadline, mut has_told) = (Instant::now() + self.job.description().wait_for_machines, false);
+        while let Err(cause) = attempt(self)
+            && may_pass(&cause)
+            && *is_patient
+        {
+            if !std::mem::replace(&mut has_told, true) {
+                say(format_args!(
+                    "the job has ended. Waiting to note that in {}: {cause}",
+                    self.job.path().display()
+                ));
+            }
+            std::thread::sleep(Duration::from_millis(200));
+            *is_patient = Instant::now() < deadline && signals.and_then(Signals::take).is_none();
+        }
+    }
+
+    /// Puts into the journal what can be had, unless another console does.
+    fn catch_up(&mut self) -> io::Result<()> {
+        let collector = match self.collector.take() {
+            None if !self.job.is_replaced() => Collector::take_over(&self.job)?,
+            collector => collector,
+        };
+        if let Some(mut collector) = collector {
+            collector.gather_left_output(false).and_then(|()| collector.sync())?;
+            self.collector = Some(collector);
+        }
+        Ok(())
     }
 
     /// Gives the job's `code`, unless that would claim success for output that was not delivered.

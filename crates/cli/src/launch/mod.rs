@@ -61,7 +61,7 @@ pub fn launch(
     }
     // They go first, because they may leave output as they go.
     daemons.end();
-    let code = console.conclude(ending);
+    let code = console.conclude(ending, Some(signals));
     Ok(console.wait_for_printer(code, Some(signals)))
 }
 

@@ -10,6 +10,7 @@ use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, ORIGIN, Rank};
 use regrow_undo::Undo;
+use regrow_undo::outage::{may_pass, outlast, wait_out};
 use regrow_vault::{Checksums, Source, with_patience};
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
@@ -102,7 +103,7 @@ impl Desk {
         let on_disk = with_patience(patience, move |_| tempfile::tempfile_in(store)).flatten();
         let loaded = on_disk.and_then(load_into).or_else(|cause| match cause.kind() {
             ErrorKind::InvalidData => Err(cause),
-            _ => crate::rank_process::private_memory("regrow-checkpoint").and_then(load_into),
+            _ => outlast(|| crate::rank_process::private_memory("regrow-checkpoint").and_then(load_into)),
         });
         let path = archive.path();
         match loaded {
@@ -126,7 +127,8 @@ impl Desk {
         let directory = self.job.own_archive(archive);
         let (source, printed) = (checkpoint.pin(), printed(&checkpoint.manifest));
         let read = |buffer: &mut [u8], at| source.read_at(buffer, at);
-        match directory.write_part(id.rank, id.number, printed, source.len(), read, is_wanted) {
+        let write = |_| directory.write_part(id.rank, id.number, printed, source.len(), read, is_wanted);
+        match wait_out(|cause| may_pass(cause) && source.failure.get().is_none() && is_wanted(), write) {
             Ok(()) => (self.notify)(Done::Written { archive, rank: id.rank }),
             // The next attempt has another checkpoint.
             Err(cause) if source.failure.get().is_some() => {
@@ -146,8 +148,11 @@ impl Desk {
 
     fn publish(&self, index: Index) {
         let (number, path) = (index.archived.number, self.job.path().display());
-        let prepared = Undo::in_job(self.job.path()).begin();
-        match prepared.and_then(|()| self.job.own_archive(number).publish(index)) {
+        let publish = |_| {
+            Undo::in_job(self.job.path()).begin()?;
+            self.job.own_archive(number).publish(index.clone())
+        };
+        match wait_out(|cause| may_pass(cause) && number > self.discarded.load(Ordering::Relaxed), publish) {
             Ok(bytes) => self.member.propose(Proposal::Archive(Step::Published { number, bytes })),
             Err(cause) if cause.kind() == ErrorKind::NotFound => self.fail(
                 number,

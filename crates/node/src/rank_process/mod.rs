@@ -27,6 +27,7 @@ use regrow_protocol::message::Pressure;
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, IncarnationId, Mark, Rank, Time};
 use regrow_shm::{Board, DaemonEnd, Setup, Turn};
+use regrow_undo::outage::outlast;
 use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
 use std::collections::BTreeMap;
@@ -170,6 +171,9 @@ impl RankProcess {
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
                 drop_stale_caches(&job, &launcher, blocking)?;
+                if checkpoint.is_none() {
+                    await_working_directory(&job, blocking);
+                }
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input =
                     if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
@@ -357,6 +361,12 @@ fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io:
         *is_done = true;
     }
     Ok(())
+}
+
+/// Waits out an outage. The start itself reports any other error.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn await_working_directory(job: &Job, _: &Blocking) {
+    let _ = outlast(|| File::open(&job.description().cwd));
 }
 
 pub fn private_memory(name: &str) -> io::Result<File> {

@@ -5,6 +5,7 @@ use super::claims::{Key, key};
 use super::own_disk::this_host;
 use regrow_shm::{Board, clock};
 use regrow_undo::identity::{FileId, is_own_disk, system_of, true_size};
+use regrow_undo::outage::{is_outage, wait_out};
 use regrow_undo::search::outwards;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
@@ -71,8 +72,9 @@ impl Location {
     }
 
     fn at(&self, path: &[u8]) -> Option<OwnedFd> {
-        let file = open_path(CWD, path).ok()?;
-        let id = FileId::of(file.as_fd()).ok()?;
+        // An outage does not mean that the file has gone.
+        let look = |_| open_path(CWD, path).and_then(|file| Ok((FileId::of(file.as_fd())?, file)));
+        let (id, file) = wait_out(|&errno| is_outage(errno), look).ok()?;
         // `regrow resume` brings a deleted file back as a copy.
         let is_remade =
             |board: Board<_>| regrow_undo::predecessors(&board.undo(), id).any(|it| it == self.id);
@@ -137,5 +139,32 @@ mod tests {
 
         fs::remove_dir_all(at("c")).unwrap();
         assert!(location.find(Duration::from_millis(100)).is_none());
+    }
+
+    #[test]
+    fn an_outage_is_not_taken_for_a_file_that_has_gone() {
+        use std::sync::mpsc::{RecvTimeoutError, channel};
+        let file = std::fs::File::open("/").unwrap();
+        let (location, (sender, outcome)) = (Location::of(file.as_fd()).unwrap(), channel());
+        std::thread::spawn(move || {
+            let rule = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+            let mut rules = [
+                rule(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+                rule(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_openat as u32, 1),
+                rule(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EIO as u32, 0),
+                rule(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+            ];
+            let program = libc::sock_fprog { len: 4, filter: rules.as_mut_ptr() };
+            // SAFETY: the kernel copies the rules, which make every open of this thread alone fail.
+            unsafe {
+                assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1u64, 0u64, 0u64, 0u64), 0);
+                assert_eq!(
+                    libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &raw const program),
+                    0
+                );
+            }
+            sender.send(location.at(b"/").is_some())
+        });
+        assert_eq!(outcome.recv_timeout(Duration::from_millis(500)), Err(RecvTimeoutError::Timeout));
     }
 }
