@@ -121,9 +121,9 @@ fn an_abort_waits_for_the_daemons_own_signal_and_its_job_can_be_resumed() {
 
 #[test]
 fn a_job_leaves_when_another_takes_its_directory() {
-    let mut job = Job::run("-n 5 --machines 5", &Program::new("orphans.c", "1000000000"));
-    job.wait_for_recovery();
-    job.kill_launcher();
+    let mut job =
+        Job::run("-n 5 --machines 5 --checkpoint-every 500ms", &Program::new("orphans.c", "1000000000"));
+    job.wait_for_checkpoints(1).kill_launcher();
     std::fs::rename(job.path("job"), job.path("job.old")).unwrap();
     job.regrow("init job -n 1 --machines 1 -- true");
     job.wait("the old job to leave", |job| {
