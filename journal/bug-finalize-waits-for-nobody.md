@@ -14,6 +14,10 @@ The call only told the daemon, which has all that was sent, and returned.
 It is now a barrier of all ranks, after the attributes of `MPI_COMM_SELF` and `MPI_COMM_WORLD` are deleted. The barrier has a context of its own, so
 no collective of the program can match it. Like any communication it first syncs what the rank has written.
 
+MPICH lets a job succeed in which some ranks exit with 0 and never call `MPI_Finalize`, and the barrier alone made such a job fail. So a rank that
+does that sends its messages of the barrier as it exits, and waits for none. The barrier is then no longer sure to hold the others, but under MPICH
+they would not have returned from it at all. Each rank flushes stdout before it waits, since another may end the job meanwhile.
+
 Tests in which a rank exited while others went on now part after the barrier: `moments.c`, `staggered.c`, `stragglers.c`, `rotation.c`, and the
 audit's `archive-unsynced-leaver` and `damaged-archives-of-leavers`. The simulator still lets a rank end at any point, which includes all that a real
 one can do.
@@ -27,3 +31,4 @@ One barrier for each job, which was not measured. A rank that is done early keep
 
 `mpi::no_rank_returns_from_mpi_finalize_before_all_have_called_it`, and
 `archives::a_rank_that_waits_in_mpi_finalize_is_stopped_and_resumed_with_the_others`.
+`mpi::mpi_finalize_waits_for_a_rank_that_calls_it_as_it_exits_but_not_for_one_that_has_exited` covers ranks that leave without the call.

@@ -114,3 +114,10 @@ fn a_callback_may_use_as_much_stack_as_the_program_even_after_a_restore() {
     job.wait_for_checkpoints(1).kill_rank(0).wait_for_recovery();
     job.stop().assert_passed();
 }
+
+#[test]
+fn mpi_finalize_waits_for_a_rank_that_calls_it_as_it_exits_but_not_for_one_that_has_exited() {
+    for how in ["handler", "odd"] {
+        Job::run("-n 9 --machines 5", &Program::new("unfinalized.c", how)).finish();
+    }
+}

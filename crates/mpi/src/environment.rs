@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 
 use crate::abi::{Buffer, Out, OutText};
-use crate::collective::{self, Channel};
+use crate::collective::{self, Channel, Link};
 use crate::comm::{Comm, Context};
 use crate::constants::*;
 use crate::entry_lock::EntryLock;
@@ -58,6 +58,7 @@ fn start(thread_level: i32) -> Result<()> {
     THREAD_LEVEL.store(thread_level, Relaxed);
     MAIN_THREAD.store(this_thread(), Relaxed);
     PHASE.store(Phase::Running as u8, Release);
+    regrow_rank::send_unless_finalized(for_finalize(collective::barrier_addresses)?);
     if may_have_scripts {
         // No rank may change a file while the script of another could still run again, and read it.
         collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
@@ -83,15 +84,26 @@ pub fn initialized(flag: Out) -> Result<()> {
     flag.set(phase() != Phase::Unstarted)
 }
 
+unsafe extern "C" {
+    static stdout: *mut libc::FILE;
+}
+
+/// Lends `action` the link for the barrier of `MPI_Finalize`.
+fn for_finalize<T>(action: impl FnOnce(Link<'_>) -> T) -> Result<T> {
+    let world = Handle::<Comm>::new(COMM_WORLD).get()?;
+    Ok(action(Channel::new(Context::FINALIZE.collective(), 0).link(&world)))
+}
+
 pub fn finalize() -> Result<()> {
     // Libraries hang their clean-up on these attributes, and it may still communicate.
     for comm in [COMM_SELF, COMM_WORLD] {
         attribute::delete_all(Handle::<Comm>::new(comm))?;
     }
+    // Another rank may end the job while this one waits, and what this one has printed may say why.
+    // SAFETY: the C library's own stream.
+    unsafe { libc::fflush(stdout) };
     // Programs and their scripts go on to read what other ranks wrote before this call, which MPICH makes safe.
-    let (world, channel) =
-        (Handle::<Comm>::new(COMM_WORLD).get()?, Channel::new(Context::FINALIZE.collective(), 0));
-    progress::block_on(collective::barrier(channel.link(&world)));
+    for_finalize(|link| progress::block_on(collective::barrier(link)))?;
     progress::poll_background();
     regrow_rank::finalize();
     PHASE.store(Phase::Finalized as u8, Release);

@@ -11,6 +11,7 @@ mod foreign_launcher;
 mod guest;
 mod heap;
 mod hold_out;
+mod leaving;
 mod link;
 mod lost_link;
 mod owner_lock;
@@ -21,6 +22,7 @@ mod stack;
 mod start;
 
 pub use abort::abort;
+pub use leaving::send_unless_finalized;
 pub use regrow_outside::clock_resolution;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
@@ -54,6 +56,7 @@ pub fn first_placement() -> FirstPlacement {
 pub fn finalize() {
     with(|runtime| {
         runtime.call(|engine, link| engine.poll_finish(link));
+        runtime.last_messages.clear();
         runtime.reach(Record::Finalized);
     });
 }

@@ -60,6 +60,8 @@ pub struct Runtime {
     outside: Outside,
     /// What the daemon has been told of how far the program has come. A restored rank says it again.
     milestones: Vec<Record>,
+    /// Where to send empty messages if the program exits without `MPI_Finalize`.
+    pub last_messages: Vec<Address>,
     /// Whether the program has called `MPI_Init`. Before that, another process may yet become the rank.
     has_joined: bool,
     /// The program's sends and receives.
@@ -151,6 +153,7 @@ impl Runtime {
             checkpointer: Checkpointer::new(),
             outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),
+            last_messages: Vec::new(),
             has_joined: false,
             link,
             progress: 0,
@@ -235,6 +238,14 @@ impl Runtime {
         let mut sending = self.engine.start_send(address, payload.len(), synchronous);
         self.drive(|engine, link| engine.poll_send(link, &mut sending, payload));
         sending.request
+    }
+
+    pub fn send_last_messages(&mut self) {
+        if self.pid == own_pid() {
+            for address in std::mem::take(&mut self.last_messages) {
+                self.send(address, &[], false);
+            }
+        }
     }
 
     pub fn receive(&mut self, pattern: Pattern, buffer: ProgramBuffer) -> Request {

@@ -92,9 +92,13 @@ impl<'a> Link<'a> {
     }
 
     pub fn send(self, to: usize, payload: &[u8]) {
-        let Channel { context, tag, .. } = *self.channel;
         let payload = if self.channel.is_spoiled.get() { &[] } else { payload };
-        regrow_rank::send(Address { to: self.peers.world_rank(self.rank_of(to)), context, tag }, payload);
+        regrow_rank::send(self.address(to), payload);
+    }
+
+    pub fn address(self, to: usize) -> Address {
+        let Channel { context, tag, .. } = *self.channel;
+        Address { to: self.peers.world_rank(self.rank_of(to)), context, tag }
     }
 
     /// Fills `buffer` exactly, or else the collective fails.
