@@ -51,3 +51,18 @@ There are 23 new scenarios, in `edges.py`. Seventeen fail at 7481b8d, as they sh
 
 To look for false alarms, 41 of the older scenarios were run at 7481b8d with the tighter checks and seed 270300, at a load average of up to 140 on 32 cores. Five were bad, each for a bug in the table above.
 One of those, in `storm-wide`, was a stall that lasted 37 s.
+
+## 9f65886 and 3296089, during the fixes
+
+Each was one pass over all 78 scenarios, with `--minutes 0 --jobs 4`, in 7 to 8 minutes on four cores of a busy computer. Neither showed a new bug. P55 and P59 were not checked.
+
+| Commit | Seed | Bad runs | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 9f65886 | 270400 | 23 | 108 | 823 | 12,406,928 | P2, P3, P6, P7, P9, P11, P16, P17, P18, P30, P31, P37, P38, P39, P42, P43, P44, P47, P52, P53, P58 |
+| 3296089 | 270500 | 15 | 108 | 820 | 11,004,468 | the same, but for P38, P39 and P43 |
+
+These were bad at 3296089: `aborts`, `bystanders-with-full-logs`, `data-of-others`, `datatypes`, `hung-stores`, `late-stdin`, `link-that-mends`, the three `lost-*` halts, `script-watched-by-pid`,
+`stop-after-a-recovery`, `summary-of-repeated-losses`, `trust-can-lose` and `zombie-writes-late`.
+
+At 9f65886 `forged-records` was undecided, since a clock that it had set back by a second was not caught. Presumably the reading before it was older than that.
+The forged reading is now one nanosecond less than the one before, which is harder to catch, and is caught.
