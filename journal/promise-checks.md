@@ -66,3 +66,5 @@ These were bad at 3296089: `aborts`, `bystanders-with-full-logs`, `data-of-other
 
 At 9f65886 `forged-records` was undecided, since a clock that it had set back by a second was not caught. Presumably the reading before it was older than that.
 The forged reading is now one nanosecond less than the one before, which is harder to catch, and is caught.
+
+Six scenarios were then run at 4f7c1df, with seed 270600. `aborts`, `datatypes`, `hung-stores` and `rotting-store` held, and `data-of-others` and `late-stdin` were still bad.
