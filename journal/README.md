@@ -122,3 +122,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The summary counted repeated losses once](bug-repeated-losses.md) | a machine that was lost twice within one recovery counted once |
 | [The batch script started again over half-written files](bug-second-start.md) | a requeue before the first archive ran the model a second time over its own files |
 | [A short outage of the file server halted a recovery, a stop or the end](bug-short-outage.md) | errors that pass were taken for lasting ones in a restore, an archive and the last notes |
+| [A stop after a recovery](bug-stop-after-a-recovery.md) | the rank was captured behind its own output, or with writes held back |
+| [A silent standstill](bug-silent-standstill.md) | a recovery that stood still said `running`, and not what it waited for |

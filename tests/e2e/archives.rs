@@ -55,6 +55,22 @@ fn a_model_that_is_stopped_and_moved_again_and_again_prints_and_writes_the_same(
 }
 
 #[test]
+fn a_stop_after_a_recovery_repeats_no_line_and_leaves_no_file_short() {
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &Program::new("counting.c", ""));
+    job.wait_for_line("100").kill_rank(0).wait_for_recovery();
+    let written = fs::read_to_string(job.path("log")).unwrap().lines().count();
+    let mut printed = job.wait_for_line(&(written + 10).to_string()).stop_with_archive();
+    assert!(fs::read_to_string(job.path("log")).unwrap().starts_with(&printed), "the file is short");
+
+    // This stop is asked for while the rank replays.
+    job.resume("--machines 5").wait_for_line(&(printed.lines().count() + 300).to_string());
+    printed += &job.kill_rank(0).stop_with_archive();
+    printed += &job.resume("--machines 5").wait_for_line("").stop_with_archive();
+    assert!(printed.lines().zip(0..).all(|(line, step)| line == step.to_string()), "{printed}");
+    assert!(fs::read_to_string(job.path("log")).unwrap().starts_with(&printed));
+}
+
+#[test]
 fn the_yardstick_goes_on_after_a_signal_to_the_same_bits() {
     let halo = Program::repeated("bench/halo.c", "-s 3000 -w 200000 -p 750 -a");
     let mut job = Job::run("-n 32 --machines 8 --archive-every 300ms", &halo);

@@ -5,6 +5,7 @@ use super::crashes::{Crashes, signal_name};
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
+use regrow_protocol::machine::HAS_WAITED;
 use regrow_protocol::roster::{Placement, Proposal, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
@@ -61,8 +62,10 @@ impl Ledger {
             | Proposal::Halt { incarnation_id, .. } => holds(incarnation_id, &|_| true),
             Proposal::Warn { incarnation_id, text } => holds(incarnation_id, &|_| {
                 let is_same = |what: &What| matches!(what, What::Warning { text: said, .. } if said == text);
-                let warnings =
-                    || self.events.iter().filter(|event| matches!(event.what, What::Warning { .. }));
+                // Ranks that stand still must not use up the room for other warnings, nor find it used up.
+                let is_alike = |said: &str| said.starts_with(HAS_WAITED) == text.starts_with(HAS_WAITED);
+                let is_counted = |what: &What| matches!(what, What::Warning { text, .. } if is_alike(text));
+                let warnings = || self.events.iter().filter(|event| is_counted(&event.what));
                 warnings().count() < MOST_WARNINGS && !warnings().any(|event| is_same(&event.what))
             }),
             Proposal::Restored { incarnation_id, .. } => holds(incarnation_id, &|_| {

@@ -26,7 +26,7 @@ use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, RawFd};
 use std::time::Duration;
 
 /// Replay holds a run in memory, so a rank settles after this many bytes.
@@ -351,6 +351,36 @@ impl Session<'_> {
         if self.outside.files.run.claimed.is_some_and(|claimed| clock() > claimed + MOST_UNPUBLISHED.0) {
             self.publish_writes();
         }
+    }
+
+    /// A rank that only writes needs no new receipt, however far it gets. Once it has written more than its files hold,
+    /// it is past its predecessor, and a capture makes those writes, so that a job that stops there has them.
+    pub(super) fn end_doubt_if_ahead(&mut self) {
+        if self.is_ahead_of_files() {
+            // Until then, an earlier incarnation may still be writing.
+            self.recorder.await_lease();
+            if self.is_ahead_of_files() {
+                self.attach();
+            }
+        }
+    }
+
+    fn is_ahead_of_files(&self) -> bool {
+        let run = &self.outside.files.run;
+        if !run.is_in_doubt || run.position < run.made_here[0] || self.recorder.is_replaying_receipts() {
+            return false;
+        }
+        let mut is_ahead = false;
+        for file in self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]) {
+            let Some(extension) = file.written.as_ref().and_then(|it| it.extension.as_ref()) else {
+                continue;
+            };
+            match file.found.at.find(Duration::ZERO).and_then(|found| true_size(found.as_fd()).ok()) {
+                Some(size) if size <= extension.end => is_ahead |= size < extension.end,
+                _ => return false,
+            }
+        }
+        is_ahead
     }
 
     /// Replay has ended within a run.

@@ -19,6 +19,7 @@ mod replica;
 mod rounds;
 mod routing;
 mod sender_log;
+mod standstill;
 mod wait_for_probe;
 mod window;
 mod world;
@@ -27,6 +28,7 @@ pub use archiving::Task;
 pub use events::{RankEvent, RankStatus, VaultEvent, diverged};
 pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
+pub use standstill::{HAS_WAITED, STANDSTILL};
 pub use world::{
     ArchiveStore, Config, Consensus, Lanes, Limits, Network, OutletState, Peer, RankProcesses, SenderLogs,
     Vaults, World,
@@ -321,7 +323,13 @@ impl Machine {
     /// Does what time alone brings on: reminders, retries and checkpoints.
     pub fn tick(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
-        hosted_ranks_mut(&mut self.slots).for_each(|hosted_rank| hosted_rank.tick(cx));
+        for (_, slot) in self.slots.values_mut() {
+            match slot {
+                RankSlot::Recovering(recovery) => recovery.tick(cx),
+                RankSlot::Hosted(hosted_rank) => hosted_rank.tick(cx),
+                RankSlot::Abandoned => {}
+            }
+        }
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         self.rounds.remind(cx);
         self.archiving.tick(cx);

@@ -7,12 +7,13 @@
 //! Members leave out provisional checkpoints whose round was not committed. That is settled for good:
 //! the restart gave up the open round, and no later one is committed while a rank is being recovered.
 
+use super::standstill::{self, Need, Standstill};
 use super::{Context, Manifest, Peer, Task, World};
 use crate::message::{Message, ReceiptLog};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
 use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -72,6 +73,7 @@ pub struct Recovery {
     reading: Option<Reading>,
     /// One whose logger fell silent. On a bad link, a long log would never be read in one go.
     interrupted: Option<Reading>,
+    standstill: Option<Standstill>,
 }
 
 impl Recovery {
@@ -88,6 +90,7 @@ impl Recovery {
             checkpoint: None,
             reading: None,
             interrupted: None,
+            standstill: None,
         }
     }
 
@@ -172,6 +175,31 @@ impl Recovery {
 
     fn is_overdue(&self, at: Time, cx: &Context<impl World>) -> bool {
         self.troubled.is_some_and(|since| at >= since + cx.config.wait_for_machines + PASSED_OVER)
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<impl World>) {
+        let read = self.reading.as_ref().or(self.interrupted.as_ref()).map_or(0, Reading::position);
+        let need = if self.checkpoint.is_none() { Need::Checkpoint } else { Need::Receipts(read) };
+        let mut standstill = self.standstill;
+        standstill::follow(&mut standstill, self.incarnation_id, Some(need), |cx| self.awaited(cx), cx);
+        self.standstill = standstill;
+    }
+
+    /// The members that have not answered, or have not delivered.
+    fn awaited(&self, cx: &Context<impl World>) -> String {
+        if self.is_loading && self.checkpoint.is_none() {
+            return "the archive".into();
+        }
+        let is_awaited = |member: &MachineId| {
+            !self.answers.contains_key(member)
+                || self.failed.contains_key(member)
+                || self.checkpoint.is_none() && self.fetching.contains_key(member)
+                || self.reading.as_ref().is_some_and(|reading| reading.from == *member)
+        };
+        let members = self.sets.iter().flat_map(|set| set.members.iter().copied());
+        let awaited = members.filter(|member| !cx.roster.is_lost(*member) && is_awaited(member));
+        let names = BTreeSet::from_iter(awaited.map(|member| cx.roster.name(member)));
+        Vec::from_iter(names).join(" or ")
     }
 
     fn is_idle(&self) -> bool {

@@ -3,9 +3,11 @@
 //! A rank may have a stream to every other. So nothing that happens in each tick looks at them all.
 
 use super::outgoing::{Diverged, Outgoing, Stall, Unchecked};
+use super::standstill::Need;
 use super::{Context, Peer, Tail, World};
 use crate::message::{Ack, Pressure};
 use crate::{Destination, IncarnationId, Mark, ORIGIN, Rank};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many streams get their turn for a reminder at once. When thousands are unanswered the network is
@@ -43,6 +45,8 @@ struct Totals {
     received_backlog: u64,
     /// How many streams replay has still to catch up with.
     behind: u64,
+    /// How many ranks have yet to say what they have.
+    unanswered: u64,
 }
 
 impl Totals {
@@ -52,6 +56,7 @@ impl Totals {
             backlog: stream.backlog(),
             received_backlog: if to < Destination::Stdout { stream.received_backlog() } else { 0 },
             behind: u64::from(to != Destination::Stderr && stream.is_behind()),
+            unanswered: u64::from(to < Destination::Stdout && !stream.has_been_answered()),
         }
     }
 
@@ -60,6 +65,7 @@ impl Totals {
         self.backlog = self.backlog - old.backlog + new.backlog;
         self.received_backlog = self.received_backlog - old.received_backlog + new.received_backlog;
         self.behind = self.behind - old.behind + new.behind;
+        self.unanswered = self.unanswered - old.unanswered + new.unanswered;
     }
 }
 
@@ -168,6 +174,21 @@ impl SenderLog {
     /// Whether a receiver has more than replay has produced so far.
     pub fn is_behind(&self) -> bool {
         self.totals.behind > 0
+    }
+
+    /// Whether every receiver has said what it has, and replay has produced all that, and all that was printed.
+    pub fn is_level(&self) -> bool {
+        self.totals.behind == 0 && self.totals.unanswered == 0
+    }
+
+    /// What the first stream that has not been answered is waiting for.
+    pub fn need(&self) -> Option<Need> {
+        if self.totals.unanswered == 0 {
+            return None;
+        }
+        let (&to, _) = self.streams.iter().find(|(_, stream)| !stream.has_been_answered())?;
+        let Destination::Rank(rank) = to else { return None };
+        Some(if self.unchecked.contains_key(&to) { Need::Store(rank) } else { Need::Answer(rank) })
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -327,8 +348,10 @@ impl SenderLog {
     fn change<T>(&mut self, to: Destination, change: impl FnOnce(&mut Outgoing) -> T) -> T {
         let unused =
             || Outgoing::new(self.incarnation_id, Tail { stream: to, base: Mark::START, end: ORIGIN });
-        let stream = self.streams.entry(to).or_insert_with(unused);
-        let before = Totals::of(to, stream);
+        let (before, stream) = match self.streams.entry(to) {
+            Entry::Occupied(entry) => (Totals::of(to, entry.get()), entry.into_mut()),
+            Entry::Vacant(entry) => (Totals::default(), entry.insert(unused())),
+        };
         let outcome = change(stream);
         self.totals.replace(before, Totals::of(to, stream));
         watch(&mut self.watched, to, stream);

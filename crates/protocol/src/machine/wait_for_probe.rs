@@ -31,6 +31,10 @@ impl WaitForProbe {
         self.wait == Some(wait)
     }
 
+    pub fn latest(&self) -> Option<Wait> {
+        self.wait
+    }
+
     pub fn tick(&mut self, received: impl FnOnce(Rank) -> u64, cx: &mut Context<impl World>) {
         if let Some(wait) = self.wait.filter(|_| cx.now >= self.asked + ASK_EVERY)
             && received(wait.source) == wait.taken

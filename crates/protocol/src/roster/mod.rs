@@ -137,7 +137,7 @@ pub enum Proposal {
     Unfit { incarnation_id: IncarnationId, reason: String },
     /// The rank has been restored from this checkpoint (0 for the program's start), and is replaying.
     Restored { incarnation_id: IncarnationId, checkpoint: u64 },
-    /// The rank has replayed all of its receipts.
+    /// The rank has replayed all of its receipts, and has sent and printed again all that is known to have left it.
     CaughtUp { incarnation_id: IncarnationId },
     /// All that the rank needs is on k members of the set with this version. Forget older sets.
     Settled { incarnation_id: IncarnationId, set: u64 },

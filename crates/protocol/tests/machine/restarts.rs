@@ -2,11 +2,11 @@
 
 use crate::hosting::*;
 use crate::lone::*;
-use regrow_protocol::machine::{Manifest, RankEvent, Task};
+use regrow_protocol::machine::{Manifest, RankEvent, STANDSTILL, Task};
 use regrow_protocol::message::{Message, Pressure, StreamStatus, Wait};
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Destination, IncarnationId, ORIGIN};
 
 fn nothing_for(by: IncarnationId) -> Message {
@@ -97,4 +97,62 @@ fn no_stream_is_kept_for_a_rank_that_the_job_does_not_have() {
     lone.hear(B, Message::StreamStatus(stream_status), &[]);
     lone.hear(B, Message::Awaited { first: wait, last: wait, of: 0, hops: 0 }, &[]);
     assert!(lone.machine == before);
+}
+
+fn has_caught_up(acts: &[Act]) -> bool {
+    proposed(acts).contains(&Proposal::CaughtUp { incarnation_id: incarnation_id(1) })
+}
+
+#[test]
+fn a_rank_has_not_caught_up_nor_may_it_be_stopped_until_it_has_printed_as_far_as_its_predecessor() {
+    let mut lone = restarted(config(), &[Receipt::Printed(mark(10))]);
+    lone.decide(|roster| roster.archives.is_stopping = true);
+    enter(&mut lone, 1, Phase::Preparing);
+    assert_eq!(proposed(&lone.rank(0, RankEvent::Report(Report::CaughtUp))), []);
+    assert_eq!(proposed(&append(&mut lone, Destination::Stdout, 9)), []);
+    let acts = append(&mut lone, Destination::Stdout, 1);
+    assert!(has_caught_up(&acts));
+    assert!(proposed(&acts).iter().any(|it| matches!(it, Proposal::Archive(Step::Done { .. }))));
+}
+
+#[test]
+fn nor_until_it_has_heard_what_its_receivers_have_and_has_sent_that_again() {
+    let mut lone = restarted(config(), &[]);
+    append(&mut lone, NEIGHBOUR, 10);
+    assert!(!has_caught_up(&lone.rank(0, RankEvent::Report(Report::CaughtUp))));
+    assert!(!has_caught_up(&lone.hear(B, ack(incarnation_id(1), NEIGHBOUR, 20, 0), &[])));
+    assert!(has_caught_up(&append(&mut lone, NEIGHBOUR, 10)));
+}
+
+/// The one warning that comes of standing still for long.
+fn warning(lone: &mut Lone) -> String {
+    let warnings = |acts: &[Act]| {
+        let text = |it| if let Proposal::Warn { text, .. } = it { Some(text) } else { None };
+        Vec::from_iter(proposed(acts).into_iter().filter_map(text))
+    };
+    assert_eq!(warnings(&lone.wait(STANDSTILL - SECOND)), [""; 0]);
+    let [text] = warnings(&lone.wait(2 * STANDSTILL)).try_into().unwrap();
+    text
+}
+
+#[test]
+fn a_recovery_that_stands_still_says_what_it_waits_for() {
+    let mut lone = recovering(config());
+    lone.hear(B, nothing_for(incarnation_id(1)), &[]);
+    assert!(warning(&mut lone).ends_with("30 s, in restart 1, for its checkpoint, from n3 or n4"));
+}
+
+#[test]
+fn so_does_a_replay() {
+    let mut lone = restarted(config(), &[Receipt::Missed { through: 5 }]);
+    assert!(warning(&mut lone).ends_with("for 2 machines to save its receipts"));
+    save(&mut lone);
+    append(&mut lone, NEIGHBOUR, 10);
+    assert!(warning(&mut lone).ends_with("for rank 1 to say which of its messages it has"));
+    lone.spilled = ORIGIN + 10;
+    lone.hear(B, ack(incarnation_id(1), NEIGHBOUR, 20, 0), &[]);
+    assert!(warning(&mut lone).ends_with("for the store of n1 to deliver what it had sent to rank 1"));
+    lone.spilled = 0;
+    lone.rank(0, RankEvent::Report(Report::Awaiting { source: 1, taken: ORIGIN }));
+    assert!(warning(&mut lone).ends_with("for a message from rank 1"));
 }

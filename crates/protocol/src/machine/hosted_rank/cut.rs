@@ -69,7 +69,7 @@ impl HostedRank {
     pub fn advance_archive(&mut self, phase: Phase, cx: &mut Context<impl World>) -> bool {
         match (self.cut.progress, self.cut.archive) {
             _ if self.cut.has_missed => return false,
-            (Progress::Unprepared, _) if self.replaying => {}
+            (Progress::Unprepared, _) if self.recovering => {}
             (Progress::Unprepared, _) if is_last(cx) && self.is_away(cx) => {
                 (self.cut.progress, self.cut.due_since) = (Progress::Due, cx.now);
             }
@@ -168,7 +168,7 @@ impl HostedRank {
 
     /// Why the rank has not reached the cut, completing a sentence that starts with its name.
     pub fn excuse(&self) -> &'static str {
-        if self.replaying {
+        if self.recovering {
             "is still replaying"
         } else if self.checkpoint_replicator.is_busy() {
             "is still storing an earlier checkpoint"

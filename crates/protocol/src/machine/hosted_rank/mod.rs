@@ -13,6 +13,7 @@ use super::incoming::Incoming;
 use super::receipt_replicator::ReceiptReplicator;
 use super::recovery::Inheritance;
 use super::sender_log::{DivergedAt, SenderLog};
+use super::standstill::{self, Need, Standstill};
 use super::wait_for_probe::WaitForProbe;
 use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
 use crate::lane::Clearance;
@@ -46,7 +47,11 @@ pub struct HostedRank {
     set: u64,
     /// The roster lists older sets, and has not yet been asked to drop them.
     unsettled: bool,
+    /// It has receipts left to replay.
     replaying: bool,
+    /// It is a restarted rank, and consensus has yet to hear that it has caught up.
+    recovering: bool,
+    standstill: Option<Standstill>,
     /// It is a restarted rank that has gone past all that its predecessors released.
     on_new_ground: bool,
     wait_for_probe: WaitForProbe,
@@ -107,6 +112,8 @@ impl HostedRank {
             set: 0,
             unsettled: false,
             replaying: incarnation_id.incarnation > 0,
+            recovering: incarnation_id.incarnation > 0,
+            standstill: None,
             on_new_ground: false,
             wait_for_probe: WaitForProbe::default(),
             schedule: Schedule::new(cx.now),
@@ -296,7 +303,7 @@ impl HostedRank {
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
             Report::Needs { source, end } => self.incoming.handle_need(source, end, cx),
             Report::Hold(number) => self.hold(Held::Lanes(number)),
-            Report::CaughtUp => self.caught_up(cx),
+            Report::CaughtUp => self.replaying = false,
             Report::NewGround => self.on_new_ground = true,
         }
     }
@@ -336,6 +343,10 @@ impl HostedRank {
         if self.stage == Stage::Halted {
             return;
         }
+        // Forecasts and output leave no receipt that replay would wait at, so the receipts may end long before.
+        if !self.replaying && self.log.is_level() {
+            self.caught_up(cx);
+        }
         self.receipt_replicator.flush(cx);
         self.release_saved(cx);
         self.publish_clearance(cx);
@@ -365,6 +376,8 @@ impl HostedRank {
         if self.stage == Stage::Running && !self.on_new_ground {
             self.wait_for_probe.tick(|source| self.incoming.received_from(source).position, cx);
         }
+        let need = self.recovering.then(|| self.need(cx)).flatten();
+        standstill::follow(&mut self.standstill, self.incarnation_id, need, |_| String::new(), cx);
         self.log.remind(cx);
         self.receipt_replicator.tick();
         self.incoming.tick(cx);
@@ -372,8 +385,23 @@ impl HostedRank {
         self.tick_checkpoints(cx);
     }
 
+    /// A wait for a rank that is recovering too is that rank's to explain.
+    fn need(&self, cx: &Context<impl World>) -> Option<Need> {
+        let is_whole = |rank| cx.roster.placement(rank).is_some_and(|placement| !placement.recovering);
+        let saved = self.receipt_replicator.saved();
+        let wait = self.wait_for_probe.latest().filter(|wait| {
+            !self.on_new_ground
+                && is_whole(wait.source)
+                && self.incoming.received_from(wait.source).position == wait.taken
+        });
+        (self.held.front().filter(|&&(needed, _)| needed > saved).map(|_| Need::Loggers(saved)))
+            .or(self.log.need().filter(|&need| !matches!(need, Need::Answer(rank) if !is_whole(rank))))
+            .or(wait.map(|wait| Need::Message(wait.source, wait.taken)))
+    }
+
     fn caught_up(&mut self, cx: &mut Context<impl World>) {
-        if std::mem::take(&mut self.replaying) {
+        self.replaying = false;
+        if std::mem::take(&mut self.recovering) {
             cx.world.propose(Proposal::CaughtUp { incarnation_id: self.incarnation_id });
         }
     }

@@ -1,0 +1,27 @@
+# A stop after a recovery repeated lines, or left a file short
+
+## How it showed
+
+A rank was restarted, and the job was stopped soon after. The first leg had printed up to line 100, and `regrow resume` began at line 86. In another job, a file had 100 of the 162 lines that had been flushed to it, until the resume.
+
+## Cause
+
+A rank counted as caught up when its receipts ended. Forecasts and output leave no receipt that replay waits at, so that could be long before it was where its predecessor had been. The stop then captured it behind its own output.
+
+A restarted rank holds its writes back until it needs a new receipt, since it cannot know how far its predecessor wrote. One that only writes and prints never needs one.
+
+## Fix
+
+A rank has caught up when its receipts have ended, all its receivers have said what they have, and it has sent that again and printed all that its predecessors did (`hosted_rank/mod.rs`). Archives, stops and drains wait for that.
+
+A capture looks at the files whose writes are held back. If one is shorter than the rank has made it, and none is longer, the rank is past its predecessor, and makes the writes (`outside/src/files/write.rs`).
+A file can still be longer than in the archive, by what the predecessor wrote after its last line and message. The resumed rank writes the same bytes, and checks them.
+
+## Cost
+
+A job says `recovering` for longer, and counts more time as lost, though it loses no more. Such a capture may wait for the predecessor's lease to end, which is up to 2.5 s after the restart.
+
+## Test
+
+`archives::a_stop_after_a_recovery_repeats_no_line_and_leaves_no_file_short`, and `a_rank_has_not_caught_up_nor_may_it_be_stopped_until_it_has_printed_as_far_as_its_predecessor`
+and the test after it in `crates/protocol/tests/machine/restarts.rs`.
