@@ -124,3 +124,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A short outage of the file server halted a recovery, a stop or the end](bug-short-outage.md) | errors that pass were taken for lasting ones in a restore, an archive and the last notes |
 | [A stop after a recovery](bug-stop-after-a-recovery.md) | the rank was captured behind its own output, or with writes held back |
 | [A silent standstill](bug-silent-standstill.md) | a recovery that stood still said `running`, and not what it waited for |
+| [Large packets that are lost](bug-large-packets.md) | the complaints about a link needed that link, and a leader that could commit nothing stayed in office |
+| [A damaged length](bug-damaged-length.md) | a reader waited for the rest of a frame that had no more |

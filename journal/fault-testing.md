@@ -177,5 +177,5 @@ Every change to an existing test from 6544425 to 6dfc6aa was read by someone who
 ## Limits
 
 - A link that is always reset before any frame gets through counts as bad, and a courier that uses 15 s of CPU time without
-  ending a tick as stuck. Both have unit tests only. A link that carries small frames and is reset by every large one is not noticed.
+  ending a tick as stuck. Both have unit tests only.
 - A replayed hello under a name that nobody holds adds a machine that does not exist, until it is found silent.

@@ -14,6 +14,8 @@ use raft::storage::MemStorage;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 
 const ENTRIES_KEPT: u64 = 64;
+/// In ticks.
+const NEVER: usize = u16::MAX as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
@@ -55,6 +57,10 @@ pub(crate) struct Consensus {
     learners: Vec<VoterId>,
     /// Waits for the ledger to reach its index.
     snapshot: Option<Message>,
+    /// For how many ticks it has led with an entry in flight, and none committed.
+    stalled_for: u64,
+    /// For how many more ticks it does not stand for election.
+    aside_for: u64,
 }
 
 impl Consensus {
@@ -82,7 +88,7 @@ impl Consensus {
             heartbeat_tick: pace::BEAT as usize,
             election_tick: pace::ELECTION as usize,
             // Only bounds what `tick` may pin.
-            max_election_tick: usize::from(u16::MAX),
+            max_election_tick: NEVER,
             check_quorum: true,
             pre_vote: true,
             max_size_per_msg: 1 << 20,
@@ -90,7 +96,7 @@ impl Consensus {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
-        Consensus { node, voters, learners: Vec::new(), snapshot: None }
+        Consensus { node, voters, learners: Vec::new(), snapshot: None, stalled_for: 0, aside_for: 0 }
     }
 
     pub fn id(&self) -> VoterId {
@@ -132,10 +138,17 @@ impl Consensus {
     }
 
     pub fn tick(&mut self) {
+        // Heartbeats are short, and get through where a long entry does not. Another voter may have better links.
+        self.stalled_for = if self.is_leader() && !self.is_idle_leader() { self.stalled_for + 1 } else { 0 };
+        if self.stalled_for >= pace::STALLED {
+            self.node.raft.become_follower(self.term(), INVALID_ID);
+            self.aside_for = pace::STALLED;
+        }
+        self.aside_for = self.aside_for.saturating_sub(1);
         // The crate draws its timeouts from the system's randomness. Pinning this one before each use
         // makes runs repeat, and staggering them avoids split votes.
         let timeout = pace::ELECTION as usize + self.turn() * pace::BEAT as usize;
-        self.node.raft.set_randomized_election_timeout(timeout);
+        self.node.raft.set_randomized_election_timeout(if self.aside_for > 0 { NEVER - 1 } else { timeout });
         self.node.tick();
     }
 
@@ -147,7 +160,9 @@ impl Consensus {
     /// Stands for election now, unless there is a leader or an election.
     pub fn campaign(&mut self) {
         let raft = &self.node.raft;
-        if raft.leader_id == INVALID_ID && matches!(raft.state, StateRole::Follower | StateRole::PreCandidate)
+        if raft.leader_id == INVALID_ID
+            && self.aside_for == 0
+            && matches!(raft.state, StateRole::Follower | StateRole::PreCandidate)
         {
             self.node.campaign().expect("a campaign can always begin");
         }
@@ -247,6 +262,7 @@ impl Consensus {
                 postcard::from_bytes(&entry.data).expect("a leader encoded it")
             };
             progress.committed.push((entry.index, batch));
+            self.stalled_for = 0;
             // The storage makes its snapshots at this index, which must match the group that it holds.
             let mut storage = self.node.store().wl();
             storage.mut_hard_state().commit = entry.index;

@@ -36,6 +36,9 @@ pub const OUT_OF_TOUCH: u64 = 20;
 /// A machine that hears of decisions, and cannot get them for this long, has no working connections.
 /// So has one that a voter cannot reach for this long, whatever its watchers think.
 pub const STUCK: u64 = 10 * FAILURE;
+/// A leader that is heard, and has got nothing committed for this long, makes way for another. Then it stays out of
+/// elections for as long.
+pub const STALLED: u64 = 3 * FAILURE;
 /// Before a request is repeated.
 pub const RETRY: u64 = 3;
 

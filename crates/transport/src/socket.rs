@@ -115,6 +115,14 @@ pub(crate) fn set_option(
     }
 }
 
+/// How much of what was written the peer's kernel has not acknowledged. That is still known after a reset.
+pub(crate) fn unacknowledged(socket: &TcpStream) -> u64 {
+    let mut count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `int`.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut count) };
+    count as u64
+}
+
 /// Writes with these flags, and raises no signal if the peer has gone.
 pub(crate) struct Sink<'a>(pub &'a TcpStream, pub SendFlags);
 

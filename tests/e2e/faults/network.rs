@@ -105,6 +105,16 @@ fn so_is_one_end_of_a_link_that_loses_only_large_packets() {
 }
 
 #[test]
+fn so_is_one_end_of_a_link_that_every_large_packet_resets() {
+    let mut cluster = Cluster::init(SEVEN, &Program::new("flood.c", "ring 20+"));
+    cluster.boot_all().wait_for_line("done 10%");
+    cluster.endanger(&["m5", "m6"]).reset_large_between("m5", "m6");
+    cluster.wait_until("a rank to move", |status| status.ranks.iter().any(|rank| rank.incarnation > 0));
+    cluster.heal("m5");
+    cluster.stop().assert_passed();
+}
+
+#[test]
 fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
     assert_eq!(bad_links(&["m0", "m1", "m2", "m3", "m4", "m6"], "meta l4proto tcp"), [5]);
 }

@@ -41,6 +41,14 @@ impl Cluster {
         self.apply_rules()
     }
 
+    /// Answers every large TCP packet between two machines by a reset.
+    pub fn reset_large_between(&mut self, one: &str, other: &str) -> &mut Cluster {
+        let ends = format!("{{ {}, {} }}", self.machines[one].ip, self.machines[other].ip);
+        let rule = "meta l4proto tcp meta length > 1400 reject with tcp reset";
+        self.rules.push((one.into(), format!("ip saddr {ends} ip daddr {ends} {rule}")));
+        self.apply_rules()
+    }
+
     /// Answers one in `one_in` of all TCP packets with data by a reset, until `"resets"` is healed.
     pub fn reset_connections(&mut self, one_in: u32) -> &mut Cluster {
         // Small packets put most of the resets inside a frame.

@@ -3,7 +3,7 @@
 use super::Control;
 use crate::consensus::{Change, Consensus, RaftMessage};
 use crate::history::Batch;
-use crate::message::{Body, Peer};
+use crate::message::{self, Body, MAX_DATAGRAM, Peer};
 use crate::pulse::Pulse;
 use crate::rules::{REVIEW_EVERY, VoterId};
 use crate::{Command, Silence, electing, pace};
@@ -108,7 +108,17 @@ impl Control {
             let room = MAX_QUEUED.saturating_sub(self.agenda.queue.len());
             self.agenda.queue.extend(commands.into_iter().take(room));
         } else if let Some((above, hops)) = self.above().zip(hops.checked_sub(1)) {
-            self.send_to_member(above, &Body::Submit { commands, hops });
+            self.submit_to(above, &commands, hops);
+        }
+    }
+
+    /// In pieces that each fit a datagram, since they may be complaints that this machine's connections do not work.
+    fn submit_to(&mut self, id: MachineId, commands: &[Command], hops: u8) {
+        let body = Body::Submit { commands: commands.to_vec(), hops };
+        if commands.len() > 1 && message::encode(&self.header(Some(id)), &body).len() > MAX_DATAGRAM {
+            commands.chunks(commands.len().div_ceil(2)).for_each(|half| self.submit_to(id, half, hops));
+        } else {
+            self.send_to_member(id, &body);
         }
     }
 
@@ -147,7 +157,7 @@ impl Control {
             detours.extend(self.ledger().voting_machines());
         }
         if let Some(&detour) = detours.choose(&mut self.rng) {
-            self.send_to_member(detour, &Body::Submit { commands: commands.clone(), hops: MOST_HOPS });
+            self.submit_to(detour, &commands, MOST_HOPS);
         }
         self.take_submission(commands, MOST_HOPS);
     }

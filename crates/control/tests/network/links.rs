@@ -89,3 +89,40 @@ fn a_network_that_stays_sick_all_over_halts_the_job_after_the_wait() {
     assert!(end.halted && end.report.contains("other pairs"), "{}", end.report);
     assert!(cluster.now > WAIT * SECOND && losses(&cluster) <= 5, "{}", cluster.describe());
 }
+
+/// `hub` talks to all others, and its complaints are too long for one datagram.
+fn assert_hub_is_replaced(seed: u64, hub: impl Fn(&Cluster) -> usize) {
+    let mut cluster = Cluster::new(seed, 80, 8, 3).started();
+    let hub = hub(&cluster);
+    cluster.narrow.insert(hub);
+    for urgency in [Urgency::Noted, Urgency::Overdue] {
+        for other in (0..80).filter(|&other| other != hub) {
+            let mut ends = [cluster.id(hub), cluster.id(other)];
+            ends.sort();
+            cluster.propose(hub, Proposal::BadLink { ends, urgency });
+        }
+    }
+    cluster.until(60 * SECOND, |cluster| !cluster.lost().is_empty());
+    assert_eq!(cluster.lost(), [hub].into());
+}
+
+#[test]
+fn a_machine_that_loses_large_packets_gets_its_complaints_through() {
+    for_seeds(1, |seed| assert_hub_is_replaced(seed, |_| 50));
+}
+
+#[test]
+fn so_does_one_that_leads() {
+    for_seeds(1, |seed| assert_hub_is_replaced(seed, Cluster::leader));
+}
+
+#[test]
+fn a_job_starts_though_its_first_leader_loses_large_packets() {
+    for_seeds(1, |seed| {
+        let mut cluster = Cluster::new(seed, 80, 8, 3);
+        cluster.narrow.insert(0);
+        cluster.boot_all(0..80);
+        cluster.until(60 * SECOND, |cluster| cluster.machines[1].view.roster.version > 0);
+        assert_eq!(cluster.machines[1].view.roster.end, None);
+    });
+}

@@ -1,9 +1,11 @@
 //! Frames, built and checked in place in the buffers that sockets write from and read into.
 //!
 //! ```text
-//! | length: u32 | payload | CRC-32 of both: u32 |          by default
-//! | length: u32 | encrypted payload | tag: 16 |            under the switch
+//! | length: u32 | its check: u32 | payload | CRC-32 of all that: u32 |      by default
+//! | length: u32 | its check: u32 | encrypted payload | tag: 16 |            under the switch
 //! ```
+//!
+//! The length has a check of its own, since a reader that believed a damaged one would wait for bytes that never come.
 //!
 //! Encryption is AES-256-GCM, with one key for each direction. The nonce counts frames, so one that
 //! is dropped, repeated or moved fails like one that is altered.
@@ -15,7 +17,7 @@ use ring::hmac;
 use std::io::{IoSlice, Read, Write};
 use std::ops::Range;
 
-const HEADER: usize = 4;
+const HEADER: usize = 8;
 
 /// What an idle buffer may keep. A machine can have a thousand of each kind.
 const SMALL: usize = 4 << 10;
@@ -200,7 +202,16 @@ fn append(frame: &mut Frame, limit: usize, fill: impl FnOnce(&mut Frame)) {
     let copied = frame.bytes.len().checked_sub(start + HEADER).expect("a frame is only appended to");
     let length = copied + frame.loans.as_ref().map_or(0, |loans| lent(&loans[earlier..]));
     assert!(length <= limit, "a frame of {length} bytes is over its channel's limit of {limit}");
-    frame.bytes[start..][..HEADER].copy_from_slice(&(length as u32).to_le_bytes());
+    frame.bytes[start..][..HEADER].copy_from_slice(&header(length as u32));
+}
+
+/// An odd factor gives each length a check of its own.
+fn header(length: u32) -> [u8; HEADER] {
+    (u64::from(!length.wrapping_mul(0x9e37_79b1)) << 32 | u64::from(length)).to_le_bytes()
+}
+
+fn length_in(frame: &[u8]) -> Option<usize> {
+    frame.first_chunk().map(|&length| u32::from_le_bytes(length) as usize)
 }
 
 fn lent(loans: &[(usize, Loan)]) -> usize {
@@ -236,9 +247,9 @@ impl Waiting {
     pub fn frames(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
-            let (header, after) = rest.split_first_chunk()?;
+            let length = length_in(rest)?;
             let frame;
-            (frame, rest) = after.split_at(u32::from_le_bytes(*header) as usize);
+            (frame, rest) = rest[HEADER..].split_at(length);
             Some(frame)
         })
     }
@@ -300,10 +311,14 @@ impl Inbox {
 
     /// The size of the next frame with its header and trailer, once the header is here.
     fn next_size(&self) -> Result<Option<usize>, Error> {
-        let Some(header) = self.buffer[self.unread.clone()].first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*header) as usize;
+        let unread = &self.buffer[self.unread.clone()];
+        let Some(length) = length_in(unread) else { return Ok(None) };
         if length > self.limit {
             return Err(Error::Oversized { length, limit: self.limit });
+        }
+        let Some(found) = unread.first_chunk() else { return Ok(None) };
+        if *found != header(length as u32) {
+            return Err(Error::Damaged);
         }
         Ok(Some(HEADER + length + self.protection.trailer()))
     }

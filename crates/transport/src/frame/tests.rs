@@ -155,3 +155,15 @@ fn idle_buffers_shrink() {
     }
     assert!(outbox.buffer.capacity() <= SMALL && inbox.buffer.capacity() <= SMALL);
 }
+
+/// A blocked job sends a few short frames a second, so a reader that believed a damaged length would wait for hours.
+#[test]
+fn a_flipped_bit_in_a_length_is_noticed_at_once() {
+    for (encrypt, bit) in [false, true].into_iter().flat_map(|it| (0..32).map(move |bit| (it, bit))) {
+        let protection = || Protection::new(encrypt, &[7; 32]);
+        let mut stream = encode(&mut Outbox::new(protection(), crate::MAX_FRAME, &[]), &[vec![1; 40]]);
+        stream[bit / 8] ^= 1 << (bit % 8);
+        let mut inbox = Inbox::new(protection(), crate::MAX_FRAME);
+        assert!(inbox.read_from(&stream[..]).is_err() || inbox.next_frame().is_err(), "bit {bit}");
+    }
+}

@@ -3,7 +3,7 @@
 //! Methods that give `true` ask the mesh to put the link on its list for reading or for writing.
 
 use crate::frame::{Filled, Inbox, Outbox};
-use crate::socket::Sink;
+use crate::socket::{Sink, unacknowledged};
 use crate::{Connection, Error, Frame};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -15,6 +15,8 @@ use std::time::Instant;
 
 /// This much is written without waiting for a flush: it is still in the cache, and the peer can start on it.
 const WRITE_AT: usize = 128 << 10;
+/// A frame is long from this size. Some links carry only shorter ones.
+const LONG: usize = 1 << 10;
 
 pub(super) struct Link {
     pub peer: MachineId,
@@ -23,6 +25,10 @@ pub(super) struct Link {
     pub dialled: bool,
     /// Whether any frame has come over it.
     pub has_worked: bool,
+    /// How much has ever been queued.
+    total: u64,
+    /// The length of the longest frame, and where the first of that length ends.
+    longest: (usize, u64),
     /// The latest review that found it read or written since the one before.
     pub last_used: Instant,
     is_used: bool,
@@ -53,6 +59,8 @@ impl Link {
             stream,
             dialled: false,
             has_worked: false,
+            total: outbox.queued() as u64,
+            longest: (0, 0),
             last_used: Instant::now(),
             is_used: true,
             paused: false,
@@ -82,6 +90,7 @@ impl Link {
         let before = self.outbox.queued();
         // It borrows only what the next flush will write.
         self.outbox.gather(!self.full && !self.paused, fill);
+        self.note_queued(before);
         if before < WRITE_AT && self.outbox.queued() >= WRITE_AT && !self.full && !self.paused {
             // The flush that follows meets the same full socket, or the same error.
             if let Err(error) = self.outbox.write_to(Sink(&self.stream, SendFlags::empty())) {
@@ -93,8 +102,24 @@ impl Link {
 
     /// True asks to be put on the list of lingering links.
     pub fn queue_for_later(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let before = self.outbox.queued();
         self.outbox.queue(fill);
+        self.note_queued(before);
         !replace(&mut self.listed_as_lingering, true)
+    }
+
+    fn note_queued(&mut self, before: usize) {
+        let len = self.outbox.queued() - before;
+        self.total += len as u64;
+        if len > self.longest.0 {
+            self.longest = (len, self.total);
+        }
+    }
+
+    /// Whether its longest frame has reached the peer, if it has had a long one.
+    pub fn has_carried_long(&self) -> Option<bool> {
+        let (len, end) = self.longest;
+        (len >= LONG).then(|| end + self.queued() as u64 + unacknowledged(&self.stream) <= self.total)
     }
 
     pub fn stop_lingering(&mut self) -> bool {

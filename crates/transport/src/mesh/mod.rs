@@ -34,7 +34,7 @@ use pairing::Pair;
 use regrow_protocol::MachineId;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -61,7 +61,7 @@ pub struct Failure {
     pub address: Option<SocketAddr>,
     /// If [`Error::is_refusal`], a hint that the peer is dead.
     pub error: Error,
-    /// Whether any frame had come over it.
+    /// Whether any frame had come over it, and no long one has been lost since the last that got through.
     pub had_worked: bool,
 }
 
@@ -81,6 +81,8 @@ pub struct Mesh {
     /// The slots of links that are being closed for idleness. Their peers have no other.
     parting: FxHashMap<MachineId, usize>,
     idleness: Option<Idleness>,
+    /// The peers that the latest long frame before a failure did not reach.
+    narrow: BTreeSet<MachineId>,
     attempts: FxHashMap<Target, Attempt>,
     /// Who answered at addresses that were dialled without an id, while they stay connected.
     found: FxHashMap<SocketAddr, MachineId>,
@@ -107,6 +109,7 @@ impl Mesh {
             peers: FxHashMap::default(),
             parting: FxHashMap::default(),
             idleness: None,
+            narrow: BTreeSet::new(),
             attempts: FxHashMap::default(),
             found: FxHashMap::default(),
             readable: VecDeque::new(),
@@ -248,6 +251,7 @@ impl Mesh {
     /// Closes the connection to `peer`, and drops what is queued for it. This is not a failure.
     pub fn forget(&mut self, peer: MachineId) {
         self.end_attempt(Target::Machine(peer));
+        self.narrow.remove(&peer);
         self.parting.remove(&peer).into_iter().for_each(|slot| self.remove(slot));
         if let Some(pair) = self.unpair(peer) {
             pair.slots().for_each(|slot| self.remove(slot));

@@ -43,7 +43,7 @@ impl Mesh {
             if self.link(slot).dialled {
                 ours = Some(slot);
             } else {
-                let had_worked = self.link(slot).has_worked;
+                let had_worked = self.has_worked(slot);
                 self.remove(slot);
                 self.fail(Failure { peer: Some(peer), address: None, error: Error::Superseded, had_worked });
             }
@@ -60,9 +60,20 @@ impl Mesh {
         }
     }
 
+    /// Call when a link ends. One that every long frame resets carries short ones in between, and is of no use.
+    pub(super) fn has_worked(&mut self, slot: usize) -> bool {
+        let link @ &Link { peer, has_worked, .. } = self.link(slot);
+        match link.has_carried_long() {
+            Some(true) => _ = self.narrow.remove(&peer),
+            Some(false) => _ = self.narrow.insert(peer),
+            None => {}
+        }
+        has_worked && !self.narrow.contains(&peer)
+    }
+
     /// Removes a link that has ended, and carries on with the peer's other link if there is one.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
-        let Link { peer, has_worked: had_worked, .. } = *self.link(slot);
+        let (peer, had_worked) = (self.link(slot).peer, self.has_worked(slot));
         if self.parting.contains_key(&peer) {
             self.finish_parting(peer, error);
             return self.review(Target::Machine(peer), Instant::now());

@@ -48,9 +48,9 @@ impl Mesh {
     /// Removes the parting link to `peer`, which has ended like this, or has been followed by a new one.
     pub(super) fn finish_parting(&mut self, peer: MachineId, error: Error) {
         let Some(slot) = self.parting.remove(&peer) else { return };
-        let link = self.link(slot);
-        if !(link.is_retiring() && matches!(error, Error::Closed | Error::Superseded)) {
-            self.fail(Failure { peer: Some(peer), address: None, error, had_worked: link.has_worked });
+        let had_worked = self.has_worked(slot);
+        if !(self.link(slot).is_retiring() && matches!(error, Error::Closed | Error::Superseded)) {
+            self.fail(Failure { peer: Some(peer), address: None, error, had_worked });
         }
         self.remove(slot);
     }

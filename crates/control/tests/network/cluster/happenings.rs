@@ -94,6 +94,7 @@ impl Cluster {
         let (to, bytes) = match output {
             Output::Datagram { address, bytes } => (index(address), bytes),
             Output::Frame { address, .. } if self.firewalled.contains(&index(address)) => return,
+            Output::Frame { .. } if self.narrow.contains(&from) => return,
             Output::Frame { address, bytes, .. } => {
                 self.machines[from].connections.insert(index(address));
                 self.machines[index(address)].connections.insert(from);

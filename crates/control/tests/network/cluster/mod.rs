@@ -32,6 +32,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(usize, usize)>,
     /// These get datagrams, and no frames.
     pub firewalled: BTreeSet<usize>,
+    /// Of what these send, only datagrams arrive.
+    pub narrow: BTreeSet<usize>,
     /// A digest of everything sent.
     pub trace: DefaultHasher,
     founders: Vec<Founder>,
@@ -95,6 +97,7 @@ impl Cluster {
             cold_path: Duration::ZERO,
             cuts: BTreeSet::new(),
             firewalled: BTreeSet::new(),
+            narrow: BTreeSet::new(),
             trace: DefaultHasher::new(),
             founders: (0..machines).map(founder).collect(),
             queue: BTreeMap::new(),
