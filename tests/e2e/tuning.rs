@@ -56,3 +56,40 @@ fn a_busy_log_gets_most_of_the_pool_and_gives_memory_back_when_the_machine_runs_
     cluster.kill_machines(&["m4"]).wait_for_recovery();
     cluster.stop().assert_passed();
 }
+
+#[test]
+fn a_chosen_budget_fits_the_limits_of_the_daemons() {
+    for limit in ["ulimit -v 4000000", "ulimit -f 1000000"] {
+        let mut cluster = Cluster::init("-n 2 --machines 3 -k 2", &Program::new("flood.c", "ring 100+"));
+        for name in ["m0", "m1", "m2"] {
+            cluster.boot_after(name, limit);
+        }
+        cluster.attach().wait_for_line("done 50%");
+        cluster.stop().assert_passed();
+    }
+}
+
+#[test]
+fn it_fits_a_limit_that_a_script_sets_and_the_log_fills_up_to_that() {
+    let program = Program::new("flood.c", "ring 600+").through("confine_memory.sh");
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
+    job.wait_until("the budgets to follow the limit", |status| {
+        status.ranks.iter().all(|rank| (64 * MIB..=256 * MIB).contains(&rank.log_budget_bytes))
+    });
+    job.wait_for_line("done 80%").kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn a_log_stays_within_a_small_store_in_memory() {
+    let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h";
+    let mut cluster = Cluster::init(options, &Program::new("flood.c", "ring 300+"));
+    for name in ["m0", "m1", "m2"] {
+        cluster.boot_after(name, "mkdir -p store && mount -t tmpfs -o size=200m,mode=700 store store");
+    }
+    cluster.attach().wait_until("the budgets to follow the store", |status| {
+        status.ranks.iter().all(|rank| (1..=64 * MIB).contains(&rank.log_budget_bytes))
+    });
+    cluster.wait_for_line("done 80%").kill_rank(1).wait_for_recovery();
+    cluster.stop().assert_passed();
+}

@@ -18,9 +18,11 @@ const PRIOR_WEIGHT: Duration = Duration::from_secs(6 * 3600);
 
 /// However little memory is left.
 pub const LEAST_LOG_BUDGET: u64 = 64 << 20;
+/// However little room the store has.
+pub const SMALLEST_LOG_BUDGET: u64 = 16 << 20;
 /// What a rank's log may take before it has shown that it needs more.
 pub const FIRST_LOG_BUDGET: u64 = 1 << 30;
-/// The size of the mapping, which a restored rank must find again on any machine.
+/// The size of the mapping, unless the daemon's limits allow less.
 pub const LARGEST_LOG_BUDGET: u64 = 4 << 30;
 
 /// What one daemon has chosen. A part is `None` if the user gave it.
@@ -86,8 +88,9 @@ pub fn time_between_losses(machines: usize, losses: u32, watched: Duration) -> D
 pub struct Room {
     /// The memory that is free, with what the logs hold already.
     pub memory: u64,
-    /// The free space of the store, or `None` if the store is in memory.
-    pub disk: Option<u64>,
+    /// The free space of the store, with what the logs have spilled there. `None` if that is not known.
+    pub store: Option<u64>,
+    pub is_store_in_memory: bool,
     pub k: u64,
     pub ranks: u64,
     /// The memory of the largest rank.
@@ -97,23 +100,46 @@ pub struct Room {
 }
 
 impl Room {
-    /// What the logs may share.
+    /// The memory that the logs may share.
     pub fn log_pool(&self) -> u64 {
-        let states = self.ranks * self.state;
-        let staging = if self.checkpoints == 0 { states } else { 0 };
-        let generations = 2u64.saturating_sub(self.checkpoints) * self.k * states;
+        self.in_memory().min(self.in_store())
+    }
+
+    /// What the logs may hold together, in memory and spilled.
+    pub fn for_logs(&self) -> u64 {
+        match self.store {
+            _ if self.is_store_in_memory => self.log_pool(),
+            Some(_) => self.in_store(),
+            None => u64::MAX,
+        }
+    }
+
+    /// The least budget of one log. A full store ends the job at the next failure, so for its sake that is lowered.
+    pub fn least_budget(&self) -> u64 {
+        (self.in_store() / self.ranks).clamp(SMALLEST_LOG_BUDGET, LEAST_LOG_BUDGET)
+    }
+
+    fn generations(&self) -> u64 {
+        2u64.saturating_sub(self.checkpoints) * self.k * self.ranks * self.state
+    }
+
+    fn in_memory(&self) -> u64 {
+        let staging = if self.checkpoints == 0 { self.ranks * self.state } else { 0 };
         // A survivor may be given more ranks: each with its memory, its staging and the checkpoint that it starts from.
         let guests = self.ranks.div_ceil(4) * 3 * self.state;
         // A quarter is slack, for a program that grows.
         let usable = self.memory.saturating_sub(staging + guests);
-        // Around a failure the store gets k copies of logs that are three quarters full.
-        match self.disk {
-            None => usable.saturating_sub(generations) / (4 + 3 * self.k) * 3,
-            Some(free) => {
-                let for_tails = free.saturating_sub(generations) / (2 * self.k);
-                (usable / 4 * 3).min(for_tails.max(self.ranks * FIRST_LOG_BUDGET))
-            }
+        match self.is_store_in_memory {
+            true => usable.saturating_sub(self.generations()) / (4 + 3 * self.k) * 3,
+            false => usable / 4 * 3,
         }
+    }
+
+    /// Around a failure the store gets k copies of logs that are three quarters full. Large logs leave more slack.
+    fn in_store(&self) -> u64 {
+        let first = self.ranks * FIRST_LOG_BUDGET;
+        let Some(free) = self.store.map(|free| free.saturating_sub(self.generations())) else { return first };
+        (free / (2 * self.k)).max(first.min(free / (self.k + 1)))
     }
 }
 
@@ -175,15 +201,44 @@ mod tests {
 
     #[test]
     fn full_logs_leave_room_for_everything_that_is_still_to_come() {
-        let room = Room { memory: 100 * GIB, disk: None, k: 3, ranks: 8, state: GIB, checkpoints: 0 };
+        let room = Room {
+            memory: 100 * GIB,
+            store: Some(6000 * GIB),
+            is_store_in_memory: true,
+            k: 3,
+            ranks: 8,
+            state: GIB,
+            checkpoints: 0,
+        };
         let (staging, generations, guests) = (8 * GIB, 48 * GIB, 6 * GIB);
         let pool = room.log_pool();
         assert!(pool > 8 * GIB && staging + generations + guests + pool + pool * 9 / 4 < room.memory);
         let later = Room { memory: room.memory - staging - generations, checkpoints: 2, ..room };
         assert_eq!(later.log_pool(), pool);
         assert_eq!(Room { memory: GIB, ..room }.log_pool(), 0);
-        assert_eq!(Room { disk: Some(6000 * GIB), ..room }.log_pool(), 86 * GIB / 4 * 3);
-        assert_eq!(Room { disk: Some(GIB), ..room }.log_pool(), 8 * FIRST_LOG_BUDGET);
+        let room = Room { is_store_in_memory: false, ..room };
+        assert_eq!(room.log_pool(), 86 * GIB / 4 * 3);
+        assert_eq!(Room { store: Some(generations + 40 * GIB), ..room }.log_pool(), 8 * FIRST_LOG_BUDGET);
+    }
+
+    #[test]
+    fn the_tails_of_all_that_the_logs_hold_fit_in_the_store() {
+        for (is_store_in_memory, free) in
+            [(true, GIB / 8), (false, GIB / 8), (false, 20 * GIB), (false, 900 * GIB)]
+        {
+            let store = Some(free);
+            let room = Room {
+                memory: 100 * GIB,
+                store,
+                is_store_in_memory,
+                k: 3,
+                ranks: 2,
+                state: 0,
+                checkpoints: 2,
+            };
+            assert!(room.log_pool() <= room.for_logs() && 2 * room.least_budget() <= room.for_logs());
+            assert!((room.k + 1) * room.for_logs() <= free);
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ use regrow_control::{Standing, What};
 use regrow_job::{Farewell, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
 use regrow_undo::outage::outlast;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -49,6 +49,8 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     for number in [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP)) {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
+    // A file that outgrows `ulimit -f` then gives an error to report. Unlike ignoring the signal, ranks do not inherit this.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
     let blocking = Blocking::outside_the_loop();
     let (mut event_loop, serving) = start(job, &options, &blocking)?;

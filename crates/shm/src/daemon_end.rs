@@ -216,6 +216,11 @@ impl DaemonEnd {
         self.empty_pages.push([&page.to_le_bytes()])
     }
 
+    /// How many pages the rank can map, once it has met a limit. It has been given none beyond those yet.
+    pub fn most_pages(&self) -> Option<u32> {
+        Some(self.header().from_rank.most_pages.load(Acquire)).filter(|&most| most != 0)
+    }
+
     /// Gives the memory of free pages back to the kernel, unless the rank is shipping just now. Says whether it did.
     ///
     /// A page that was spilled is free, though the rank may still mean to ship from it. So the rank is first made to

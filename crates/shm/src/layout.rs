@@ -16,7 +16,7 @@ use crate::sync::{AtomicU32, AtomicU64};
 use crate::tally::Counters;
 use regrow_protocol::lateness::Awaited;
 use regrow_protocol::{Incarnation, Rank};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap, mremap, munmap};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -32,7 +32,10 @@ pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
 pub const HUGE_PAGE: usize = 2 << 20;
 /// The least that the kernel takes back.
 pub const SMALL_PAGE: usize = 4 << 10;
-const LOG_START: usize = (OUTBOX_START + OUTBOX).next_multiple_of(HUGE_PAGE);
+pub const LOG_START: usize = (OUTBOX_START + OUTBOX).next_multiple_of(HUGE_PAGE);
+
+/// A rank maps its log this far beyond the pages that it has begun. That is more than it is ever given in advance.
+pub const MAPPED_AHEAD: usize = 32 << 20;
 
 /// Away from the program's own mappings, which must land in the same places in every incarnation.
 const ASIDE: usize = 0x2400 << 32;
@@ -110,6 +113,8 @@ pub struct FromRank {
     pub is_away: AtomicU32,
     /// Nonzero while the rank may be reading its log, to ship from it.
     pub is_shipping: AtomicU32,
+    /// How many pages of its log the rank can map, or zero while it has met no limit.
+    pub most_pages: AtomicU32,
 }
 
 #[repr(C)]
@@ -163,21 +168,33 @@ impl Setup {
 }
 
 impl Mapping {
-    /// A rank's one mapping.
+    /// A rank's one mapping. `ulimit -v` counts all of it, so it begins small where it has the room to grow.
     pub fn new(file: BorrowedFd) -> io::Result<Mapping> {
-        Mapping::near(file, |_| ASIDE)
+        let small = Mapping::near(file, LOG_START + 2 * MAPPED_AHEAD, |_| ASIDE)?;
+        if small.start.addr() == ASIDE { Ok(small) } else { Mapping::near(file, usize::MAX, |_| 0) }
+    }
+
+    /// Maps the log up to `log_len`, and says whether it could.
+    pub fn grow(&mut self, log_len: usize) -> bool {
+        let len = self.len.max(LOG_START + log_len);
+        // SAFETY: without `MAYMOVE` the mapping stays where it is, and grows only into addresses that are free.
+        let has_grown = unsafe { mremap(self.start.cast(), self.len, len, MremapFlags::empty()) }.is_ok();
+        if has_grown {
+            self.len = len;
+        }
+        has_grown
     }
 
     /// One of a daemon's many. The kernel would not align them.
     pub fn among_others(file: BorrowedFd) -> io::Result<Mapping> {
         static MAPPED: AtomicUsize = AtomicUsize::new(0);
-        Mapping::near(file, |len| {
+        Mapping::near(file, usize::MAX, |len| {
             ASIDE + MAPPED.fetch_add(len.next_multiple_of(HUGE_PAGE), Relaxed) % ASIDE_SPAN
         })
     }
 
-    fn near(file: BorrowedFd, address: impl FnOnce(usize) -> usize) -> io::Result<Mapping> {
-        let len = rustix::fs::fstat(file)?.st_size as usize;
+    fn near(file: BorrowedFd, most: usize, address: impl FnOnce(usize) -> usize) -> io::Result<Mapping> {
+        let len = most.min(rustix::fs::fstat(file)?.st_size as usize);
         if len < LOG_START {
             return Err(io::ErrorKind::InvalidData.into());
         }

@@ -36,7 +36,7 @@ mod wake_socket;
 pub use board::{Board, CODE_SERVER_AT, Turn};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use holds::{Counts, Hold, Moment};
-pub use layout::{HUGE_PAGE, SMALL_PAGE, Setup};
+pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;

@@ -4,7 +4,7 @@ use crate::doorbell::ASLEEP;
 use crate::fd;
 use crate::holds::{Hold, Reasons};
 use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
-use crate::layout::{Header, Mapping, Setup, VERSION};
+use crate::layout::{Header, MAPPED_AHEAD, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
 use crate::ring::{Reader, Writer, footprint};
 use crate::runs::{Cutter, Run};
@@ -15,6 +15,7 @@ use regrow_protocol::lane::{Clearance, Gate};
 use regrow_protocol::lateness::{Awaited, Occasion, Reason};
 use regrow_protocol::rank::{Capture, Port, Report};
 use regrow_protocol::{Mark, Rank};
+use rustix::process::{Resource, getrlimit};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
@@ -530,6 +531,24 @@ impl RankEnd {
     }
 }
 
+/// Call when the rank begins a page. If the mapping cannot keep ahead, the daemon is told to give no page beyond it.
+#[inline]
+fn map_ahead(mapping: &mut Mapping, setup: &Setup, page: u32) {
+    let page_size = setup.page_size as usize;
+    let (begun, whole) = ((page as usize + 1) * page_size, setup.pages as usize * page_size);
+    if whole.min(begun + MAPPED_AHEAD) <= mapping.log_len()
+        || mapping.header().from_rank.most_pages.load(Relaxed) != 0
+    {
+        return;
+    }
+    let wanted = whole.min(begun + 2 * MAPPED_AHEAD);
+    // Most of the address space is left to the program. But each stream may have a page open, which is never freed.
+    let share = getrlimit(Resource::As).current.map_or(usize::MAX, |limit| limit as usize / 4);
+    if wanted > share.max(4 * setup.ranks as usize * page_size) || !mapping.grow(wanted) {
+        mapping.header().from_rank.most_pages.store((mapping.log_len() / page_size) as u32, Release);
+    }
+}
+
 impl Port for RankEnd {
     fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
         while let Some((record, next)) = self.inbox.peek().expect(CORRUPT) {
@@ -563,6 +582,7 @@ impl Port for RankEnd {
                 self.is_urgent |= self.empty_pages.unread() < FEW_PAGES * footprint(size_of::<u32>()) as u64;
                 let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
                 let page = page.expect(CORRUPT)?;
+                map_ahead(&mut self.mapping, &self.setup, page);
                 self.sending.forget(page as usize * page_size..(page as usize + 1) * page_size);
                 Some(page)
             };

@@ -10,7 +10,6 @@ use bytesize::ByteSize;
 use regrow_control::Founder;
 use regrow_job::tuning::FIRST_LOG_BUDGET;
 use regrow_job::{Description, FORMAT, JobDir};
-use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -91,7 +90,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
         archive_every: options.archive_every,
-        log_memory: options.log_memory.or_else(|| is_size_limited().then_some(FIRST_LOG_BUDGET)),
+        log_memory: options.log_memory,
         log_spill: options.log_spill.unwrap_or(4 * options.log_memory.unwrap_or(FIRST_LOG_BUDGET)),
         wait_for_machines: options.wait_for_machines,
         failure_timeout: options.failure_timeout,
@@ -163,11 +162,6 @@ pub fn replicas(k: Option<u32>, is_protected: bool, hosts: &[Founder]) -> Result
         ));
     }
     Ok(k)
-}
-
-/// A log whose budget may grow is mapped at its largest size, which these limits count although it takes no memory.
-fn is_size_limited() -> bool {
-    [Resource::As, Resource::Fsize].into_iter().any(|resource| getrlimit(resource).current.is_some())
 }
 
 fn check_log_memory(log_memory: u64, ranks: u32) -> Result<()> {

@@ -1,8 +1,9 @@
 //! How much memory one sender log may take. Unless the user has given that, it changes while the rank runs.
 
 use regrow_job::Description;
-use regrow_job::tuning::{Claim, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET};
-use regrow_shm::{SMALL_PAGE, Setup};
+use regrow_job::tuning::{Claim, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, SMALLEST_LOG_BUDGET};
+use regrow_shm::{LOG_START, SMALL_PAGE, Setup};
+use rustix::process::{Resource, getrlimit};
 
 /// A budget that is chosen has pages of the size that a fixed one of this much would have.
 const PAGED_FOR: u64 = 256 << 20;
@@ -11,7 +12,7 @@ const PAGED_FOR: u64 = 256 << 20;
 pub struct Budget {
     pub bytes: u64,
     pub least: u64,
-    most: u64,
+    pub most: u64,
     wanted: u64,
     /// The most that the log has held. It fades with each checkpoint.
     peak: u64,
@@ -22,7 +23,7 @@ impl Budget {
         Budget { bytes, least: bytes, most: bytes, wanted: bytes, peak: 0 }
     }
 
-    /// With the size and the number of the pages, which are the same for every incarnation.
+    /// With the size and the number of the pages.
     pub fn of(job: &Description) -> (Budget, u32, u32) {
         let (page_size, pages) = Setup::paging(job.log_memory.unwrap_or(PAGED_FOR), job.ranks);
         if job.log_memory.is_some() {
@@ -32,9 +33,14 @@ impl Budget {
         let page_size = page_size.max(SMALL_PAGE as u32);
         let page = u64::from(page_size);
         // Each stream may have a page open, which cannot be spilled.
-        let least = LEAST_LOG_BUDGET.max(4 * u64::from(job.ranks) * page);
-        let (first, most) = (FIRST_LOG_BUDGET.max(least), LARGEST_LOG_BUDGET.max(least));
+        let least = SMALLEST_LOG_BUDGET.max(4 * u64::from(job.ranks) * page);
+        let most = LARGEST_LOG_BUDGET.min(mappable(job)).max(least) / page * page;
+        let first = FIRST_LOG_BUDGET.clamp(least, most);
         (Budget { least, most, ..Budget::fixed(first) }, page_size, (most / page) as u32)
+    }
+
+    pub fn limit(&mut self, most: u64) {
+        (self.least, self.most, self.wanted) = (self.least.min(most), most, self.wanted.min(most));
     }
 
     pub fn note_backlog(&mut self, backlog: u64) {
@@ -52,4 +58,12 @@ impl Budget {
         }
         self.peak -= self.peak / 4;
     }
+}
+
+/// A log is mapped at its largest size, which the daemon's limits count although it takes no memory.
+fn mappable(job: &Description) -> u64 {
+    let limit = |resource| getrlimit(resource).current.unwrap_or(u64::MAX);
+    let ranks = job.ranks.div_ceil(job.hosts.iter().filter(|host| !host.spare).count().max(1) as u32).max(1);
+    // The rest is for the ranks of lost machines, and for the daemon itself.
+    (limit(Resource::As) / 4 / u64::from(ranks)).min(limit(Resource::Fsize).saturating_sub(LOG_START as u64))
 }

@@ -25,7 +25,7 @@ use prepare::Frontier;
 use reading::Reader;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank, Time};
-use regrow_shm::{Corrupt, Cutter, DaemonEnd, Run, Setup, Span};
+use regrow_shm::{Corrupt, Cutter, DaemonEnd, MAPPED_AHEAD, Run, Setup, Span};
 use scrub::Scrubber;
 use spill::SpillFile;
 use std::collections::{BTreeMap, VecDeque};
@@ -37,6 +37,7 @@ use watermark::Watermark;
 
 /// The most empty pages that wait with the rank. At 100 MB/s they last from one tick to the next, however calm.
 const READY: usize = 224;
+const _: () = assert!(2 * READY * (64 << 10) <= MAPPED_AHEAD);
 /// The most pages that are being spilled at once.
 const SPILLING: usize = 256;
 /// Output that no console has taken stays in memory up to this size, and then it spills.
@@ -60,6 +61,8 @@ struct Stream {
 pub struct Log {
     page_size: u32,
     pub budget: Budget,
+    /// No message is spilled while the spill holds this much. The machine has no room for more.
+    pub spill_room: u64,
     /// The pages that are in circulation. Their number follows the budget.
     pages: usize,
     /// The rest of the mapping, which takes no memory. The next to circulate is last.
@@ -108,6 +111,7 @@ impl Log {
         Log {
             page_size: setup.page_size,
             budget,
+            spill_room: u64::MAX,
             pages: pages as usize,
             withheld: (pages..setup.pages).rev().collect(),
             untouched: pages as usize,
@@ -175,8 +179,23 @@ impl Log {
     }
 
     pub fn set_budget(&mut self, bytes: u64) {
-        self.budget.bytes = bytes;
-        self.watermark.set_budget(bytes);
+        self.budget.bytes = bytes.min(self.budget.most);
+        self.watermark.set_budget(self.budget.bytes);
+    }
+
+    /// Gives up for good the pages that the rank cannot map. None of them has been used.
+    fn follow_mapping(&mut self, link: &DaemonEnd) {
+        let page_size = u64::from(self.page_size);
+        let Some(most) = link.most_pages().filter(|&most| u64::from(most) * page_size < self.budget.most)
+        else {
+            return;
+        };
+        self.budget.limit(u64::from(most) * page_size);
+        self.set_budget(self.budget.bytes);
+        self.withheld.retain(|&page| page < most);
+        let fewer = self.pool.free.lock().unwrap().extract_if(.., |page| *page >= most).count();
+        (self.pages, self.untouched) = (self.pages - fewer, self.untouched.saturating_sub(fewer));
+        self.has_plenty = false;
     }
 
     /// The memory that it has touched, whether or not that holds anything now.
@@ -326,6 +345,7 @@ impl Log {
         now: Time,
         received: impl FnOnce() -> u64,
     ) -> Pressure {
+        self.follow_mapping(link);
         let wanted = READY.min(self.pages / 16).max(1);
         let budget = self.pages as u64 * u64::from(self.page_size);
         self.budget.note_backlog(self.backlog);
@@ -367,13 +387,15 @@ impl Log {
         }
         while now >= self.spill_from {
             let under_way = self.under_way;
-            let queue = if under_way < shortage && !self.spillable.is_empty() {
-                &mut self.spillable
-            } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < SPILLING / 4 {
-                &mut self.output_spillable
-            } else {
-                return;
-            };
+            let queue =
+                if under_way < shortage && !self.spillable.is_empty() && self.spill.bytes() < self.spill_room
+                {
+                    &mut self.spillable
+                } else if self.output_in_memory() > OUTPUT_IN_MEMORY && under_way < SPILLING / 4 {
+                    &mut self.output_spillable
+                } else {
+                    return;
+                };
             let Some(slot) = self.spill.reserve() else { return };
             spiller.spill(queue.pop_front().expect("it was just seen to have pages"), slot);
             self.under_way += 1;

@@ -6,18 +6,20 @@ use std::path::Path;
 #[derive(Clone, Copy)]
 pub struct Free {
     pub memory: u64,
-    /// `None` if the store is in memory.
-    pub disk: Option<u64>,
+    /// `None` if the store does not say.
+    pub store: Option<u64>,
+    pub is_store_in_memory: bool,
 }
 
 impl Free {
     pub fn find(store: &Path, _: &Blocking) -> Free {
-        let disk = match rustix::fs::statfs(store) {
-            Ok(it) if it.f_type == libc::TMPFS_MAGIC => None,
-            Ok(it) => Some(it.f_bavail.saturating_mul(it.f_bsize as u64)),
-            Err(_) => Some(0),
-        };
-        Free { memory: available_memory(), disk }
+        let found = rustix::fs::statfs(store).ok();
+        Free {
+            memory: available_memory(),
+            // One without a limit has no blocks at all.
+            store: found.filter(|it| it.f_blocks > 0).map(|it| it.f_bavail.saturating_mul(it.f_bsize as u64)),
+            is_store_in_memory: found.is_some_and(|it| it.f_type == libc::TMPFS_MAGIC),
+        }
     }
 }
 

@@ -125,9 +125,13 @@ fn budget_logs(free: Free, machine: &Machine, state: &mut DaemonState) {
     let ranks = processes().count() as u64;
     let (_, neighbours) = on_this_computer(state.me, &state.roster);
     let own = |bytes: u64| bytes / (neighbours as u64).max(ranks) * ranks;
+    let spilled: u64 = processes().map(|it| it.log.usage().1).sum();
+    let held = processes().map(|it| it.log.resident()).sum::<u64>()
+        + if free.is_store_in_memory { spilled } else { 0 };
     let room = Room {
-        memory: own(free.memory).saturating_add(processes().map(|it| it.log.resident()).sum()),
-        disk: free.disk.map(own),
+        memory: own(free.memory).saturating_add(held),
+        store: free.store.map(|free| own(free).saturating_add(spilled)),
+        is_store_in_memory: free.is_store_in_memory,
         k: state.job.description().k.into(),
         ranks,
         state: processes()
@@ -141,10 +145,13 @@ fn budget_logs(free: Free, machine: &Machine, state: &mut DaemonState) {
         },
     };
     let claims = Vec::from_iter(processes().map(|it| it.log.budget.claim()));
-    let least = processes().map(|it| it.log.budget.least).max().unwrap_or(0);
+    let least = processes().map(|it| it.log.budget.least).fold(room.least_budget(), u64::max);
     let pool = room.log_pool();
     state.tuning.log_pool_bytes = Some(pool);
-    for (rank_process, bytes) in state.rank_processes.values_mut().zip(share_pool(pool, least, &claims)) {
+    let budgets = share_pool(pool, least, &claims);
+    let spill_room = room.for_logs().saturating_sub(budgets.iter().sum()) / ranks;
+    for (rank_process, bytes) in state.rank_processes.values_mut().zip(budgets) {
         rank_process.log.set_budget(bytes);
+        rank_process.log.spill_room = spill_room;
     }
 }

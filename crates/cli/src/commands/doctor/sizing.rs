@@ -98,9 +98,10 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
 /// What a daemon would allow each of its ranks' logs, if all were equally busy.
 fn log_room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> u64 {
     let memory = facts.memory.saturating_sub((state + OVERHEAD).saturating_mul(ranks));
-    let disk = facts.store.filter(|disk| !disk.is_in_memory).map(|disk| disk.free);
-    let room = Room { memory, disk, k: job.k.into(), ranks, state, checkpoints: 0 };
-    (room.log_pool() / ranks).max(LEAST_LOG_BUDGET)
+    let (store, is_store_in_memory) =
+        (facts.store.map(|it| it.free), facts.store.is_some_and(|it| it.is_in_memory));
+    let room = Room { memory, store, is_store_in_memory, k: job.k.into(), ranks, state, checkpoints: 0 };
+    (room.log_pool() / ranks).max(room.least_budget())
 }
 
 /// The rank itself, its capture, and two generations of checkpoints if the store is in memory.

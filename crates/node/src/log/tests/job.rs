@@ -52,6 +52,7 @@ pub enum Disks {
 pub struct Job {
     pub now: Time,
     pub budget: u64,
+    pub spill_room: u64,
     pub disks: Disks,
     /// How often the disks have been used.
     pub reads: u64,
@@ -130,6 +131,7 @@ impl Job {
         let mut job = Job {
             now: Duration::from_secs(1),
             budget: shape.budget,
+            spill_room: u64::MAX,
             disks: Disks::Quick,
             reads: 0,
             spills: 0,
@@ -249,6 +251,7 @@ impl Job {
             for rank in ranks {
                 let Hosted { incarnation_id, log, link, pressure, .. } = world.rank(rank);
                 log.set_budget(self.budget);
+                log.spill_room = self.spill_room;
                 let failure = is_tick.then(|| log.tick(link, now, DISK_PATIENCE)).flatten();
                 let unfit =
                     failure.map(|it| Proposal::Unfit { incarnation_id: *incarnation_id, reason: it.into() });

@@ -74,3 +74,11 @@ fn a_rank_whose_spilled_log_cannot_be_read_is_started_elsewhere() {
     job.disks = Disks::Quick;
     job.advance(3);
 }
+
+#[test]
+fn a_log_spills_no_more_than_its_machine_has_room_for() {
+    let mut job = Job::new(HEAD_TO_HEAD, 0);
+    job.spill_room = 0;
+    job.advance(3);
+    assert_eq!(job.spills, 0);
+}

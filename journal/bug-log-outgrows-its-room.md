@@ -1,0 +1,31 @@
+# A log outgrew its store, the memory, or a limit
+
+## How it showed
+
+Only the first of these needed a fault.
+
+- Stores had room for a dozen checkpoints, and Regrow chose logs of 1 GiB. When one rank was killed, whole tails did not fit, and the job halted.
+- With the store on tmpfs, a log whose budget had been cut to 64 MiB spilled 2 GiB into the same memory.
+- `ulimit -v` in a script, or at a resume, halted the job. A `ulimit -f` below 1 GiB killed every daemon without a word.
+
+## Cause
+
+The size of a tmpfs was ignored, a disk's room never brought a budget below 1 GiB, and the spill was bounded by `--log-spill` alone.
+The log was mapped at its largest size, 4 GiB, unless the first launcher had a limit.
+
+## Fix
+
+- The room in the store bounds what the logs hold, in memory and spilled together, and may bring a budget down to 16 MiB. On tmpfs the spill comes out of the logs' share of memory (`job/src/tuning.rs`). Output still spills.
+- A rank maps its log as that grows, and takes at most a quarter of its `ulimit -v`. It says where it had to stop, and its daemon makes that the largest budget (`shm/src/rank_end.rs`, `node/src/log/mod.rs`).
+- Each daemon sizes a chosen log by its own limits (`node/src/log/budget.rs`), and a file that outgrows `ulimit -f` gives it an error and does not kill it.
+
+A store can still be too small for even the least logs, or for those that `--log-memory` gives. `regrow doctor` says so.
+
+## Cost
+
+With a small store, checkpoints come more often and senders wait sooner. A rank makes one `mremap` for each 32 MiB that its log first grows by. Neither was measured.
+
+## Test
+
+`tuning::a_chosen_budget_fits_the_limits_of_the_daemons` and the two tests after it, `the_tails_of_all_that_the_logs_hold_fit_in_the_store` in `crates/job/src/tuning.rs`,
+and `a_log_spills_no_more_than_its_machine_has_room_for` in `crates/node/src/log/tests`.
