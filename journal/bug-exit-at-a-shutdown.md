@@ -21,7 +21,8 @@ A signal that reaches only the ranks, or the daemon over a second later, cannot 
 
 ## Cost
 
-Every job ends 0.1 s later, and one that fails or aborts 1 s later. A program that always ends with `MPI_Abort(0)`, or without `MPI_Finalize`,
+Every job ends 0.1 s later, and one that fails or aborts 1 s later. A machine that is lost in that time has its exited ranks restarted.
+A program that always ends with `MPI_Abort(0)`, or without `MPI_Finalize`,
 keeps its undo records, and if it is resumed it repeats the work since its last archive.
 
 ## Test

@@ -17,7 +17,7 @@ where they belong, and the first unsound one was taken for a torn tail.
 ## Fix
 
 - Each exit carries the lengths of the rank's stdout and stderr, and the last roster has them. The printer compares them with what it has
-  printed. If anything is lacking, its last line says what, and a code of 0 becomes 1.
+  printed. If anything is lacking, its last line says what, and a code of 0 becomes 1. So it does if the program's stderr cannot be written.
 - A daemon turns a second console away for as long as the first is there.
 - Each record has the job's tag and its position. Readers pass over what is unsound, drop what they have had, and read on in a journal that has been
   removed. Nothing is ever cut off.
@@ -33,6 +33,7 @@ a torn record waits 3 s first. Speed was not measured.
 
 ## Test
 
-In `crates/cli/tests/command/console.rs`: `output_that_ends_too_soon_is_no_success`, `a_damaged_journal_is_reported_and_kept` and
+In `crates/cli/tests/command/console.rs`: `output_that_ends_too_soon_is_no_success`, `nor_is_a_stderr_that_cannot_be_written`,
+`a_damaged_journal_is_reported_and_kept` and
 `a_console_that_cannot_get_the_lock_prints_what_the_ranks_have_left`. The unit tests of `console/journal.rs`.
 `output::when_the_journal_is_removed` and `output::when_a_second_console_has_a_copy_of_the_directory`.

@@ -46,7 +46,7 @@ struct Shared {
     failure: Option<io::ErrorKind>,
     /// Where the streams of the ranks that have exited end.
     finishes: Arc<BTreeMap<Rank, Finish>>,
-    /// Some output has never reached this console.
+    /// Some output has never reached this console, or its stderr.
     lacks_output: bool,
 }
 
@@ -245,7 +245,12 @@ impl Terminal {
 
     fn flush(&mut self) {
         if self.buffered_for != Destination::Stdout {
-            let _ = write_all(rustix::stdio::stderr(), &self.buffer);
+            // Whoever has closed it does not want it. Of any other loss, only the exit code can tell.
+            let is_lost = write_all(rustix::stdio::stderr(), &self.buffer)
+                .is_err_and(|cause| !matches!(Errno::from_io_error(&cause), Some(Errno::PIPE | Errno::BADF)));
+            if is_lost && self.reached.keys().any(|stream| stream.to == Destination::Stderr) {
+                lock(&self.shared).lacks_output = true;
+            }
         } else if lock(&self.shared).failure.is_none()
             && let Err(cause) = write_all(rustix::stdio::stdout(), &self.buffer)
         {

@@ -221,6 +221,19 @@ fn output_that_ends_too_soon_is_no_success() {
 }
 
 #[test]
+fn nor_is_a_stderr_that_cannot_be_written() {
+    let (sandbox, job) = init();
+    say_farewell(&job, 0);
+    let code = || {
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        sandbox.command("regrow attach job").stderr(full).status().unwrap().code()
+    };
+    assert_eq!(code(), Some(0), "the program has written nothing there");
+    job.leave_output(0, Destination::Stderr, ORIGIN, b"one\n").unwrap();
+    assert_eq!(code(), Some(1));
+}
+
+#[test]
 fn a_damaged_journal_is_reported_and_kept() {
     let (sandbox, job) = init();
     for (at, line) in [(0, b"one\n"), (4, b"two\n"), (8, b"six\n")] {
