@@ -137,3 +137,15 @@ fn processor_time_goes_on_after_a_restore_in_every_thread() {
 fn a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next() {
     Job::run("-n 2 --machines 3 -k 2", &Program::new("steady_clocks.c", "beside")).finish().assert_passed();
 }
+
+#[test]
+fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
+    for readings in ["few", "many"] {
+        let mut job = Job::run(
+            "-n 2 --machines 3 -k 2 --checkpoint-every 1h",
+            &Program::new("team_timers.c", readings),
+        );
+        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+        job.stop().assert_passed();
+    }
+}

@@ -13,7 +13,8 @@ pub trait Recorder {
     fn recall(&mut self) -> Recalled;
 
     /// The same for a look at a clock, of which replay may take more or fewer. One that is not ended leaves no trace.
-    fn glance(&mut self) -> Recalled;
+    /// Its number is `stride` after the last.
+    fn glance(&mut self, stride: Call) -> Recalled;
 
     /// The current call, and how many sends the rank has begun.
     fn position(&self) -> (Call, u64);

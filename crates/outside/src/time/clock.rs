@@ -12,8 +12,8 @@
 
 use super::call_sites::CallSite;
 use super::readings::Source;
-use super::resolution;
 use super::ticks::{Budget, LONGEST_TICK, Ledger, Must, Reading};
+use super::{resolution, teams};
 use regrow_protocol::receipt::{Call, GLANCE_BITS, is_glance};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,7 @@ pub struct Clock {
     is_ticking: bool,
     ledger: Ledger,
     has_replayed: bool,
+    was_in_region: bool,
 }
 
 impl Clock {
@@ -176,6 +177,16 @@ impl Clock {
         (self.has_replayed, self.has_slept) = (true, true);
     }
 
+    /// Makes this live reading show the interval since the last.
+    pub fn show_interval(&mut self) {
+        self.has_slept = true;
+    }
+
+    /// Says whether this is the first reading since some in a parallel region.
+    pub fn note_region(&mut self, is_in_region: bool) -> bool {
+        std::mem::replace(&mut self.was_in_region, is_in_region) && !is_in_region
+    }
+
     /// Every reading ends with this.
     pub fn show(&mut self, call: Call) -> u64 {
         self.shown = self.unmoved(call);
@@ -188,7 +199,7 @@ impl Clock {
 
     fn unmoved(&self, call: Call) -> u64 {
         let place =
-            |call: Call| call / (GLANCE_BITS + 1) * CREEP_PER_CALL + (call & GLANCE_BITS).min(CREEP_PER_CALL);
+            |call: Call| call / (GLANCE_BITS + 1) * CREEP_PER_CALL + teams::ordinal(call).min(CREEP_PER_CALL);
         let creep = match self.creep {
             _ if self.latest.permit == 0 => 0,
             Creep::Nanosecond => {

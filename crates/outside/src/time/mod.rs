@@ -9,6 +9,7 @@ mod clock;
 mod deadlines;
 mod readings;
 mod resolution;
+mod teams;
 mod ticks;
 mod timeline;
 mod unrecorded;
@@ -40,6 +41,10 @@ const TICKS_PER_SECOND: u128 = 100;
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
     pub fn job_time(&mut self, caller: Caller) -> Duration {
+        if teams::is_out_of_numbers(self.recorder.position().0) {
+            unrecorded::note_ahead(Source::Job);
+            return timeline::now_for_any_thread();
+        }
         self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO, caller)
     }
 
@@ -78,8 +83,11 @@ fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    let action = |session: &mut Session| {
+        (!teams::is_out_of_numbers(session.recorder.position().0)).then(|| action(session))
+    };
     (threads::is_open() && threads::is_recorded_thread())
-        .then(|| threads::enter(Patience::Brief, action))
+        .then(|| threads::enter(Patience::Brief, action)?)
         .flatten()
 }
 

@@ -2,7 +2,7 @@
 
 use super::call_sites::{CallSites, Caller};
 use super::clock::{Advance, Clock, Look};
-use super::{Used, deadlines, machine_clock, timeline, timeval, unrecorded};
+use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
@@ -118,7 +118,7 @@ impl Clocks {
 impl Session<'_> {
     /// Starts a glance, and applies what the receipts say up to it.
     pub(super) fn glance(&mut self) -> Glance {
-        let recalled = self.recorder.glance();
+        let recalled = self.recorder.glance(teams::stride(self.recorder.position().0));
         let glance = if recalled == Recalled::Live { Glance::Live } else { Glance::Replayed };
         let mut found = self.recorder.take_skipped_glances();
         if let Recalled::Found(outcome) = recalled {
@@ -154,12 +154,16 @@ impl Session<'_> {
         let (call, may_trail) = (self.recorder.position().0, self.recorder.may_trail_predecessor());
         let Clocks { clocks, call_sites, .. } = &mut self.outside.clocks;
         let clock = &mut clocks[source as usize];
+        let has_left_region = clock.note_region(teams::is_in_region() == Some(true));
         let mut live_at = None;
         if glance == Glance::Replayed || may_trail && clock.may_have_been_silent(call) {
             clock.note_replay();
         } else {
             if unrecorded::take_is_ahead(source) {
                 clock.catch_up();
+            } else if has_left_region {
+                // How far the clock has crept in there is not the same in replay, so this reading needs a receipt.
+                clock.show_interval();
             }
             let mut times = std::iter::repeat_with(|| nanoseconds(timeline::now()));
             let now = *live_at.insert(times.find(|&now| !clock.is_too_soon(now)).expect("time goes on"));

@@ -31,11 +31,15 @@ pub fn take_is_ahead(source: Source) -> bool {
     IS_AHEAD[source as usize].load(SeqCst) && IS_AHEAD[source as usize].swap(false, SeqCst)
 }
 
-/// It had none because another thread was in MPI. A signal handler's does not count, since a timer's would stop all ticks.
+/// A signal handler's reading does not count, since a timer's would stop all ticks.
 fn note_reading(source: Source) {
     if threads::is_recorded_thread() && !threads::is_inside() {
-        IS_AHEAD[source as usize].store(true, SeqCst);
+        note_ahead(source);
     }
+}
+
+pub fn note_ahead(source: Source) {
+    IS_AHEAD[source as usize].store(true, SeqCst);
 }
 
 /// `None` if the kernel's will do.
