@@ -128,3 +128,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A damaged length](bug-damaged-length.md) | a reader waited for the rest of a frame that had no more |
 | [A log that outgrew its room](bug-log-outgrows-its-room.md) | the chosen budget and the spill ignored the size of the store, and the mapping ignored `ulimit -v` and `-f` |
 | [Timers in a dynamic OpenMP loop](bug-openmp-timers.md) | they made a replay halt |
+| [Timers that share a place](bug-shared-timers.md) | their totals were off by up to 41% |

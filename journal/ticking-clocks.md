@@ -121,3 +121,8 @@ Three rules replace that. The alternatives were reasoned about, and not built.
   the program keeps. Making only the next reading exact would not do, since that is usually a timer's, and the one for the next name is stale again. And a jump to the true
   time would give one timer what all are owed. So each place is paid its own debt, and the totals stay right. The span is counted in the time that is shown,
   so a successor keeps to it too. Writes to a file that is already open do not count, or a program that keeps a log would never tick.
+
+## Later changes
+
+[Timers that share a place](bug-shared-timers.md) are now told apart where a register or the stack says which is read, and an interpreter's clocks are exact.
+The figures above are from before that.

@@ -149,3 +149,13 @@ fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
         job.stop().assert_passed();
     }
 }
+
+#[test]
+fn timers_that_share_a_place_in_no_fixed_order_have_the_right_totals() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("shared_timers.c", "")).finish().assert_passed();
+}
+
+#[test]
+fn no_clock_of_an_interpreted_program_ticks() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::script("exact_readings.py")).finish();
+}

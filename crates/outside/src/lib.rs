@@ -61,6 +61,15 @@ pub fn divert_system_calls() {
     undoing::others::watch();
 }
 
+/// These load MPI only when the script asks for it.
+const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
+
+pub fn is_interpreter() -> bool {
+    let path = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).unwrap_or_default();
+    let name = path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
+}
+
 /// All that a rank remembers about the world outside. It is plain memory, so checkpoints contain it.
 pub struct Outside {
     clocks: time::Clocks,

@@ -6,9 +6,6 @@
 use crate::link::Link;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
-/// These load MPI only when the script asks for it.
-const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
-
 type Words = *const *const c_char;
 
 #[used]
@@ -27,7 +24,7 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
         }
         // Later the process may have threads, and then its code cannot be changed safely.
         regrow_outside::divert_system_calls();
-        let is_rank = (is_interpreter() || is_linked_with_mpi())
+        let is_rank = (regrow_outside::is_interpreter() || is_linked_with_mpi())
             && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
         drop(daemon);
         if is_rank {
@@ -38,12 +35,6 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
     }
     start
 };
-
-fn is_interpreter() -> bool {
-    let path = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).unwrap_or_default();
-    let name = path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-    INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
-}
 
 /// Whether the program, or a library of its, names an MPI library among those that it needs.
 fn is_linked_with_mpi() -> bool {

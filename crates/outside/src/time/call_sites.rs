@@ -6,6 +6,7 @@
 //!
 //! A loop may have a timer for each pass, as in `total[field] += now() - start`. Its counter outlives the reading, so
 //! it is usually in a register or on the stack. A word there that cycles through a few values splits the site too.
+//! So do words that go back and forth among a few values in no fixed order, as in `total[kind] += now() - start`.
 //! A needless split makes no total wrong, and costs one more receipt in each tick.
 
 use std::arch::asm;
@@ -26,6 +27,10 @@ const WATCHED: usize = 2 * LONGEST_CYCLE;
 const MOST_WATCHED_SITES: usize = 256;
 /// The values of all counters together.
 const MOST_SPLITS: usize = 128;
+
+/// The words that split a site in no fixed order, and the values that they take together while it is watched. Each may take as many again later.
+const MOST_SELECTORS: usize = 3;
+const MOST_SELECTED: usize = 24;
 
 /// A digest of each register and word of the stack.
 type Words = [u16; REGISTERS + DEPTH];
@@ -59,6 +64,8 @@ impl Caller {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallSite {
     pub key: u64,
+    /// Tells apart the timers that end here in no fixed order.
+    pub variant: u64,
     /// It is still watched for a counter, so nothing says yet whose time an interval is.
     pub is_new: bool,
 }
@@ -72,13 +79,54 @@ enum Counter {
 impl Counter {
     /// The word with the most values, among those that cycle through no more than `room`.
     fn find(seen: &[Words], room: usize) -> Counter {
-        let cycles = |&word: &usize| {
-            (2..=LONGEST_CYCLE).any(|cycle| seen.iter().zip(&seen[cycle..]).all(|(a, b)| a[word] == b[word]))
-        };
         let values = |word: usize| (word, seen.iter().map(|it| it[word]).collect::<BTreeSet<_>>());
-        let candidates = (0..REGISTERS + DEPTH).filter(cycles).map(values);
+        let candidates = (0..REGISTERS + DEPTH).filter(|&word| cycles(seen, word)).map(values);
         let best = candidates.filter(|it| (2..=room).contains(&it.1.len())).max_by_key(|it| it.1.len());
         best.map_or(Counter::None, |(word, values)| Counter::Found { word, values })
+    }
+}
+
+fn cycles(seen: &[Words], word: usize) -> bool {
+    (2..=LONGEST_CYCLE).any(|cycle| seen.iter().zip(&seen[cycle..]).all(|(a, b)| a[word] == b[word]))
+}
+
+/// The words that may say which timer an interval is for, and the values that each has had.
+#[derive(Default)]
+struct Selectors(Vec<(usize, BTreeSet<u16>)>);
+
+impl Selectors {
+    /// Nothing says which of several such words is the one, so they are taken together, those with the most values first.
+    fn find(seen: &[Words]) -> Selectors {
+        let values = |word: usize| (word, BTreeSet::from_iter(seen.iter().map(|it| it[word])));
+        // One that never returns to a value counts something.
+        let returns = |(word, values): &(usize, BTreeSet<u16>)| {
+            seen.windows(2).filter(|pair| pair[0][*word] != pair[1][*word]).count() >= values.len()
+        };
+        let mut candidates = Vec::from_iter(
+            (0..REGISTERS + DEPTH).filter(|&word| !cycles(seen, word)).map(values).filter(returns),
+        );
+        candidates.sort_by_key(|(_, values)| std::cmp::Reverse(values.len()));
+        let (mut found, mut variants) = (Selectors::default(), 1);
+        for candidate in candidates {
+            found.0.push(candidate);
+            match BTreeSet::from_iter(seen.iter().map(|it| found.variant(|word| it[word]))).len() {
+                more if more > variants && more <= MOST_SELECTED && found.0.len() <= MOST_SELECTORS => {
+                    variants = more
+                }
+                _ => drop(found.0.pop()),
+            }
+        }
+        found
+    }
+
+    fn variant(&mut self, digest: impl Fn(usize) -> u16) -> u64 {
+        let known = |(word, values): &mut (usize, BTreeSet<u16>)| {
+            if values.len() < 2 * MOST_SELECTED {
+                values.insert(digest(*word));
+            }
+            values.get(&digest(*word)).map_or(0, |&it| usize::from(it) + 1)
+        };
+        self.0.iter_mut().map(known).fold(0, mix)
     }
 }
 
@@ -88,6 +136,7 @@ pub struct CallSites {
     code: Vec<Range<usize>>,
     stack_top: usize,
     counters: BTreeMap<u64, Counter>,
+    selectors: BTreeMap<u64, Selectors>,
     splits: usize,
 }
 
@@ -131,17 +180,24 @@ impl CallSites {
         self.split(site, &words)
     }
 
+    /// For a site whose registers are these, and whose stack is empty.
+    #[cfg(test)]
+    pub fn with_registers(&mut self, site: u64, registers: [usize; REGISTERS]) -> CallSite {
+        self.split(site, &std::array::from_fn(|word| registers.get(word).copied().unwrap_or(0)))
+    }
+
     fn split(&mut self, site: u64, words: &[usize; REGISTERS + DEPTH]) -> CallSite {
         let digest = |word| (mix(0, word) >> 13) as u16;
         let has_room = self.counters.len() < MOST_WATCHED_SITES;
         let counter = match self.counters.get_mut(&site) {
             Some(counter) => counter,
             None if has_room => self.counters.entry(site).or_insert(Counter::Sought(Vec::new())),
-            None => return CallSite { key: site, is_new: false },
+            None => return CallSite { key: site, variant: 0, is_new: false },
         };
         if let Counter::Sought(seen) = counter {
             seen.push(words.map(digest));
             if seen.len() == WATCHED {
+                self.selectors.insert(site, Selectors::find(seen));
                 *counter = Counter::find(seen, MOST_SPLITS - self.splits);
                 self.splits += if let Counter::Found { values, .. } = counter { values.len() } else { 0 };
             }
@@ -152,7 +208,8 @@ impl CallSites {
             }
             _ => site,
         };
-        CallSite { key, is_new: matches!(counter, Counter::Sought(_)) }
+        let variant = self.selectors.get_mut(&site).map_or(0, |it| it.variant(|word| digest(words[word])));
+        CallSite { key, variant, is_new: matches!(counter, Counter::Sought(_)) }
     }
 }
 

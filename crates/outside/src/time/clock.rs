@@ -246,6 +246,7 @@ impl Clock {
             shown: self.shown,
             unmoved,
             site: site.key,
+            variant: site.variant,
             sends: self.sends,
             hold,
             waited: look.waited,

@@ -74,6 +74,8 @@ pub(super) enum Glance {
 pub struct Clocks {
     clocks: [Clock; SOURCES.len()],
     call_sites: CallSites,
+    /// Whether no clock may tick, whatever that costs.
+    is_exact: bool,
     counters: Counters,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
@@ -86,6 +88,8 @@ impl Clocks {
         Clocks {
             clocks: SOURCES.map(Clock::new),
             call_sites: CallSites::default(),
+            // All of its timers are read from one place, and nothing there tells them apart.
+            is_exact: crate::is_interpreter(),
             counters: [0; 14],
             reaped: Used::default(),
             shown_of_children: Used::default(),
@@ -152,7 +156,7 @@ impl Session<'_> {
         self.outside.clocks.clocks[source as usize].count(self.recorder.position().1, deadlines::sleeps());
         let glance = self.glance();
         let (call, may_trail) = (self.recorder.position().0, self.recorder.may_trail_predecessor());
-        let Clocks { clocks, call_sites, .. } = &mut self.outside.clocks;
+        let Clocks { clocks, call_sites, is_exact, .. } = &mut self.outside.clocks;
         let clock = &mut clocks[source as usize];
         let has_left_region = clock.note_region(teams::is_in_region() == Some(true));
         let mut live_at = None;
@@ -170,7 +174,7 @@ impl Session<'_> {
             let look = Look {
                 now,
                 measured: measure(source, now),
-                hold: nanoseconds(self.recorder.hold()),
+                hold: if *is_exact { 0 } else { nanoseconds(self.recorder.hold()) },
                 waited: nanoseconds(self.recorder.waited()),
                 zero: nanoseconds(zero),
                 grain: nanoseconds(grain),

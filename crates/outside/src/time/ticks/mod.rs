@@ -29,7 +29,7 @@ const LONG: u64 = 32;
 /// of which grows by this fraction at most.
 const FORGOTTEN: u64 = 8 << 30;
 const SPREAD: i64 = 128;
-/// Any more are treated as one.
+/// The intervals of any more are shown at once.
 const MOST_SITES: usize = 1024;
 
 #[derive(Clone, Copy)]
@@ -42,6 +42,7 @@ pub struct Reading {
     pub shown: u64,
     pub unmoved: u64,
     pub site: u64,
+    pub variant: u64,
     /// Counts the rank's sends.
     pub sends: u64,
     /// How long a receipt holds a send.
@@ -135,8 +136,10 @@ impl Ledger {
         let due = lag - self.lag;
 
         // An interval is known by both of its ends.
-        let key = std::mem::replace(&mut self.site, reading.site).rotate_left(17) ^ reading.site;
-        let key = if self.sites.len() < MOST_SITES || self.sites.contains_key(&key) { key } else { 0 };
+        let key =
+            std::mem::replace(&mut self.site, reading.site).rotate_left(17) ^ reading.site ^ reading.variant;
+        let is_crowded = self.sites.len() >= MOST_SITES && !self.sites.contains_key(&key);
+        let key = if is_crowded { u64::MAX } else { key };
         let site = self.sites.entry(key).or_insert_with(|| Box::new(Site::new(now)));
         // Waits are mostly noise, so it is the program's own work that tells timers apart.
         let waited = reading.waited.saturating_sub(std::mem::replace(&mut self.waited, reading.waited));
@@ -146,7 +149,7 @@ impl Ledger {
 
         let payment = if reading.must == Must::Both {
             site.owed_to(length).max(due)
-        } else if reading.must == Must::Interval || interval >= LONG * hold * self.rate {
+        } else if reading.must == Must::Interval || is_crowded || interval >= LONG * hold * self.rate {
             due
         } else if lag < 0 || lag as u64 > reading.resolution - reading.resolution / 16 {
             site.take_over_rare(length);

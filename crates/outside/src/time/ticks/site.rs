@@ -146,7 +146,7 @@ impl Site {
         }
         let own = self.bands[length.band()].total / 40;
         let (share, most) = match self.is_rare(length.band()) {
-            true => (own.max(self.whole.total / 500), resolution / 16),
+            true => (own.max(self.whole.total / 500), resolution / 32),
             false => (own, resolution / 2),
         };
         // A stall among a site's first intervals may never come again.

@@ -1,6 +1,7 @@
 //! Loops on a simulated clock. `--nocapture` prints their figures, beside those of plain sampling with as many holds.
 
 use super::*;
+use crate::time::call_sites::CallSites;
 
 const US: u64 = 1000;
 const RUN: u64 = 20_000_000 * US;
@@ -29,24 +30,40 @@ impl Rng {
 
 /// Runs a loop ten times for 20 s. Returns the worst error of a total, and the share of the time that holds would take.
 fn run(name: &str, hold: u64, is_told: bool, step: impl Fn(&mut Rng, u64) -> Vec<Interval>) -> (f64, f64) {
+    run_showing(name, hold, is_told, false, step)
+}
+
+/// If `shows_timer`, the program has the number of its timer in a register, beside that of its step.
+fn run_showing(
+    name: &str,
+    hold: u64,
+    is_told: bool,
+    shows_timer: bool,
+    step: impl Fn(&mut Rng, u64) -> Vec<Interval>,
+) -> (f64, f64) {
     let (mut worst, mut worst_sampled, mut cost, mut worst_lag) = (0f64, 0f64, 0f64, 0);
     for seed in 0..10 {
         let (mut rng, mut ledger, mut ends) = (Rng(seed), Ledger::default(), Vec::new());
         let (mut now, mut shown, mut sends, mut holds, mut is_held) = (0, 0, 0, 0, false);
         let (mut totals, mut resolution) = ([[0; 3]; 32], 1 << 26);
+        let mut sites = CallSites::default();
         for number in 0.. {
             for Interval { site, timer, length, sends: is_sending } in step(&mut rng, number) {
                 now += length;
                 if !is_told {
                     resolution = ledger.resolution_wanted().max(resolution);
                 }
-                let (truth, unmoved, must) = (now, shown, Must::Nothing);
+                let found =
+                    shows_timer.then(|| sites.with_registers(site, [number as usize, 0, timer, 0, 0, 0]));
+                let must = if found.is_some_and(|it| it.is_new) { Must::Interval } else { Must::Nothing };
+                let (truth, unmoved, variant) = (now, shown, found.map_or(0, |it| it.variant));
                 let advance = ledger.advance(Reading {
                     now,
                     truth,
                     shown,
                     unmoved,
                     site,
+                    variant,
                     sends,
                     hold,
                     waited: 0,
@@ -102,9 +119,9 @@ fn twenty_timers_around_ten_exchanges_have_the_right_totals_however_small_their_
         (0..20).map(interval).collect()
     };
     let (error, cost) = run("ten exchanges", 125 * US, false, step);
-    assert!(error < 0.03 && cost < 0.012, "{error} {cost}");
-    assert!(run("ten exchanges", 125 * US, true, step).0 < 0.03);
-    assert!(run("ten exchanges", 2000 * US, false, step).0 < 0.03);
+    assert!(error < 0.02 && cost < 0.012, "{error} {cost}");
+    assert!(run("ten exchanges", 125 * US, true, step).0 < 0.02);
+    assert!(run("ten exchanges", 2000 * US, false, step).0 < 0.02);
 }
 
 #[test]
@@ -117,14 +134,30 @@ fn so_have_kernels_that_are_chosen_at_random_and_timed_at_one_place() {
     assert!(run_kernels(&[300, 1500], 2000 * US, false).0 < 0.05);
 }
 
+#[test]
+fn so_have_such_kernels_of_any_lengths_if_a_register_says_which_is_timed() {
+    for (lengths, hold) in
+        [(&[200; 2][..], 125), (&[200; 10], 125), (&[100, 200, 600], 2000), (&[100, 200, 600], 1125)]
+    {
+        let (error, _) = run_showing(
+            &format!("known kernels of {lengths:?} us"),
+            hold * US,
+            false,
+            true,
+            kernels(lengths),
+        );
+        assert!(error < 0.05, "{lengths:?}: {error}");
+    }
+}
+
 /// These miss the aim of 5%, as `docs/limits.md` says.
 #[test]
-fn such_kernels_are_only_sampled_if_they_take_equally_long_or_are_short_beside_a_hold() {
+fn such_kernels_are_only_sampled_if_nothing_but_their_lengths_tells_them_apart() {
     for (lengths, hold, percent) in [
-        (&[200; 2][..], 125, 12.0),
-        (&[200; 10], 125, 41.0),
-        (&[100, 200, 600], 2000, 23.0),
-        (&[100, 200, 600], 1125, 25.0),
+        (&[200; 2][..], 125, 7.0),
+        (&[200; 10], 125, 29.0),
+        (&[100, 200, 600], 2000, 19.0),
+        (&[100, 200, 600], 1125, 13.0),
     ] {
         let (error, _) = run_kernels(lengths, hold * US, false);
         assert!((error * 100.0).round() <= percent, "{lengths:?}: {error}");
@@ -132,21 +165,27 @@ fn such_kernels_are_only_sampled_if_they_take_equally_long_or_are_short_beside_a
 }
 
 fn run_kernels(lengths: &[u64], hold: u64, is_told: bool) -> (f64, f64) {
-    run(&format!("kernels of {lengths:?} us"), hold, is_told, |rng, _| {
+    run(&format!("kernels of {lengths:?} us"), hold, is_told, kernels(lengths))
+}
+
+fn kernels(lengths: &[u64]) -> impl Fn(&mut Rng, u64) -> Vec<Interval> {
+    |rng, _| {
         let timer = rng.below(lengths.len() as u64) as usize;
         let kernel = Interval { site: 1, timer, length: rng.around(lengths[timer] * US), sends: true };
         vec![kernel, Interval { site: 2, timer: 31, length: rng.around(20 * US), sends: false }]
-    })
+    }
 }
 
 #[test]
 fn so_has_a_kernel_that_seldom_runs_and_is_timed_at_the_same_place() {
-    let step = |rng: &mut Rng, number: u64| {
-        let timer = usize::from(number.is_multiple_of(100));
-        vec![Interval { site: 1, timer, length: rng.around([180, 3000][timer] * US), sends: true }]
-    };
-    let (error, cost) = run("a seldom kernel", 125 * US, false, step);
-    assert!(error < 0.05 && cost < 0.02, "{error} {cost}");
+    for seldom in [2000, 3000] {
+        let step = |rng: &mut Rng, number: u64| {
+            let timer = usize::from(number.is_multiple_of(100));
+            vec![Interval { site: 1, timer, length: rng.around([180, seldom][timer] * US), sends: true }]
+        };
+        let (error, cost) = run("a seldom kernel", 125 * US, false, step);
+        assert!(error < 0.05 && cost < 0.02, "{error} {cost}");
+    }
 }
 
 #[test]
@@ -166,7 +205,7 @@ fn so_have_loops_that_take_turns() {
         vec![Interval { site: timer as u64, timer, length: rng.around(180 * US), sends: true }]
     };
     let (error, cost) = run("four loops", 125 * US, false, step);
-    assert!(error < 0.03 && cost < 0.02, "{error} {cost}");
+    assert!(error < 0.02 && cost < 0.02, "{error} {cost}");
 }
 
 #[test]
