@@ -1,5 +1,6 @@
 """Checks the readings of MPI_Wtime that programs/regular.c left against the true times around each."""
 
+import itertools
 import struct
 from collections import defaultdict, namedtuple
 
@@ -32,19 +33,23 @@ def errors(readings, origin):
         yield max(0, shown - (reading.after - origin.before), (reading.before - origin.after) - shown)
 
 
-def complaints(lives):
+def complaints(lives, resolution=RESOLUTION):
     for place, life in enumerate(lives):
         for earlier, later in zip(life, life[1:]):
             if later.shown < earlier.shown:
                 yield f"reading {later.number:.0f} is {earlier.shown - later.shown:.6f} s before the last"
         readings = fresh(life, lives[:place])
+        if place and resolution > RESOLUTION:
+            # A clock that ticks creeps on for as long as a predecessor's may have.
+            pairs = zip(readings, errors(readings, lives[0][0]))
+            readings = [reading for reading, _ in itertools.dropwhile(lambda pair: pair[1] > 1e-3, pairs)]
         for reading, error in zip(readings, errors(readings, lives[0][0])):
-            if error > RESOLUTION:
+            if error > resolution:
                 yield f"reading {reading.number:.0f} of incarnation {place} is off by {error:.6f} s"
         for earlier, later in zip(readings, readings[1:]):
             shown = later.shown - earlier.shown
             least, most = later.before - earlier.after, later.after - earlier.before
-            if not least - RESOLUTION <= shown <= most + RESOLUTION:
+            if not least - resolution <= shown <= most + resolution:
                 yield (f"the interval before reading {later.number:.0f} was {least * 1e6:.0f} to {most * 1e6:.0f} us, "
                        f"and is shown as {shown * 1e6:.0f}")
 

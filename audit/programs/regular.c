@@ -5,7 +5,8 @@
  * Each step drains two wildcard receives, for which tags usually leave one sender each. Some steps read MPI_Wtime
  * three times, and the others need no receipt but their forecasts.
  * All that goes into the history, and so into every message. Each reading is also appended to
- * FOLDER/RANK.PROCESS.readings as four doubles: its number, the true time before it, its value, and the true time after. */
+ * FOLDER/RANK.PROCESS.readings as four doubles: its number, the true time before it, its value, and the true time after.
+ * With a negative pause every step is timed and none naps, so the clock ticks. FOLDER/RANK.tick then ends up with MPI_Wtick. */
 #include "load.h"
 
 enum { SPAN = 64, SEASON = 700, RACE_EVERY = 331, STUMBLE_EVERY = 509, MEET_EVERY = 50, TIME_EVERY = 37, RACE = PROMPT };
@@ -73,11 +74,11 @@ int main(int argc, char **argv) {
     record("start %d", ranks);
 
     for (long step = 1, last = 0; !last; step++) {
-        int is_timed = step % TIME_EVERY == 1;
+        int is_timed = pause < 0 || step % TIME_EVERY == 1;
         double began = is_timed ? read_clock() : 0;
-        if (pause) nap(pace(step, pause));
+        if (pause > 0) nap(pace(step, pause));
         double computed = is_timed ? read_clock() : 0;
-        if (pause) nap(pause / 4);
+        if (pause > 0) nap(pause / 4);
         if (is_timed) record("chose wtime %a %a %a", began, computed, read_clock());
         exchange(step);
         record("step %ld %lx", step, digest(field, SPAN));
@@ -85,6 +86,14 @@ int main(int argc, char **argv) {
         if (step % MEET_EVERY) continue;
         long is_over = rank == 0 && (steps ? step >= steps : told("finish", step));
         MPI_Allreduce(&is_over, &last, 1, MPI_LONG, MPI_MAX, WORLD);
+    }
+
+    if (pause < 0) {
+        char path[4096];
+        snprintf(path, sizeof path, "%s/%d.tick", folder, rank);
+        FILE *file = fopen(path, "w");
+        fprintf(file, "%.9f\n", MPI_Wtick());
+        fclose(file);
     }
 
     /* Whatever is still there to receive was sent once and delivered twice. */

@@ -28,6 +28,22 @@ def finish(job):
     require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
 
 
+@scenario("ticking-clock", [32])
+def ticking_clock(job):
+    """Every step is timed, and sends its readings. Two ranks die."""
+    load(job, "--machines 6", program="regular", pause=-1)
+    job.advance(1000)
+    job.kill_ranks(2, 5)
+    job.advance(3000)
+    job.finish()
+    ranks = clock.incarnations(job.folder)
+    ticks = {rank: float((job.folder / f"{rank}.tick").read_text()) for rank in ranks}
+    found = [f"rank {rank}: {text}" for rank, lives in ranks.items() for text in clock.complaints(lives, ticks[rank])]
+    require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
+    if not any(error > 1e-3 for lives in ranks.values() for error in clock.errors(lives[0], lives[0][0])):
+        raise Unchecked("no clock ticked")
+
+
 def is_lost(job, name):
     return any(machine["name"] == name and machine["state"] == "lost" for machine in job.status()["machines"])
 
