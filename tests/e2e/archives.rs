@@ -156,6 +156,41 @@ fn a_damaged_archive_is_passed_over_and_never_used() {
 }
 
 #[test]
+fn an_archive_that_cannot_be_looked_at_is_not_passed_over() {
+    let mut job = orphans(ARCHIVED);
+    job.wait_for_archive();
+    job.stop_with_archive();
+    let (archives, away) = (job.archives(), job.path("away"));
+    assert_eq!(archives.len(), 2);
+    for index in archives.iter().rev().map(|archive| archive.join("index")) {
+        fs::rename(&index, &away).unwrap();
+        std::os::unix::fs::symlink("index", &index).unwrap();
+        job.assert_refuses("resume job --no-start", "cannot read the archive");
+        fs::rename(&away, &index).unwrap();
+    }
+    // The job is known to have had archives, so a batch script must not run it again from its start.
+    fs::rename(job.path("job/archives"), &away).unwrap();
+    job.assert_refuses("resume job --check", "damaged or gone");
+    fs::rename(&away, job.path("job/archives")).unwrap();
+    job.resume("");
+    end_orphans(job);
+}
+
+#[test]
+fn a_job_that_was_moved_aside_is_resumed_without_harm_to_the_job_that_has_its_name() {
+    let mut job = orphans("-n 2 --machines 3 -k 2");
+    job.stop_with_archive();
+    // As if it had been started with no `--store`.
+    let description = fs::read_to_string(job.path("job/job.json")).unwrap();
+    let description = description.replace("\"has_own_store\": false", "\"has_own_store\": true");
+    fs::write(job.path("job/job.json"), description.replace("/store\",", "/job/store\",")).unwrap();
+    fs::rename(job.path("job"), job.path("earlier")).unwrap();
+    fs::create_dir_all(job.path("job/store/m0")).unwrap();
+    assert_eq!(job.command("resume earlier --no-start").0, 0);
+    assert!(job.path("job/store/m0").exists());
+}
+
+#[test]
 fn an_archive_that_is_damaged_while_the_job_runs_is_replaced() {
     let mut job = orphans("-n 3 --machines 3 -k 2 --archive-every 20s");
     job.stop_with_archive();

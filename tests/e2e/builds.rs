@@ -218,3 +218,13 @@ fn a_rank_that_a_static_launcher_starts_is_kept_too_and_one_that_cannot_be_says_
     job.wait_for_progress();
     job.stop().assert_passed();
 }
+
+#[test]
+fn a_daemon_leaves_the_users_files_in_its_store_alone() {
+    let mut job = Job::run("-n 2", &Program::new("orphans.c", "0"));
+    job.status();
+    fs::create_dir_all(job.path("store/m0/code")).unwrap();
+    fs::write(job.path("store/m0/code/model.f90"), "program model").unwrap();
+    job.stop_with_archive();
+    assert!(job.path("store/m0/code/model.f90").exists());
+}

@@ -15,6 +15,7 @@ const KEY: &str = "key";
 const INPUT: &str = "stdin";
 const CLAIMS: &str = "claims";
 const CODE: &str = "code";
+const STORE: &str = "store";
 const STARTED: &str = "started";
 const ADDRESSES: &str = "addresses";
 
@@ -77,7 +78,11 @@ impl JobDir {
         if format != FORMAT {
             return Err(Error::Format { path: file, found: format });
         }
-        let description = serde_json::from_slice(&json).map_err(damaged)?;
+        let mut description: Description = serde_json::from_slice(&json).map_err(damaged)?;
+        // The job may have been moved or copied, and another may have its old name.
+        if description.has_own_store && description.store.ends_with(STORE) {
+            description.store = JobDir::store_in(&legs::path(&path, leg));
+        }
 
         let file = file.with_file_name(KEY);
         let key = fs::read_to_string(&file).map_err(Error::io("read", &file))?;
@@ -135,6 +140,47 @@ impl JobDir {
     /// Publishes one of the files that hold a stdin which comes late.
     pub fn keep_late_input(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         files::publish(&self.path, name, bytes).map_err(Error::io("write in", &self.path))
+    }
+
+    /// The default store of machines that are all on one computer, in the directory of their `leg`.
+    pub fn store_in(leg: &Path) -> PathBuf {
+        leg.join(STORE)
+    }
+
+    /// Deletes this leg's store, if Regrow chose it and it is still this leg's. Call once its daemons are gone or superseded.
+    pub fn remove_own_store(&self) {
+        let store = &self.description.store;
+        let has_kept_its_name =
+            || fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex());
+        // Any other has a random name.
+        if self.description.has_own_store && (!store.ends_with(STORE) || has_kept_its_name()) {
+            let _ = fs::remove_dir_all(store);
+        }
+    }
+
+    /// Whether it is certain that no job has run in `path`. One that has lost its description may still have archives, and
+    /// has written the user's files.
+    pub fn is_unused(path: &Path) -> Result<bool, Error> {
+        let look = || -> std::io::Result<bool> {
+            let entries = match fs::read_dir(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(!path.is_symlink()),
+                Err(error) if error.kind() == ErrorKind::NotADirectory => return Ok(false),
+                entries => entries?,
+            };
+            for entry in entries {
+                let entry = entry?;
+                // These are left by a command that was killed while it made the job.
+                let is_harmless = match &*entry.file_name().to_string_lossy() {
+                    STARTED | legs::LEGS => fs::read_dir(entry.path())?.next().is_none(),
+                    name => name == KEY || name.starts_with(legs::DRAFT),
+                };
+                if !is_harmless {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        look().map_err(Error::io("read", path))
     }
 
     /// Call before any daemon starts.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 pub(crate) const LEGS: &str = "legs";
 const LOCK: &str = "resume.lock";
-const DRAFT: &str = ".draft";
+pub(crate) const DRAFT: &str = ".draft";
 
 /// What a leg after the first goes on from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -136,3 +136,24 @@ fn what_a_job_that_was_moved_away_writes_is_nothing_to_the_next() {
     old.leave_output(0, Destination::Stdout, 100, b"old").unwrap();
     assert!(new.left_output().iter().all(|piece| new.read_left_output(piece).unwrap().is_none()));
 }
+
+#[test]
+fn a_job_that_has_been_moved_deletes_its_own_store_and_not_that_of_the_job_with_its_old_name() {
+    let scratch = TempDir::new().unwrap();
+    let [path, moved] = ["job", "moved"].map(|name| scratch.path().join(name));
+    let start = || {
+        let description =
+            Description { store: JobDir::store_in(&path), has_own_store: true, ..description() };
+        let job = JobDir::create(&path, description).unwrap();
+        fs::create_dir(&job.description().store).unwrap();
+        job
+    };
+    let before_the_move = start();
+    fs::rename(&path, &moved).unwrap();
+    let successor = start();
+    before_the_move.remove_own_store();
+    JobDir::open(&moved).unwrap().remove_own_store();
+    assert!(path.join("store").exists() && !moved.join("store").exists());
+    successor.remove_own_store();
+    assert!(!path.join("store").exists());
+}

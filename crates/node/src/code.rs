@@ -18,8 +18,9 @@ use std::{fs, io, thread};
 pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
 /// What the job's `regrow` command is pinned as, wherever it was installed.
 const COMMAND: &str = "/regrow";
-/// Where in its own store a daemon keeps what the job directory cannot take.
-const FALLBACK: &str = "code";
+/// Where in its own store a daemon keeps what the job directory cannot take. It is deleted whole, and the store may hold
+/// the user's files too, so its name is one that only Regrow makes.
+const FALLBACK: &str = "regrow-kept-code";
 /// `regrow __start` gets the rank's variables under this prefix, so that they do not affect its own loading.
 pub const RANK_VARIABLE: &str = "REGROW_FOR_RANK_";
 

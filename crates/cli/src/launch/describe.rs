@@ -112,7 +112,7 @@ pub fn refuse_several_programs(command: &[String]) -> Result<()> {
 }
 
 pub fn default_store(leg: &Path, random: u64, is_on_loopback: bool) -> PathBuf {
-    if is_on_loopback { leg.join("store") } else { format!("/var/tmp/regrow-{random:016x}").into() }
+    if is_on_loopback { JobDir::store_in(leg) } else { format!("/var/tmp/regrow-{random:016x}").into() }
 }
 
 pub fn warn_of_one_machine(description: &Description) {

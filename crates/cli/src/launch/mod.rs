@@ -48,7 +48,7 @@ pub fn launch(
     signals: &Signals,
 ) -> Result<i32> {
     // A default store is this leg's alone, and of no use once its daemons are gone.
-    let _store = Litter(job.description().has_own_store.then(|| job.description().store.clone()));
+    let _store = OwnStore(job);
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).for_each(|it| it.warn());
     let mut console = Console::new(job, tag_output)?;
@@ -133,5 +133,14 @@ pub struct Litter(pub Option<PathBuf>);
 impl Drop for Litter {
     fn drop(&mut self) {
         let _ = self.0.as_ref().map(fs::remove_dir_all);
+    }
+}
+
+/// The same for the store that Regrow has chosen for a leg.
+struct OwnStore<'a>(&'a JobDir);
+
+impl Drop for OwnStore<'_> {
+    fn drop(&mut self) {
+        self.0.remove_own_store();
     }
 }

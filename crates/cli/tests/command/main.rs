@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod console;
+mod resume;
 mod sandbox;
 mod terminal;
 mod wrong_job;

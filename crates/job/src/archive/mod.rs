@@ -66,40 +66,50 @@ impl JobDir {
     }
 
     /// The archives that have been made valid, and that lie in this leg's past, newest first. They may be damaged.
-    pub fn archives(&self) -> Vec<Archive> {
-        let is_ours = |name: ArchiveName| name.leg == self.leg() || self.inherited_archives().contains(&name);
-        let mut archives = self.archive_directories();
-        archives.retain(|archive| is_ours(archive.name) && archive.path().join(INDEX).exists());
-        archives
-    }
-
-    /// Fails if [`JobDir::archives`] may have left one out, as when the file server is away.
-    pub fn check_archives_are_readable(&self) -> io::Result<()> {
-        let listing = match fs::read_dir(self.path().join(ARCHIVES)) {
-            // A file system that is not mounted lacks the job directory too.
-            Err(error) if error.kind() == ErrorKind::NotFound => return fs::read_dir(self.path()).map(drop),
-            listing => listing?,
-        };
-        for entry in listing {
-            match fs::read(entry?.path().join(INDEX)) {
-                Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                    return Err(error);
+    ///
+    /// It fails if it may have left one out, as when the file server is away.
+    pub fn archives(&self) -> io::Result<Vec<Archive>> {
+        let mut archives = Vec::new();
+        for archive in self.archive_directories()? {
+            let name = archive.name;
+            if name.leg > self.leg() && !self.is_superseded()? {
+                let lost = self.path_of_leg(name.leg);
+                return Err(io::Error::other(format!("one is from {}, which is missing", lost.display())));
+            }
+            let is_ours = name.leg == self.leg() || self.inherited_archives().contains(&name);
+            // Unlike a look at its name, opening a file makes NFS ask its server.
+            match is_ours.then(|| fs::File::open(archive.path().join(INDEX))) {
+                Some(Ok(_)) => archives.push(archive),
+                Some(Err(error))
+                    if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+                {
+                    let path = archive.path();
+                    return Err(io::Error::new(error.kind(), format!("{}: {error}", path.display())));
                 }
                 _ => {}
             }
         }
-        Ok(())
+        Ok(archives)
+    }
+
+    /// Fails if [`JobDir::newest_archive`] may have missed one.
+    pub fn check_archives_are_readable(&self) -> io::Result<()> {
+        self.archives()?.iter().try_for_each(|archive| fs::read(archive.path().join(INDEX)).map(drop))
     }
 
     /// What a resume would try first.
     pub fn newest_archive(&self) -> Option<Archived> {
-        self.archives().iter().find_map(|archive| archive.index().ok()).map(|index| index.archived)
+        self.archives().iter().flatten().find_map(|archive| archive.index().ok()).map(|index| index.archived)
     }
 
     /// The job's latest events, as far as they are on disk, for when no machine is left to tell them.
     pub fn events_on_disk(&self) -> Vec<Event> {
-        let archived =
-            self.archives().iter().find_map(|archive| archive.index().ok()).map(|index| index.events);
+        let archived = self
+            .archives()
+            .iter()
+            .flatten()
+            .find_map(|archive| archive.index().ok())
+            .map(|index| index.events);
         let inherited = self.description().resumed.as_ref().map(|resumed| resumed.past.events.clone());
         let latest = |events: &Vec<Event>| events.last().map(|event| event.number);
         let mut events = archived.into_iter().chain(inherited).max_by_key(latest).unwrap_or_default();
@@ -112,8 +122,8 @@ impl JobDir {
         events
     }
 
-    pub fn greatest_archive_number(&self) -> u64 {
-        self.archive_directories().first().map_or(0, |archive| archive.name.number)
+    pub fn greatest_archive_number(&self) -> io::Result<u64> {
+        Ok(self.archive_directories()?.first().map_or(0, |archive| archive.name.number))
     }
 
     /// Deletes whatever is older than the newest of `kept`, and is not among them.
@@ -122,7 +132,7 @@ impl JobDir {
         let is_kept = |number| kept.iter().any(|kept| kept.number == number);
         let is_surplus =
             |archive: &Archive| archive.name.number < newest.number && !is_kept(archive.name.number);
-        let surplus: Vec<_> = self.archive_directories().into_iter().filter(is_surplus).collect();
+        let surplus: Vec<_> = self.archive_directories()?.into_iter().filter(is_surplus).collect();
         // The next leg may have gone on from one of them.
         if self.is_superseded()? { Ok(()) } else { surplus.iter().try_for_each(Archive::remove) }
     }
@@ -131,14 +141,22 @@ impl JobDir {
         self.description().resumed.as_ref().map_or(&[], |resumed| &resumed.archives)
     }
 
-    fn archive_directories(&self) -> Vec<Archive> {
+    fn archive_directories(&self) -> io::Result<Vec<Archive>> {
         let parse = |name: String| {
             let (number, leg) = name.split_once('.')?;
             Some(ArchiveName { number: number.parse().ok()?, leg: leg.parse().ok()? })
         };
-        let mut names: Vec<_> = files::published(&self.path().join(ARCHIVES)).filter_map(parse).collect();
+        let entries = match fs::read_dir(self.path().join(ARCHIVES)) {
+            // A file system that is not mounted lacks the job directory too.
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return fs::read_dir(self.path()).map(|_| vec![]);
+            }
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let mut names =
+            Vec::from_iter(entries.iter().filter_map(|it| parse(it.file_name().into_string().ok()?)));
         names.sort();
-        names.into_iter().rev().map(|name| Archive { job: self.clone(), name }).collect()
+        Ok(names.into_iter().rev().map(|name| Archive { job: self.clone(), name }).collect())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::words::{Result, refusal, say};
 use regrow_job::{Archive, Index, JobDir, Label};
+use regrow_protocol::roster::Archived;
 use regrow_undo::{OnDoubt, Undo};
 use std::io::{self, ErrorKind};
 use std::thread;
@@ -17,40 +18,47 @@ pub struct Choice {
     pub labels: Vec<Label>,
     /// The one before it, in case it turns out to be damaged after all.
     pub fallback: Option<(Archive, Index)>,
+    /// Of any archive that has been begun.
+    pub greatest_number: u64,
 }
 
-/// `None` if the job has no archive at all.
-pub fn choose(job: &JobDir) -> Result<Option<Choice>> {
-    let mut archives = job.archives().into_iter();
-    let mut has_any = job.origin().is_some();
+/// `None` if the job has no archive at all. `confirmed` are those that its machines last knew of.
+///
+/// What is passed over is lost for good, so an error that may pass is a reason to refuse.
+pub fn choose(job: &JobDir, confirmed: &[Archived]) -> Result<Option<Choice>> {
+    let unlisted = |cause| {
+        refusal!(
+            "cannot read the archives in {}: {cause}. Nothing was changed. Repair that, and resume again.",
+            job.path().display()
+        )
+    };
+    let (archives, greatest_number) =
+        (job.archives().map_err(unlisted)?, job.greatest_archive_number().map_err(unlisted)?);
+    let newest = archives.first().map_or(0, |archive| archive.name.number);
+    for gone in confirmed.iter().filter(|it| it.number > newest) {
+        say(format_args!(
+            "the archive {} is gone, or its index is",
+            job.kept_archive(gone.number).path().display()
+        ));
+    }
+    let has_any = job.origin().is_some() || !archives.is_empty() || !confirmed.is_empty();
+    let mut archives = archives.into_iter();
     while let Some(archive) = archives.next() {
-        has_any = true;
-        match examine(&archive) {
+        match unless_damaged(&archive, examine(&archive))? {
             Ok((index, labels)) => {
-                let fallback = archives.find_map(|older| older.index().ok().map(|index| (older, index)));
-                return Ok(Some(Choice { archive, index, labels, fallback }));
+                let whole =
+                    |older| Ok(unless_damaged(&older, older.index())?.ok().map(|index| (older, index)));
+                let fallback = archives.map(whole).find_map(Result::transpose).transpose()?;
+                return Ok(Some(Choice { archive, index, labels, fallback, greatest_number }));
             }
-            Err(finding) if matches!(finding.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
+            Err(finding) => {
                 say(format_args!(
                     "the archive {} is damaged, and is not used: {finding}",
                     archive.path().display()
                 ));
             }
-            // To go further back would throw away work for a fault that may pass.
-            Err(cause) => {
-                return Err(refusal!(
-                    "cannot read the archive {}: {cause}. Nothing was changed. Repair that, or delete it to go on from an older one.",
-                    archive.path().display()
-                ));
-            }
         }
     }
-    job.check_archives_are_readable().map_err(|cause| {
-        refusal!(
-            "cannot read the archives in {}: {cause}. Nothing was changed. Repair that, and resume again.",
-            job.path().display()
-        )
-    })?;
     if has_any {
         return Err(refusal!(
             "every archive of the job in {} is damaged or gone, so it cannot go on. Nothing was changed. Bring its archives/ back from a backup, or run it again.",
@@ -58,6 +66,17 @@ pub fn choose(job: &JobDir) -> Result<Option<Choice>> {
         ));
     }
     Ok(None)
+}
+
+/// The inner error says what is wrong with the archive itself.
+fn unless_damaged<T>(archive: &Archive, outcome: io::Result<T>) -> Result<io::Result<T>> {
+    match outcome {
+        Err(cause) if !matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => Err(refusal!(
+            "cannot read the archive {}: {cause}. Nothing was changed. Repair that, or delete it to go on without it.",
+            archive.path().display()
+        )),
+        outcome => Ok(outcome),
+    }
 }
 
 fn examine(archive: &Archive) -> io::Result<(Index, Vec<Label>)> {

@@ -21,7 +21,7 @@ use regrow_job::{Description, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
 use regrow_undo::{OnDoubt, Undo};
 use std::collections::HashSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -76,9 +76,15 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
 
 fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     let job = match JobDir::open(path) {
-        Err(regrow_job::Error::NotAJob(path)) => {
+        Err(regrow_job::Error::NotAJob(path)) if JobDir::is_unused(&path)? => {
             say(format_args!("no job has been started in {} yet", path.display()));
             return Ok(NO_ARCHIVE);
+        }
+        Err(regrow_job::Error::NotAJob(path)) => {
+            return Err(refusal!(
+                "{} is not empty, and has no job.json for its latest leg. Nothing was changed. If it held a job, bring that file back from a backup. Otherwise name another directory.",
+                path.display()
+            ));
         }
         job => job?,
     };
@@ -104,7 +110,7 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
         )),
         Some(end) if end.code == 0 => {
             // A handler of a signal may have ended it half way.
-            let choice = if survey.view.roster.has_ended_early() { choice::choose(job)? } else { None };
+            let choice = if survey.view.roster.has_ended_early() { choice::choose(job, &[])? } else { None };
             Ok(choice.ok_or_else(|| {
                 Nothing(
                     FINISHED,
@@ -112,7 +118,7 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
                 )
             }))
         }
-        _ => Ok(choice::choose(job)?.ok_or_else(|| {
+        _ => Ok(choice::choose(job, &survey.view.roster.archives.kept)?.ok_or_else(|| {
             Nothing(
                 NO_ARCHIVE,
                 format!(
@@ -179,7 +185,7 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     })?;
     let fallback = choice.fallback.iter().map(|(archive, index)| (archive.name, index.archived));
     let (archives, kept) = fallback.chain([(choice.archive.name, choice.index.archived)]).unzip();
-    let begun = last.greatest_archive_number().max(survey.view.roster.archives.begun);
+    let begun = choice.greatest_number.max(survey.view.roster.archives.begun);
     let past = Past { kept, begun, events: survey.view.events.to_vec() };
     Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
 }
@@ -196,9 +202,7 @@ fn roll_back(job: &JobDir, choice: &Choice, on_doubt: OnDoubt) -> Result<()> {
 fn clear_up(last: &JobDir, job: &JobDir) {
     let kept = job.description().resumed.as_ref().map_or(&[][..], |resumed| &resumed.past.kept);
     let _ = job.prune_archives(kept);
-    if last.description().has_own_store {
-        let _ = fs::remove_dir_all(&last.description().store);
-    }
+    last.remove_own_store();
     // A console may still be printing the last leg's.
     (0..last.leg()).for_each(|leg| console::remove_journal(&job.path_of_leg(leg)));
 }
