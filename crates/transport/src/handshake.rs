@@ -187,6 +187,9 @@ fn session(
     secrets: [[u8; 32]; 2],
     preface: &[u8],
 ) -> Session {
+    // A command calls whichever daemon is at an address. A stranger who has that address could pass the handshake on to a
+    // live daemon, and then keep the connection. All other callers name the daemon, which no other will stand in for.
+    let encrypt = encrypt || channel == Channel::Client;
     let [ours, theirs] = secrets.map(|secret| Protection::new(encrypt, &secret));
     let limit = channel.max_frame();
     Session { peer, channel, inbox: Inbox::new(theirs, limit), outbox: Outbox::new(ours, limit, preface) }

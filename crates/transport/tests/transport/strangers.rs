@@ -64,3 +64,25 @@ fn floods_do_not_keep_colleagues_out() {
     });
     assert_eq!(answer_to(idle.swap_remove(1)), b"");
 }
+
+#[test]
+fn one_who_passes_a_commands_handshake_on_to_a_daemon_can_neither_read_nor_write_there() {
+    let (daemon, port) = (Daemon::start(false), std::net::TcpListener::bind(ANY_PORT).unwrap());
+    let (address, credentials) = (port.local_addr().unwrap(), daemon.colleague());
+    let command = thread::spawn(move || {
+        dial(address, &credentials, Channel::Client, None, FOREVER).unwrap().send(b"status").unwrap()
+    });
+    let (mut caller, mut callee) = (port.accept().unwrap().0, stranger(daemon.address, b""));
+    for (from, mut to, length) in [(&caller, &callee, 74), (&callee, &caller, 65), (&caller, &callee, 32)] {
+        assert_eq!(std::io::copy(&mut from.take(length), &mut to).unwrap(), length);
+    }
+    let mut overheard = Vec::new();
+    caller.read_to_end(&mut overheard).unwrap();
+    command.join().unwrap();
+
+    let frame = [&4u32.to_le_bytes()[..], b"stop"].concat();
+    callee.write_all(&[&frame[..], &crc32fast::hash(&frame).to_le_bytes()].concat()).unwrap();
+    drop(callee);
+    assert!(daemon.accept().recv().is_err());
+    assert!(!overheard.windows(6).any(|window| window == b"status"));
+}
