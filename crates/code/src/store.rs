@@ -14,11 +14,11 @@ use crate::probe::Probe;
 use crate::{Form, Found, Name};
 use rustix::fs::StatVfsMountFlags;
 use std::collections::HashMap;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -45,6 +45,7 @@ pub struct Store {
     path: PathBuf,
     /// Takes the files that cannot be kept here, as when the job directory is full, gone or out of reach.
     fallback: Option<Box<Store>>,
+    is_fallback: bool,
     probe: Mutex<Probe>,
     /// The kept files that have been read through and found sound. The lock makes one copy at a time.
     sound: Mutex<HashMap<Name, Version>>,
@@ -58,6 +59,7 @@ impl Store {
         Store {
             path,
             fallback: None,
+            is_fallback: false,
             probe: Mutex::default(),
             sound: Mutex::default(),
             pins: Mutex::default(),
@@ -65,7 +67,11 @@ impl Store {
     }
 
     pub fn with_fallback(self, path: PathBuf) -> Store {
-        Store { fallback: allows_programs(&path).then(|| Box::new(Store::new(path))), ..self }
+        Store {
+            fallback: allows_programs(&path)
+                .then(|| Box::new(Store { is_fallback: true, ..Store::new(path) })),
+            ..self
+        }
     }
 
     /// The fallback, for as long as this store's file server does not answer.
@@ -105,6 +111,11 @@ impl Store {
     }
 
     fn provide_here(&self, name: &Name, original: &dyn Fn() -> io::Result<File>) -> io::Result<PathBuf> {
+        // A machine's store may have been deleted by a cleaner of temporary files, and made again by somebody else.
+        let is_foreign = |it: fs::Metadata| it.uid() != rustix::process::geteuid().as_raw();
+        if self.is_fallback && self.path.ancestors().take(2).flat_map(fs::metadata).any(is_foreign) {
+            return Err(io::Error::other("it belongs to another user"));
+        }
         let (path, mut sound) = (self.path.join(name.relative_path()), lock(&self.sound));
         let mut is_sound = || -> io::Result<bool> {
             let file = match File::open(&path) {
@@ -228,7 +239,7 @@ impl Store {
     fn directory_for<'a>(&self, path: &'a Path) -> io::Result<&'a Path> {
         let directories = Vec::from_iter(self.directories_above(path));
         for directory in directories.iter().rev() {
-            match fs::create_dir(directory) {
+            match DirBuilder::new().mode(0o700).create(directory) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 _ => {}
             }

@@ -1,6 +1,6 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
-use crate::{Description, Error, FORMAT, files, legs};
+use crate::{Description, Error, FORMAT, files, legs, ownership};
 use regrow_transport::{Credentials, Key};
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
@@ -33,7 +33,7 @@ impl JobDir {
     /// Writes a job with a fresh key into `path`, which must be new or empty.
     pub fn create(path: &Path, description: Description) -> Result<JobDir, Error> {
         let path = std::path::absolute(path).map_err(Error::io("find", path))?;
-        fs::create_dir_all(&path).map_err(Error::io("create the job directory", &path))?;
+        ownership::make_job_directory(&path)?;
         if path.join(KEY).exists() {
             return Err(Error::InUse(path));
         }
@@ -46,6 +46,10 @@ impl JobDir {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => return Err(Error::InUse(path)),
             outcome => outcome.map_err(Error::io("write in", &path))?,
         }
+        // Until it was closed, another user may have been able to put something in.
+        if fs::read_dir(&path).map_err(Error::io("read", &path))?.count() > 1 {
+            return Err(Error::NotEmpty(path));
+        }
 
         files::private_directory(&path.join(legs::LEGS)).map_err(Error::io("write in", &path))?;
         let key = furnish(&path, &description)?;
@@ -56,6 +60,12 @@ impl JobDir {
         JobDir { leg_path: legs::path(&path, leg), path, leg, description: Arc::new(description), key }
     }
 
+    /// Opens the job's latest leg, for a command that runs or writes what is in it. Not even root may do so for another user.
+    pub fn open_own(path: &Path) -> Result<JobDir, Error> {
+        let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        if ownership::check_job_directory(&path)? { JobDir::open(&path) } else { Err(Error::NotAJob(path)) }
+    }
+
     /// Opens the job's latest leg.
     pub fn open(path: &Path) -> Result<JobDir, Error> {
         #[derive(Deserialize)]
@@ -64,6 +74,9 @@ impl JobDir {
         }
 
         let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        if !ownership::check_for_looking(&path)? {
+            return Err(Error::NotAJob(path));
+        }
         let leg = legs::latest(&path).map_err(Error::io("read", &path))?;
         let file = legs::path(&path, leg).join(DESCRIPTION);
         let json = match fs::read(&file) {
@@ -153,7 +166,8 @@ impl JobDir {
         let has_kept_its_name =
             || fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex());
         // Any other has a random name.
-        if self.description.has_own_store && (!store.ends_with(STORE) || has_kept_its_name()) {
+        let is_own = self.description.has_own_store && (!store.ends_with(STORE) || has_kept_its_name());
+        if is_own && ownership::check_store(store).is_ok() {
             let _ = fs::remove_dir_all(store);
         }
     }

@@ -22,6 +22,14 @@ pub enum Error {
     Format { path: PathBuf, found: u32 },
     #[error("{path} is damaged ({reason}). Copy it again from where `regrow init` wrote it.")]
     Damaged { path: PathBuf, reason: String },
+    #[error(
+        "the {0} {1} belongs to another user, who could read or alter the job through it. Name a directory of your own, or a new one."
+    )]
+    Foreign(&'static str, PathBuf),
+    #[error(
+        "other users may write in the {0} {1}, and could read or alter the job through it. Close it with `chmod go-w {1}`, or name a new directory."
+    )]
+    Exposed(&'static str, PathBuf),
     #[error("another `regrow resume` has just taken up the job in {0}. Watch that with `regrow attach`.")]
     Overtaken(PathBuf),
     #[error("cannot {action} {path}: {cause}. Check its permissions and its file system.")]

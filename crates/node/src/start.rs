@@ -95,6 +95,9 @@ pub fn start(
         }
     };
 
+    // The vault checks the machine's own directory.
+    let claimed = store.parent().map_or(Ok(()), regrow_job::claim_store);
+    claimed.map_err(|cause| StartError::Store(io::Error::other(cause)))?;
     let (notify_of_vault, directory) = (notify.clone(), store.clone());
     let patience = crate::watchdog::patience(job.description().failure_timeout);
     let vault = Vault::open(&store, credentials.clone(), move |event| {

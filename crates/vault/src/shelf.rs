@@ -15,7 +15,8 @@ use regrow_compress::Codec;
 use regrow_protocol::{Basis, CheckpointId};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::Errno;
-use std::fs::{self, DirBuilder, DirEntry, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, DirEntry, File, Metadata, OpenOptions, Permissions, TryLockError};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -40,7 +41,8 @@ pub struct Shelf {
     path: PathBuf,
     /// Locked for as long as the vault is open. It is replaced if somebody deletes it.
     directory: Mutex<Arc<File>>,
-    /// Makes every file's name new, so that no copy is ever overwritten under a reader.
+    /// Makes every file's name new, so that no copy is ever overwritten under a reader. It starts at random, so that a vault
+    /// whose directory has been moved away never names a file of the one that has taken its place.
     serial: AtomicU64,
     closed: AtomicBool,
     pub blanks: Blanks,
@@ -51,7 +53,7 @@ impl Shelf {
         let shelf = Shelf {
             path: path.into(),
             directory: Mutex::new(claim(path)?),
-            serial: 0.into(),
+            serial: (RandomState::new().hash_one(0) >> 16).into(),
             closed: false.into(),
             blanks: Blanks::default(),
         };
@@ -66,8 +68,10 @@ impl Shelf {
     pub fn close(&self) {
         if !self.closed.swap(true, SeqCst) {
             // What cannot be deleted now, the next vault will.
-            let _ = self.sweep();
-            let _ = fs::remove_dir(&self.path);
+            if self.is_at_its_path(&self.directory()).unwrap_or(false) {
+                let _ = self.sweep();
+                let _ = fs::remove_dir(&self.path);
+            }
             let _ = self.directory().unlock();
         }
     }
@@ -86,7 +90,13 @@ impl Shelf {
         if directory.metadata().map_or(true, |found| found.nlink() == 0) && !self.is_closed() {
             *directory = claim(&self.path)?;
         }
-        Ok(())
+        let replaced = || io::Error::other("another directory has been put in the place of the store");
+        self.is_at_its_path(&directory)?.then_some(()).ok_or_else(replaced)
+    }
+
+    fn is_at_its_path(&self, directory: &File) -> io::Result<bool> {
+        let (held, named) = (directory.metadata()?, fs::metadata(&self.path)?);
+        Ok((held.dev(), held.ino()) == (named.dev(), named.ino()))
     }
 
     /// Deletes every vault's files, and counts the others.
@@ -142,7 +152,10 @@ impl Shelf {
 
     fn reuse(&self, mut name: Name, id: CheckpointId, length: u64) -> io::Result<(File, Name)> {
         name.change_to(self.new_path(id)?)?;
-        let file = File::options().read(true).write(true).open(&name.0)?;
+        let (file, found) = name.open(File::options().read(true).write(true))?;
+        if found.mode() & 0o077 != 0 || found.nlink() != 1 {
+            return Err(io::Error::other("it is not the file that was left there"));
+        }
         file.set_len(length)?;
         Ok((file, name))
     }
@@ -157,15 +170,30 @@ impl Shelf {
     }
 }
 
-/// Creates the directory if need be, and locks it.
+/// Creates the directory if need be, and locks it. It must be this user's alone.
 fn claim(path: &Path) -> io::Result<Arc<File>> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    let directory = File::open(path)?;
+    let directory = File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(path)?;
+    let (link, found) = (fs::symlink_metadata(path)?, directory.metadata()?);
+    if !is_this_users(&found) || !is_this_users(&link) && link.uid() != 0 {
+        return Err(io::Error::new(ErrorKind::PermissionDenied, "it belongs to another user"));
+    }
+    // One that is empty can still be closed.
+    let is_empty = || fs::read_dir(path).map(|mut entries| entries.next().is_none());
+    let close = || directory.set_permissions(Permissions::from_mode(0o700)).and_then(|()| is_empty());
+    if found.mode() & 0o022 != 0 && !(is_empty()? && close()?) {
+        let reason = "other users may write in it, which `chmod go-w` would stop";
+        return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+    }
     // Some network file systems cannot lock at all, which is no reason to refuse them.
     if let Err(TryLockError::WouldBlock) = directory.try_lock() {
         return Err(io::Error::new(ErrorKind::ResourceBusy, "another daemon is using it"));
     }
     Ok(Arc::new(directory))
+}
+
+fn is_this_users(found: &Metadata) -> bool {
+    found.uid() == rustix::process::geteuid().as_raw()
 }
 
 fn is_ours(name: &str) -> bool {
@@ -179,6 +207,13 @@ fn is_ours(name: &str) -> bool {
 pub struct Name(PathBuf);
 
 impl Name {
+    /// Whoever may write in a directory above the store can put another store in its place, with files of their own.
+    fn open(&self, options: &mut OpenOptions) -> io::Result<(File, Metadata)> {
+        let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&self.0)?;
+        let found = file.metadata()?;
+        if is_this_users(&found) { Ok((file, found)) } else { Err(io::Error::other("it is another user's")) }
+    }
+
     fn change_to(&mut self, path: PathBuf) -> io::Result<()> {
         fs::rename(&self.0, &path).map(|()| self.0 = path)
     }
@@ -267,8 +302,8 @@ impl Synced {
     }
 
     pub fn open(&self) -> Result<File, Failure> {
-        let file = File::open(&self.name.0).map_err(blame)?;
-        if file.metadata().map_err(blame)?.len() != self.stored() {
+        let (file, found) = self.name.open(File::options().read(true)).map_err(blame)?;
+        if found.len() != self.stored() {
             return Err(Failure::Damaged(io::Error::other("its length is wrong")));
         }
         Ok(file)

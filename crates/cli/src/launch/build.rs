@@ -8,6 +8,9 @@ use std::process::Command;
 
 /// Returns only if this is the `regrow` that made the job in `path`. Otherwise that one takes over the command.
 pub fn become_regrow_of(path: &Path) -> Result<()> {
+    if !regrow_job::check_job_directory(path)? {
+        return Ok(());
+    }
     let cause = match regrow_node::other_command(JobDir::code_in(path)) {
         Ok(None) => return Ok(()),
         Ok(Some(command)) => Command::new(command).args(std::env::args_os().skip(1)).exec(),

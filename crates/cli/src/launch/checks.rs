@@ -32,6 +32,7 @@ pub fn store(description: &Description) -> Result<()> {
 /// Makes `store` if need be, and checks that this user can write in it.
 pub fn writable(store: &Path) -> Result<()> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(store);
+    regrow_job::claim_store(store)?;
     made.and_then(|()| tempfile::tempfile_in(store)).map(drop).map_err(|cause| {
         refusal!(
             "cannot write to the store {}: {cause}. Checkpoints are kept there; choose another with --store.",

@@ -68,7 +68,8 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
 
     let store = match &options.store {
         Some(store) => absolute(store)?,
-        None => default_store(&absolute(job)?, id, options.on.machines.is_some()),
+        // The id shows in the name of a job directory, and whoever could guess the store's name could take it first.
+        None => default_store(&absolute(job)?, crate::random::new_id()?, options.on.machines.is_some()),
     };
     Ok(Description {
         format: FORMAT,

@@ -50,3 +50,42 @@ fn a_file_that_was_fetched_is_never_written_over() {
         assert!(contents(file) == blob(3 * MIB + 1).0);
     }
 }
+
+#[test]
+fn a_link_or_a_file_that_others_can_read_is_not_written_over_in_place_of_a_superseded_copy() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    for is_symbolic in [true, false] {
+        let (machine, home) =
+            (Machine::holding(&blob(MIB)), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let thesis = home.path().join("thesis");
+        fs::write(&thesis, "three years of work").unwrap();
+        fs::set_permissions(&thesis, fs::Permissions::from_mode(if is_symbolic { 0o600 } else { 0o644 }))
+            .unwrap();
+        let store = |number| {
+            machine.vault.deposit(id(3, number), blob(MIB), Place::Here);
+            assert_eq!(machine.arrival(), id(3, number));
+        };
+        store(2);
+        machine.vault.remove(ID);
+        eventually(|| blank(&machine).is_some());
+        let (blank, opened) = (blank(&machine).unwrap(), fs::File::open(&thesis).unwrap());
+        fs::remove_file(&blank).unwrap();
+        if is_symbolic { symlink(&thesis, &blank) } else { fs::rename(&thesis, &blank) }.unwrap();
+        store(3);
+        assert!(contents(opened) == b"three years of work");
+        machine.assert_fetches(id(3, 3), Place::Here, &blob(MIB));
+    }
+}
+
+#[test]
+fn a_vault_whose_directory_was_moved_away_leaves_the_one_in_its_place_alone() {
+    let (old, new) = (Machine::holding(&blob(MIB)), Machine::holding(&blob(MIB)));
+    let away = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::rename(&old.dir, &away).unwrap();
+    fs::rename(&new.dir, &old.dir).unwrap();
+    let files = old.files();
+    old.vault.deposit(ID, blob(MIB), Place::Here);
+    assert!(old.deposit_failure(Place::Here).contains("another directory"));
+    old.vault.close();
+    assert_eq!(old.files(), files);
+}

@@ -43,12 +43,12 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         return check(&options.job, on_doubt);
     }
     let path = options.job.display();
-    let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
+    let lock = JobDir::open_own(&options.job)?.lock_for_resuming()?;
     let lock = lock.ok_or_else(|| {
         refusal!("another `regrow resume` is starting the job. Watch it with: regrow attach {path}")
     })?;
     // Another may have begun a leg before the lock was had.
-    let last = JobDir::open(&options.job)?;
+    let last = JobDir::open_own(&options.job)?;
     let survey = Survey::take(&last)?;
     let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     let description = describe(options, &last)?;
@@ -75,7 +75,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
 }
 
 fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
-    let job = match JobDir::open(path) {
+    let job = match JobDir::open_own(path) {
         Err(regrow_job::Error::NotAJob(path)) if JobDir::is_unused(&path)? => {
             say(format_args!("no job has been started in {} yet", path.display()));
             return Ok(NO_ARCHIVE);
@@ -147,7 +147,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     let store = match &options.store {
         Some(store) => describe::absolute(store)?,
         None if !old.has_own_store => old.store.clone(),
-        None => describe::default_store(&last.path_of_leg(last.leg() + 1), random, is_on_loopback),
+        None => describe::default_store(&last.path_of_leg(last.leg() + 1), random::new_id()?, is_on_loopback),
     };
     Ok(Description {
         k: describe::replicas(k, old.protection, &hosts)?,

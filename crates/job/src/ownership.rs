@@ -1,0 +1,72 @@
+//! Which directories a job may use. Whoever owns one, or may write in it, can swap the files there for others.
+//!
+//! The directory above may be anybody's, as /tmp and a group's project directory are.
+
+use crate::Error;
+use std::fs::{self, DirBuilder};
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+const ROOT: u32 = 0;
+const STICKY: u32 = 0o1000;
+const OTHERS_MAY_WRITE: u32 = 0o022;
+
+/// Says whether there is a directory at `path`, and fails if that is not this user's alone. Call before anything in it is
+/// run or written.
+pub fn check_job_directory(path: &Path) -> Result<bool, Error> {
+    check_job_directory_of(path, |owner| owner == user())
+}
+
+/// Root may look at any user's job.
+pub(crate) fn check_for_looking(path: &Path) -> Result<bool, Error> {
+    check_job_directory_of(path, |owner| owner == user() || user() == ROOT)
+}
+
+fn check_job_directory_of(path: &Path, is_trusted: impl Fn(u32) -> bool) -> Result<bool, Error> {
+    match mode_of("job directory", path, is_trusted)? {
+        Some(mode) if mode & OTHERS_MAY_WRITE != 0 => Err(Error::Exposed("job directory", path.into())),
+        mode => Ok(mode.is_some()),
+    }
+}
+
+/// Makes the directory of a new job, unless this user has one there already.
+pub(crate) fn make_job_directory(path: &Path) -> Result<(), Error> {
+    let made = path.parent().map_or(Ok(()), fs::create_dir_all);
+    made.and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(path))
+        .map_err(Error::io("create the job directory", path))?;
+    mode_of("job directory", path, |owner| owner == user()).map(drop)
+}
+
+/// Makes `store` if need be, and checks it. If it cannot be made, whoever writes in it will find out why.
+pub fn claim_store(store: &Path) -> Result<(), Error> {
+    DirBuilder::new().recursive(true).mode(0o700).create(store).map_or(Ok(()), |()| check_store(store))
+}
+
+/// Fails unless each machine can safely have a directory in `store`. In a sticky one, nobody can replace another's.
+pub(crate) fn check_store(store: &Path) -> Result<(), Error> {
+    match mode_of("store", store, |owner| owner == user() || owner == ROOT)? {
+        Some(mode) if mode & OTHERS_MAY_WRITE != 0 && mode & STICKY == 0 => {
+            Err(Error::Exposed("store", store.into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// `None` if there is no directory. A link counts too, since its owner can point it elsewhere.
+fn mode_of(role: &'static str, path: &Path, is_trusted: impl Fn(u32) -> bool) -> Result<Option<u32>, Error> {
+    // A slash at its end would have a link followed.
+    let name = PathBuf::from_iter(path.components());
+    match fs::symlink_metadata(&name).and_then(|link| Ok((link, fs::metadata(&name)?))) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        Err(error) => Err(Error::io("read", path)(error)),
+        Ok((link, found)) if !is_trusted(found.uid()) || !is_trusted(link.uid()) && link.uid() != ROOT => {
+            Err(Error::Foreign(role, path.into()))
+        }
+        Ok((_, found)) => Ok(found.is_dir().then_some(found.mode())),
+    }
+}
+
+fn user() -> u32 {
+    rustix::process::geteuid().as_raw()
+}

@@ -1,0 +1,27 @@
+# Another user's store or job directory was used
+
+## How it showed
+
+Another user made the store first, and swapped a file that was about to be reused for one of their own, or for a link. They read a rank's memory, or had a
+file of the job's user replaced by a checkpoint. One who made the job directory first had `regrow resume --check` run their program.
+
+## Cause
+
+Nothing looked at a directory's owner or mode. The name of the default store followed from that of `mpiexec`'s job directory. The vault opened files again by name.
+
+## Fix
+
+`job/src/ownership.rs` refuses a job directory or a store that is not this user's alone, or a link to it that is another's, before any use. The vault does the same for
+a machine's own directory. It follows no link, opens only this user's files, and neither writes nor sweeps once another directory has its path.
+A new job directory is made with mode 0700, and so are the directories of kept code. The default store has a random number of its own.
+
+The directories above are not checked, since a group's project directory has to work. A member of that group can still rename a running job's directory.
+
+## Cost
+
+A store that the user has made under a umask of 002 is refused until it is closed, and so is a file system that shows every file as somebody else's.
+Each new checkpoint file takes two more `stat` calls, which was not measured.
+
+## Test
+
+`crates/cli/tests/command/other_users.rs`, and the last two tests in `crates/vault/tests/vault/reuse.rs`.
