@@ -133,3 +133,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume took what it could not see for absent](bug-error-taken-for-no-archive.md) | one error dropped the newest archive, and a lost `job.json` had a batch script start afresh |
 | [A stranger could take over a command's connection](bug-relayed-handshake.md) | whoever had a lost machine's port could send any request to a live daemon |
 | [Another user's store or job directory was used](bug-directories-of-other-users.md) | that user could read a rank's memory, have any file overwritten, or have a program run |
+| [A private file was open to all while it was put back](bug-private-file-put-back.md) | a resume filled it before it set its mode |

@@ -25,7 +25,11 @@ impl Rolling<'_> {
                 if found.len() <= LARGEST_COPIED_ASIDE {
                     self.aside.copy(path)?;
                 }
-                let _ = fs::set_permissions(path, Permissions::from_mode(found.mode() | 0o200));
+                // What it held at the cut may have been private.
+                let _ = fs::set_permissions(
+                    path,
+                    Permissions::from_mode(found.mode() & file.original.attributes.mode | 0o600),
+                );
                 let opened = OpenOptions::new().write(true).open(path);
                 opened.and_then(|it| self.fill(file, &it)).map_err(Error::io("put back", path))?;
                 self.report.put_back.insert(path.into());

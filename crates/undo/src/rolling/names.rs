@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, symlink};
 use std::path::Path;
 
 impl Rolling<'_> {
@@ -78,7 +78,8 @@ impl Rolling<'_> {
         step()?;
         match was {
             Was::Nothing => return Ok(false),
-            Was::Directory(..) => fs::create_dir(path)?,
+            // A directory or a file gets its mode last. Whoever could open one meanwhile would keep it open.
+            Was::Directory(..) => fs::DirBuilder::new().mode(0o700).create(path)?,
             Was::Other(target, _) if !target.is_empty() => symlink(as_path(target), path)?,
             Was::Other(_, attributes) => rustix::fs::mknodat(CWD, path, attributes.kind(), Mode::empty(), 0)?,
             Was::File(id) => {
@@ -88,7 +89,8 @@ impl Rolling<'_> {
                     Some(itself) => fs::hard_link(itself, path)?,
                     None if file.whole.is_none() => return Ok(false),
                     None => {
-                        self.fill(file, &fs::File::create_new(path)?)?;
+                        let made = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+                        self.fill(file, &made)?;
                         remade.insert(*id, path);
                     }
                 }

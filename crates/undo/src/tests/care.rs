@@ -294,3 +294,20 @@ fn what_every_roll_back_has_touched_is_listed_for_machines_that_may_have_cached_
     assert_eq!(["a", "b", "c", "d/a"].map(is_listed), [true, true, true, false]);
     world.undo().drop_stale_caches().unwrap();
 }
+
+#[test]
+fn what_was_private_is_so_at_every_step_of_being_put_back() {
+    for steps in 0.. {
+        let (mut world, _) = model(false);
+        world.run(&[Protect("a", 0o600), Protect("b", 0o600), Protect("d/e", 0o700)]);
+        let listing = world.pass_cut();
+        world.run(&[Resize("a", 0), Protect("a", 0o644), Remove("b"), Remove("d/e/a"), Remove("d/e")]);
+        let is_done = crashing_after(Some(steps), || world.roll_back(2)).is_ok();
+        for found in ["a", "b", "d/e"].iter().flat_map(|name| fs::metadata(world.path(name))) {
+            assert!(found.mode() & 0o077 == 0 || found.is_file() && found.len() == 0, "after {steps} steps");
+        }
+        if is_done {
+            return assert_eq!(world.listing(), listing);
+        }
+    }
+}
