@@ -228,3 +228,19 @@ fn a_daemon_leaves_the_users_files_in_its_store_alone() {
     job.stop_with_archive();
     assert!(job.path("store/m0/code/model.f90").exists());
 }
+
+#[test]
+fn a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over() {
+    let mut job = Job::run("-n 2", &Program::new("orphans.c", "0"));
+    let daemon = job.status().machines[0].pid.unwrap();
+    let links = fs::read_dir(format!("/proc/{daemon}/fd")).unwrap().flatten();
+    let links = Vec::from_iter(links.flat_map(|link| fs::read_link(link.path())));
+    let sockets = fs::read_to_string("/proc/net/unix").unwrap();
+    let rows = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let is_listening = |row: &Vec<&str>| row.len() > 7 && row[3] == "00010000";
+    let own = rows.filter(is_listening).filter(|row| links.contains(&format!("socket:[{}]", row[6]).into()));
+    let names = Vec::from_iter(own.map(|row| row[7]));
+    assert!(matches!(names[..], [name] if !name.starts_with('@') && !Path::new(name).exists()), "{names:?}");
+    job.tell("enough");
+    regrow_tests::assert_no_orphans(&job.finish());
+}

@@ -52,8 +52,12 @@ impl Client {
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, String> {
         let exchange = || {
-            let (connection, address) = (socket()?, SocketAddrUnix::new_abstract_name(&self.address)?);
+            let (connection, address) = (socket()?, SocketAddrUnix::new(&self.address[..])?);
             rustix::io::retry_on_intr(|| rustix::net::connect(&connection, &address))?;
+            // Root can reach any process, and another user's may have the number of a daemon that has died.
+            if rustix::net::sockopt::socket_peercred(&connection)?.uid != rustix::process::geteuid() {
+                return Err(rustix::io::Errno::PERM);
+            }
             send(&connection, &postcard::to_extend(request, vec![0]).expect("a Vec has room"))?;
             receive(&connection)
         };

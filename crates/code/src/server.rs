@@ -7,20 +7,21 @@ use crate::resolver::Asker;
 use crate::{Form, Found, Name, Resolver};
 use regrow_shm::{Board, Turn, fd};
 use regrow_undo::outage::outlast;
+use rustix::fs::{Mode, OFlags};
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
+use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-/// The length of the server's name among abstract sockets.
+/// Room for the server's path, and a zero after it.
 pub(crate) const ADDRESS_LEN: usize = 28;
 pub(crate) const LONGEST_MESSAGE: usize = 4 * libc::PATH_MAX as usize;
 
@@ -37,10 +38,10 @@ pub(crate) enum Request {
 
 /// Serves for as long as the process lives. Returns the address, for each rank's board.
 pub fn serve(resolver: Resolver) -> io::Result<String> {
-    let address = format!("regrow-code-{:016x}", RandomState::new().hash_one(std::process::id()));
-    let (listener, resolver) = (socket()?, Arc::new(resolver));
-    rustix::net::bind(&listener, &SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
-    rustix::net::listen(&listener, libc::SOMAXCONN)?;
+    let ((listener, door), resolver) = (listen()?, Arc::new(resolver));
+    let address = format!("/proc/{}/fd/{}", std::process::id(), door.as_raw_fd());
+    // The loader reads this many bytes, and adds no zero of its own.
+    let address = format!("{address:\0<ADDRESS_LEN$}");
     let learner = resolver.clone();
     thread::Builder::new().name("code-pins".into()).spawn(move || {
         let mut pause = LEARN_EVERY.0;
@@ -51,12 +52,12 @@ pub fn serve(resolver: Resolver) -> io::Result<String> {
         }
     })?;
     thread::Builder::new().name("code".into()).spawn(move || {
+        let _door = door;
         loop {
             let Ok(connection) = rustix::net::accept_with(&listener, SocketFlags::CLOEXEC) else {
                 thread::sleep(Duration::from_millis(10));
                 continue;
             };
-            // Anybody on the machine can reach an abstract socket.
             let peer = rustix::net::sockopt::socket_peercred(&connection).ok();
             if let Some(peer) = peer.filter(|peer| peer.uid == rustix::process::geteuid()) {
                 let (resolver, pid) = (resolver.clone(), peer.pid.as_raw_nonzero().get() as u32);
@@ -65,6 +66,29 @@ pub fn serve(resolver: Resolver) -> io::Result<String> {
         }
     })?;
     Ok(address)
+}
+
+/// A listener with no name, and the descriptor by which it is reached through /proc. Only this user's processes can go that way.
+///
+/// Any user could call an abstract socket, and pass it a descriptor whose closing never ends. And any user could take its
+/// name once the daemon had died.
+fn listen() -> io::Result<(OwnedFd, OwnedFd)> {
+    let open = |path: &Path| rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let listen_in = |parent: &Path| -> io::Result<_> {
+        let private = Permissions::from_mode(0o700);
+        let directory = tempfile::Builder::new().prefix("regrow-").permissions(private).tempdir_in(parent)?;
+        // The path of a socket must be short.
+        let (opened, listener) = (open(directory.path())?, socket()?);
+        let path = PathBuf::from(format!("/proc/self/fd/{}/code", opened.as_raw_fd()));
+        rustix::net::bind(&listener, &SocketAddrUnix::new(&path)?)?;
+        rustix::net::listen(&listener, libc::SOMAXCONN)?;
+        Ok((listener, open(&path)?))
+    };
+    let others = [std::env::temp_dir(), "/tmp".into(), "/var/tmp".into()];
+    listen_in("/dev/shm".as_ref()).or_else(|cause| {
+        let failed = || io::Error::other(format!("cannot make a socket in /dev/shm or in TMPDIR: {cause}"));
+        others.iter().find_map(|parent| listen_in(parent).ok()).ok_or_else(failed)
+    })
 }
 
 pub(crate) fn socket() -> rustix::io::Result<OwnedFd> {

@@ -250,7 +250,7 @@ impl<F: AsFd> Board<F> {
         self.path(REGROW)
     }
 
-    /// The abstract socket at which the daemon answers questions about the job's code.
+    /// The path of the socket at which the daemon answers questions about the job's code.
     pub fn code_server(&self) -> Vec<u8> {
         self.path(CODE_SERVER_AT)
     }
