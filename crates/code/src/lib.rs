@@ -10,6 +10,7 @@
 //! | `name`, `form` | name a kept file, and say how it is made from the original |
 //! | `store`, `probe` | keep files and pins in the job directory, and notice when that does not answer |
 //! | `resolver` | decides what a path stands for |
+//! | `mapped` | says which copy of a library a process has already |
 //! | `server`, `client` | carry the questions of a rank's processes to their daemon |
 //! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
 //!
@@ -20,6 +21,7 @@ mod client;
 mod form;
 #[expect(unsafe_code, reason = "holds machine code, and writes to the loader's memory")]
 pub mod loader;
+mod mapped;
 mod name;
 mod probe;
 mod resolver;

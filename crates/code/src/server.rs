@@ -3,6 +3,7 @@
 //! Each connection carries one question and its answer. The loader's question is a bare path, and its answer
 //! is the path to use instead. Any other is a zero byte and a [`Request`].
 
+use crate::mapped::Mapped;
 use crate::resolver::Asker;
 use crate::{Form, Found, Name, Resolver};
 use regrow_shm::{Board, Turn, fd};
@@ -61,7 +62,12 @@ pub fn serve(resolver: Resolver) -> io::Result<String> {
             let peer = rustix::net::sockopt::socket_peercred(&connection).ok();
             if let Some(peer) = peer.filter(|peer| peer.uid == rustix::process::geteuid()) {
                 let (resolver, pid) = (resolver.clone(), peer.pid.as_raw_nonzero().get() as u32);
-                let _ = thread::Builder::new().spawn(move || converse(&resolver, &connection, pid));
+                let connection = Arc::new(connection);
+                let answer = move || converse(&resolver, &connection, pid);
+                // With no thread to spare, it is better to keep others waiting than to give no answer.
+                if thread::Builder::new().spawn(answer.clone()).is_err() {
+                    let _ = answer();
+                }
             }
         }
     })?;
@@ -126,11 +132,23 @@ fn substitute(resolver: &Resolver, asker: Asker, path: &Path) -> io::Result<Path
     if path == "/proc/self/exe" {
         return asker.absolute(path);
     }
-    let found = resolver.find(asker, path, Form::Plain)?;
+    let found = match resolver.find(asker, path, Form::Plain) {
+        Err(cause) => {
+            let origin = asker.absolute(path).and_then(|it| it.canonicalize()).ok();
+            return origin.and_then(|it| Mapped::by(asker.pid).any_copy_of(&it)).ok_or(cause);
+        }
+        Ok(found) => found,
+    };
     let substitute = found.substitute(path.as_os_str().as_bytes(), |name| {
-        resolver.store.locate(name).map(|path| path.into_os_string().into_vec())
+        let mapped = Mapped::by(asker.pid);
+        let path = mapped.original(name.origin()).map_or_else(|| locate(resolver, &mapped, name), Ok);
+        path.map(|path| path.into_os_string().into_vec())
     });
     Ok(OsString::from_vec(substitute?).into())
+}
+
+fn locate(resolver: &Resolver, mapped: &Mapped, name: &Name) -> io::Result<PathBuf> {
+    mapped.copy_of(name).map_or_else(|| resolver.store.locate(name), Ok)
 }
 
 fn answer(resolver: &Resolver, pid: u32, request: Request) -> Vec<u8> {
@@ -143,7 +161,9 @@ fn answer(resolver: &Resolver, pid: u32, request: Request) -> Vec<u8> {
             let asker = if is_rank { Asker { pid: asker.pid, ..Asker::default() } } else { asker };
             resolver.load(asker, path.as_ref())
         }),
-        Request::Locate(name) => encode(|| Ok(resolver.store.locate(&name)?.into_os_string())),
+        Request::Locate(name) => {
+            encode(|| Ok(locate(resolver, &Mapped::by(Some(pid)), &name)?.into_os_string()))
+        }
         Request::Run(path) => encode(|| resolver.run(asker(pid)?, path.as_ref())),
         Request::Recall { path, may_pin } => {
             encode(|| Ok(resolver.recall(asker(pid)?, path.as_ref(), may_pin)?.map(OsString::from)))
@@ -182,5 +202,48 @@ impl Found {
             Found::Absent => Ok(Vec::new()),
             Found::Other => Ok(path.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Store;
+    use std::io::{Read, Write};
+    use std::process::{Command, Stdio};
+    use std::time::SystemTime;
+
+    /// `cat` stands in for a library. It has been mapped once it answers.
+    fn while_mapped(path: &Path, look: impl FnOnce(Asker)) {
+        let mut command = Command::new(path);
+        let mut cat = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        cat.stdin.as_mut().unwrap().write_all(b"x").unwrap();
+        cat.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        look(Asker { pid: Some(cat.id()), ..Asker::default() });
+        cat.wait().unwrap();
+    }
+
+    #[test]
+    fn a_process_is_given_the_copy_of_a_library_that_it_has_already() {
+        let scratch = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let [job, fallback] =
+            ["job", "fall\nback"].map(|name| scratch.path().canonicalize().unwrap().join(name));
+        let resolver =
+            Resolver::new(Store::new(job.clone()).with_fallback(fallback.clone()), SystemTime::now());
+        let cat = Path::new("/bin/cat");
+        let ask = |asker| substitute(&resolver, asker, cat).unwrap();
+
+        fs::write(&job, "the job directory takes no files").unwrap();
+        let first = ask(Asker::default());
+        fs::remove_file(&job).unwrap();
+        assert!(first.starts_with(&fallback) && ask(Asker::default()).starts_with(&job));
+        while_mapped(&first, |asker| assert_eq!(ask(asker), first));
+        while_mapped(cat, |asker| assert_eq!(ask(asker), cat.canonicalize().unwrap()));
+
+        // Another daemon cannot read the pins.
+        fs::remove_dir_all(job.join("pins")).unwrap();
+        std::os::unix::fs::symlink("pins", job.join("pins")).unwrap();
+        let other = Resolver::new(Store::new(job), SystemTime::now());
+        while_mapped(&first, |asker| assert_eq!(substitute(&other, asker, cat).unwrap(), first));
     }
 }

@@ -29,12 +29,46 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
         drop(daemon);
         if is_rank {
             regrow_outside::become_kept_program(arguments, environment);
+            // A program that was not started from its kept copy may have had two until now.
+            if let Some(board) = regrow_shm::Board::inherited().filter(|_| is_loaded_twice()) {
+                let reason = "it has loaded two copies of Regrow's library, which would both speak for it. See that \
+                          LD_PRELOAD and the program name no other copy, and resume";
+                regrow_outside::halt_by(&board, reason);
+            }
             crate::runtime::with(|runtime| runtime.session(|session| session.learn_canary()));
             crate::stack::wipe_main();
         }
     }
     start
 };
+
+/// Whether another object has this library's mark in the same place.
+fn is_loaded_twice() -> bool {
+    static MARK: [u8; 16] = *b"regrow's library";
+    unsafe extern "C" {
+        static __ehdr_start: u8;
+    }
+
+    unsafe extern "C" fn is_copy(info: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+        let own = (&raw const __ehdr_start).addr();
+        let offset = (MARK.as_ptr().addr() - own) as u64;
+        let holds_mark = |it: &libc::Elf64_Phdr| {
+            it.p_type == libc::PT_LOAD
+                && it.p_flags & libc::PF_R != 0
+                && (it.p_vaddr..=(it.p_vaddr + it.p_filesz).saturating_sub(MARK.len() as u64))
+                    .contains(&offset)
+        };
+        // SAFETY: the loader describes an object that it has loaded, and only bytes of a readable segment are read.
+        unsafe {
+            let base = (*info).dlpi_addr;
+            let segments = std::slice::from_raw_parts((*info).dlpi_phdr, (*info).dlpi_phnum.into());
+            let mark = (base + offset) as *const [u8; 16];
+            (base != own as u64 && segments.iter().any(holds_mark) && *mark == MARK).into()
+        }
+    }
+    // SAFETY: the callback ignores its last argument.
+    unsafe { libc::dl_iterate_phdr(Some(is_copy), std::ptr::null_mut()) != 0 }
+}
 
 /// Whether the program, or a library of its, names an MPI library among those that it needs.
 fn is_linked_with_mpi() -> bool {
