@@ -51,6 +51,18 @@ fn so_it_is_on_another_file_system_than_the_job_directorys() {
 }
 
 #[test]
+fn no_daemon_starts_in_a_leg_whose_resume_did_not_put_the_files_back() {
+    let mut job = rotated(Job::run(FOUR, &rotation()));
+    // This fails the roll-back, after the leg has begun.
+    fs::write(job.cut_all_power().path("job/set-aside"), "in the way").unwrap();
+    job.assert_refuses("resume job --no-start --wait-for-machines 1s", "set aside");
+    job.assert_refuses("node job --name m0", "has not yet put the program's files back");
+    fs::remove_file(job.path("job/set-aside")).unwrap();
+    job.resume("--wait-for-machines 5m");
+    assert_rotation_is_right(&job.stop());
+}
+
+#[test]
 fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_watched_is_too() {
     let mut job = rotated(Job::run(FOUR, &rotation()));
     let (finished, saved) = (job.path("out/2/finished"), job.cut_all_power().path("saved"));

@@ -11,6 +11,8 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub(crate) const LEGS: &str = "legs";
+/// A leg has this file until the program's files have been put back.
+const UNREADY: &str = "unready";
 const LOCK: &str = "resume.lock";
 pub(crate) const DRAFT: &str = ".draft";
 
@@ -47,6 +49,20 @@ impl JobDir {
     /// Whether the job has been resumed since this was opened, or another has taken its directory.
     pub fn is_superseded(&self) -> io::Result<bool> {
         Ok(latest(self.path())? > self.leg() || self.is_replaced())
+    }
+
+    /// Whether ranks may start. A leg begins before the program's files are put back, so as to fence the last one out.
+    pub fn is_ready(&self) -> Result<bool, Error> {
+        // A listing comes from the server, where a look at one name may come from a cache.
+        let names = fs::read_dir(self.leg_path()).and_then(|it| it.collect::<io::Result<Vec<_>>>());
+        Ok(names.map_err(Error::io("read", self.leg_path()))?.iter().all(|it| it.file_name() != UNREADY))
+    }
+
+    /// Call once the program's files are as they were at the archive.
+    pub fn mark_ready(&self) -> Result<(), Error> {
+        fs::remove_file(self.leg_path().join(UNREADY))
+            .and_then(|()| files::sync_directory(self.leg_path()))
+            .map_err(Error::io("write in", self.leg_path()))
     }
 
     /// The directory of this leg or another.
@@ -90,6 +106,7 @@ impl Draft {
     /// Makes this the job's latest leg, in one atomic step.
     pub fn begin(mut self, description: Description) -> Result<JobDir, Error> {
         let (top, leg) = (self.job.path(), self.job.leg() + 1);
+        files::publish(self.path(), UNREADY, b"").map_err(Error::io("write in", top))?;
         let key = crate::directory::furnish(self.path(), &description)?;
         match fs::rename(self.path(), path(top, leg)) {
             Err(_) if path(top, leg).exists() => return Err(Error::Overtaken(top.to_owned())),

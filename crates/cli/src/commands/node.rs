@@ -69,6 +69,13 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
         (_, None) => {}
     }
     let address = choose_address(&job, args)?;
+    if job.leg() > 0 && !job.is_ready().inspect_err(|error| *has_run = error.is_outage())? {
+        // That will pass, and each try looks for the latest leg again.
+        *has_run = true;
+        return Err(refusal!(
+            "`regrow resume` has not yet put the program's files back. If it has ended, run it again."
+        ));
+    }
     mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !is_claimed)?;
 
     *has_run = is_claimed;

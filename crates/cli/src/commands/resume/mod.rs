@@ -64,6 +64,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         thread::sleep(LEASE * 5 / 4);
     }
     roll_back(&job, &choice, on_doubt)?;
+    job.mark_ready()?;
     clear_up(&last, &job);
     say(format_args!("going on from the archive of {}", when(&choice.index.archived)));
     if options.no_start {
