@@ -137,3 +137,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Any user could reach the daemon's socket for code](bug-socket-for-code.md) | a stranger stalled every recovery there, or took its name and chose what a script ran |
 | [A rank loaded two copies of Regrow's library](bug-library-loaded-twice.md) | a job directory that was slow for a second halted the start of a job |
 | [Daemons joined a leg before its files were put back](bug-daemons-before-roll-back.md) | ranks read files from their future, and the job exited with 0 |
+| [New files stayed in a directory that was moved before a resume](bug-run-directory-moved.md) | a line was appended twice, with exit code 0 |

@@ -60,6 +60,8 @@ use std::path::{Path, PathBuf};
 pub struct Undo {
     job: PathBuf,
     directory: PathBuf,
+    /// The job's working directory, and then those for temporary files.
+    places: Vec<PathBuf>,
 }
 
 const OLDEST: &str = "oldest";
@@ -68,7 +70,13 @@ const HELD: &str = "held";
 
 impl Undo {
     pub fn in_job(job: &Path) -> Undo {
-        Undo { job: job.to_owned(), directory: job.join("undo") }
+        Undo { job: job.to_owned(), directory: job.join("undo"), places: Vec::new() }
+    }
+
+    /// Tells a roll-back where the job works, and its `TMPDIR`. A directory for temporary files is not missed if it has gone.
+    pub fn working_in(self, cwd: &Path, temporary: Option<&Path>) -> Undo {
+        let places = [cwd, "/tmp".as_ref(), "/var/tmp".as_ref()].into_iter().chain(temporary);
+        Undo { places: places.map(|it| it.canonicalize().unwrap_or_else(|_| it.into())).collect(), ..self }
     }
 
     /// What a [`Keeper`] is given.

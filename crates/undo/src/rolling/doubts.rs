@@ -2,8 +2,11 @@
 
 use super::past::{Past, identify};
 use crate::record::{Was, parent};
-use crate::{Error, as_path};
+use crate::{Error, Undo, as_path};
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 /// What to do about changes that cannot be taken back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,10 +18,14 @@ pub enum OnDoubt {
 
 impl Past {
     /// Returns the doubts that the user has accepted. Each continues "after the archive".
-    pub fn check(&self, on_doubt: OnDoubt) -> Result<BTreeSet<String>, Error> {
+    pub fn check(&self, undo: &Undo, on_doubt: OnDoubt) -> Result<BTreeSet<String>, Error> {
         let (mut doubts, mut gone, mut claimed) = (self.unseen.clone(), BTreeSet::new(), BTreeSet::new());
-        for (path, _) in self.names.iter().filter(|(_, name)| name.was != Was::Nothing) {
-            if !self.names.contains_key(parent(path)) && !as_path(parent(path)).is_dir() {
+        for (path, name) in &self.names {
+            // A new file would stay in a directory that has been moved, where a rank that has it open finds it again.
+            if !self.names.contains_key(parent(path))
+                && !as_path(parent(path)).is_dir()
+                && (name.was != Was::Nothing || undo.misses(as_path(parent(path))))
+            {
                 gone.insert(path);
             }
         }
@@ -61,5 +68,21 @@ impl Past {
             format!("the job changed {}, which has since been moved or deleted", as_path(path).display())
         }));
         if doubts.is_empty() || on_doubt == OnDoubt::GoOn { Ok(doubts) } else { Err(Error::Doubtful(doubts)) }
+    }
+}
+
+impl Undo {
+    /// Whether a directory is gone that held more than temporary files. Those of a batch job go with its allocation or its machine.
+    fn misses(&self, gone: &Path) -> bool {
+        // A name within a file has a record too, though it could not be made.
+        if !gone.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            return false;
+        }
+        let device = |path: &Path| path.ancestors().find_map(|it| it.metadata().ok()).map(|it| it.dev());
+        let around = self.places.iter().enumerate().rev().filter(|(_, place)| gone.starts_with(place));
+        match around.max_by_key(|(_, place)| place.components().count()) {
+            Some((index, _)) => index == 0,
+            None => self.places.first().into_iter().chain([&self.job]).any(|it| device(it) == device(gone)),
+        }
     }
 }

@@ -36,7 +36,7 @@ struct Rolling<'a> {
 impl Undo {
     /// Refuses as [`Undo::roll_back`] would, and changes nothing.
     pub fn check(&self, cut: u64, on_doubt: OnDoubt) -> Result<(), Error> {
-        self.past_at(cut)?.map_or(Ok(()), |past| past.check(on_doubt).map(drop))
+        self.past_at(cut)?.map_or(Ok(()), |past| past.check(self, on_doubt).map(drop))
     }
 
     /// `None` if nothing has been changed since.
@@ -61,13 +61,13 @@ impl Undo {
     pub fn roll_back(&self, cut: u64, on_doubt: OnDoubt) -> Result<Report, Error> {
         let mut report = Report::default();
         if let Some(mut past) = self.past_at(cut)? {
-            past.check(on_doubt)?;
+            past.check(self, on_doubt)?;
             let of_files = past.files.values().flat_map(|file| file.names.iter().chain(&file.places));
             self.note_touched(past.names.keys().chain(of_files))?;
             self.set_bound(NEWEST, cut)?;
             past.hold(self)?;
             // A link may have been refused where one was expected.
-            let doubts = past.check(on_doubt)?;
+            let doubts = past.check(self, on_doubt)?;
             report = Report { doubts, ..Rolling::run(self, &past)? };
             past.shelves[1..].iter().rev().try_for_each(crate::shelf::Shelf::remove)?;
             // Those who left them are gone. One that stays costs only a needless copy.

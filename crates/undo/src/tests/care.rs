@@ -143,6 +143,22 @@ fn output_that_was_moved_away_is_refused_and_not_touched() {
     assert_eq!(fs::metadata(world.path("saved")).unwrap().len(), 110);
 }
 
+#[test]
+fn so_is_a_directory_with_only_new_files_unless_it_was_for_temporary_ones() {
+    let (mut world, _) = model(false);
+    world.run(&[Write("d/e/new", 0, 10)]);
+    fs::rename(world.path("d/e"), world.path("moved")).unwrap();
+    let check = |cwd, temporary| {
+        world.undo().working_in(&world.path(cwd), Some(&world.path(temporary))).check(1, OnDoubt::Refuse)
+    };
+    for (cwd, temporary) in [("d/e", "d/e"), ("d", ""), ("elsewhere", "tmp")] {
+        assert!(
+            check(cwd, temporary).unwrap_err().to_string().contains("d/e/new, which has since been moved")
+        );
+    }
+    check("d", "d/e").unwrap();
+}
+
 fn assert_refused(world: &mut World, naming: &str) {
     let before = world.listing();
     let error = world.undo().check(1, OnDoubt::Refuse).unwrap_err().to_string();

@@ -3,7 +3,7 @@
 use crate::words::{Result, refusal, say};
 use regrow_job::{Archive, Index, JobDir, Label};
 use regrow_protocol::roster::Archived;
-use regrow_undo::{OnDoubt, Undo};
+use regrow_undo::OnDoubt;
 use std::io::{self, ErrorKind};
 use std::thread;
 
@@ -96,9 +96,7 @@ fn examine(archive: &Archive) -> io::Result<(Index, Vec<Label>)> {
 
 impl Choice {
     pub fn check_files(&self, job: &JobDir, on_doubt: OnDoubt) -> Result<()> {
-        Undo::in_job(job.path())
-            .check(self.archive.name.number, on_doubt)
-            .map_err(|cause| refusal!("{cause}"))
+        super::undo(job).check(self.archive.name.number, on_doubt).map_err(|cause| refusal!("{cause}"))
     }
 
     /// A restore would find these out too, but only on the machines, and after the files had been put back.

@@ -191,10 +191,15 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
 }
 
+fn undo(job: &JobDir) -> Undo {
+    let Description { cwd, environment, .. } = job.description();
+    Undo::in_job(job.path())
+        .working_in(cwd, environment.get("TMPDIR").map(Path::new).filter(|it| it.is_absolute()))
+}
+
 fn roll_back(job: &JobDir, choice: &Choice, on_doubt: OnDoubt) -> Result<()> {
-    let report = Undo::in_job(job.path())
-        .roll_back(choice.archive.name.number, on_doubt)
-        .map_err(|cause| refusal!("{cause}"))?;
+    let report =
+        undo(job).roll_back(choice.archive.name.number, on_doubt).map_err(|cause| refusal!("{cause}"))?;
     report.lines().iter().for_each(say);
     Ok(())
 }
