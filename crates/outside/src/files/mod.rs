@@ -27,6 +27,7 @@ pub mod handlers;
 pub mod late_input;
 mod leg;
 mod lending;
+mod listing;
 mod location;
 mod lock_records;
 mod locks;

@@ -223,19 +223,6 @@ impl Session<'_> {
         }
     }
 
-    pub(super) fn list_directory(&mut self, call: Syscall, asked: Asked) -> Returned {
-        let result = self.ask(call, asked, Filled::Counted(1));
-        // SAFETY: this much of the buffer has just been filled.
-        let mut entries: &[u8] = unsafe { buffer(call.args[1], result.max(0) as usize) };
-        // Each entry has an inode number, the offset of the next entry, and its own length.
-        while let Some(head) = entries.first_chunk::<18>() {
-            let offset = u64::from_ne_bytes(head[8..16].try_into().expect("eight bytes"));
-            self.outside.files.table[call.int(0)].found.offset = offset;
-            entries = &entries[u16::from_ne_bytes([head[16], head[17]]).into()..];
-        }
-        result
-    }
-
     /// Only a seek that depends on the file's contents needs a receipt. HDF5 seeks before every write.
     pub(super) fn seek(&mut self, call: Syscall, asked: Asked) -> Returned {
         let fd = call.int(0);

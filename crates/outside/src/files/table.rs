@@ -103,6 +103,8 @@ pub struct File {
     pub captured_offset: Option<u64>,
     /// A script opened it before the program started, and has just done so again.
     pub is_reopened_by_script: bool,
+    /// Of a directory that the program is listing.
+    pub listing: Option<super::listing::Listing>,
 }
 
 impl File {
@@ -118,6 +120,7 @@ impl File {
             is_lost: false,
             captured_offset: None,
             is_reopened_by_script: false,
+            listing: None,
         }
     }
 

@@ -1,0 +1,82 @@
+//! A directory is read to its end when the program begins to list it, and the program is given the entries from memory.
+//!
+//! An offset in a directory does not outlast a resume, since the files that are put back get other places in it. A listing
+//! that went on from there would skip some files, or give them twice.
+
+use super::read::{Asked, Filled};
+use crate::Session;
+use crate::syscall::{Returned, Syscall, buffer};
+use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};
+
+const CHUNK: usize = 32 << 10;
+
+/// What is left of a directory's entries.
+pub struct Listing {
+    entries: Vec<u8>,
+    given: usize,
+    /// Where the kernel's offset was left.
+    offset: u64,
+    /// What the kernel answered after the last of them: 0, or an error.
+    end: Returned,
+}
+
+/// Each entry has an inode number, the offset of the next entry, and its own length. This gives where each ends, in both senses.
+fn ends(entries: &[u8]) -> impl Iterator<Item = (usize, u64)> {
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        let head = entries[at..].first_chunk::<18>()?;
+        at += usize::from(u16::from_ne_bytes([head[16], head[17]]));
+        Some((at, u64::from_ne_bytes(head[8..16].try_into().expect("eight bytes"))))
+    })
+}
+
+impl Session<'_> {
+    /// The kernel's offset follows the program's, so that a seek is noticed, and another thread or a child can list on.
+    pub(super) fn list_directory(&mut self, call: Syscall, asked: Asked) -> Returned {
+        let fd = call.int(0);
+        let seek =
+            |offset, from| Syscall { number: SYS_lseek, args: [fd as usize, offset, from as usize, 0, 0, 0] };
+        let mut listing = match self.outside.files.table[fd].listing.take() {
+            Some(listing)
+                if self.ask(seek(0, SEEK_CUR), asked, Filled::Whole(0, 0)) as u64 == listing.offset =>
+            {
+                listing
+            }
+            _ => self.read_to_end(call, asked),
+        };
+        let left = &listing.entries[listing.given..];
+        if left.is_empty() {
+            return listing.end;
+        }
+        let fitting = ends(left).take_while(|&(len, _)| len <= call.args[2] as u32 as usize).last();
+        if let Some((len, _)) = fitting {
+            // SAFETY: the kernel would have filled this much of the buffer.
+            let given = unsafe { buffer(call.args[1], len) };
+            given.copy_from_slice(&left[..given.len()]);
+            listing.given += len;
+        }
+        let moved =
+            fitting.map(|(_, offset)| self.ask(seek(offset as usize, SEEK_SET), asked, Filled::Whole(0, 0)));
+        let file = &mut self.outside.files.table[fd];
+        if let Some(moved) = moved {
+            listing.offset = u64::try_from(moved).unwrap_or(listing.offset);
+        }
+        (file.found.offset, file.listing) = (listing.offset, Some(listing));
+        fitting.map_or(-i64::from(EINVAL), |(len, _)| len as i64)
+    }
+
+    fn read_to_end(&mut self, call: Syscall, asked: Asked) -> Listing {
+        let (mut entries, mut chunk) = (Vec::new(), vec![0u8; CHUNK]);
+        loop {
+            let call = call.with(1, chunk.as_mut_ptr() as usize).with(2, CHUNK);
+            let result = self.ask(call, asked, Filled::Counted(1));
+            let read = &chunk[..result.max(0) as usize];
+            let found = &mut self.outside.files.table[call.int(0)].found;
+            found.offset = ends(read).last().map_or(found.offset, |(_, offset)| offset);
+            if read.is_empty() {
+                return Listing { entries, given: 0, offset: found.offset, end: result };
+            }
+            entries.extend(read);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# A listing skipped the files that a resume had put back
+
+## How it showed
+
+An archive fell in the middle of a long `readdir`, by a rank that deleted each file that it listed. After a resume it found 2,022 tasks of 3,000, and exited with 0.
+
+## Cause
+
+The restored rank went on from its offset in the directory. On tmpfs, as on most file systems but ext4, a file that is put back gets another offset.
+
+## Fix
+
+A rank reads a directory to its end when the program begins to list it, and hands the entries out from its own memory, which checkpoints hold (`outside/src/files/listing.rs`).
+POSIX leaves open whether a listing shows what is made or removed after it began. A seek, or a read by another thread or a child, starts afresh from the kernel's offset.
+So a `seekdir` to a place that was noted before the archive is still trusted.
+
+## Cost
+
+A program that reads only the start of a large directory now reads and records all of it. Each call takes two more small receipts. Neither was measured.
+
+## Test
+
+`undoing::a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once` in `tests/e2e`.
