@@ -6,12 +6,18 @@ use regrow_control::{Config, Founder};
 use regrow_protocol::roster::Machine;
 use regrow_protocol::{FirstPlacement, MachineId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// The format of `job.json`, and with it of the whole job directory.
 pub const FORMAT: u32 = 3;
+
+pub const MOST_RANKS: u32 = 1 << 20;
+/// A daemon maps the logs of all its ranks, and must have addresses for them.
+pub const MOST_LOG_MEMORY: u64 = 1 << 40;
+/// Longer is as good as never, and would overflow the clocks that it is added to.
+pub const LONGEST_TIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
@@ -67,6 +73,29 @@ pub struct Description {
 }
 
 impl Description {
+    /// The first field that no command could have written.
+    pub(crate) fn impossible_field(&self) -> Option<&'static str> {
+        let is_time = |time: Duration| !time.is_zero() && time <= LONGEST_TIME;
+        let (names, addresses): (HashSet<_>, HashSet<_>) =
+            self.hosts.iter().map(|host| (&host.name, host.address)).unzip();
+        let are_distinct = names.len() == self.hosts.len() && addresses.len() == self.hosts.len();
+        let archives = self.resumed.as_ref().map(|resumed| (resumed.archives.len(), resumed.past.kept.len()));
+        let fields = [
+            ("ranks", (1..=MOST_RANKS).contains(&self.ranks) && self.first_placement.fits(self.ranks)),
+            ("hosts", !names.is_empty() && are_distinct && names.iter().all(|name| is_machine_name(name))),
+            ("k", (1..=self.hosts.len().div_ceil(2)).contains(&(self.k as usize))),
+            ("store", self.store.is_absolute()),
+            ("checkpoint_every", self.checkpoint_every.is_none_or(is_time)),
+            ("archive_every", self.archive_every.is_none_or(is_time)),
+            ("log_memory", self.log_memory.is_none_or(|bytes| (1 << 20..=MOST_LOG_MEMORY).contains(&bytes))),
+            ("log_spill", self.log_spill <= 1 << 52),
+            ("wait_for_machines", is_time(self.wait_for_machines)),
+            ("failure_timeout", is_time(self.failure_timeout)),
+            ("resumed", archives.is_none_or(|(named, kept)| named > 0 && named == kept)),
+        ];
+        fields.into_iter().find(|(_, is_possible)| !is_possible).map(|(name, _)| name)
+    }
+
     pub fn first_interval(&self) -> Duration {
         self.checkpoint_every.unwrap_or(FIRST_INTERVAL)
     }

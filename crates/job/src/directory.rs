@@ -92,6 +92,9 @@ impl JobDir {
             return Err(Error::Format { path: file, found: format });
         }
         let mut description: Description = serde_json::from_slice(&json).map_err(damaged)?;
+        if let Some(field) = description.impossible_field() {
+            return Err(Error::Damaged { path: file, reason: format!("its `{field}` cannot be right") });
+        }
         // The job may have been moved or copied, and another may have its old name.
         if description.has_own_store && description.store.ends_with(STORE) {
             description.store = JobDir::store_in(&legs::path(&path, leg));

@@ -49,7 +49,7 @@ pub use archive::{Archive, ArchiveName, Index, Label};
 pub use client::{RankReport, Reply, Request};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;
-pub use description::{Description, FORMAT, is_machine_name};
+pub use description::{Description, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, is_machine_name};
 pub use directory::JobDir;
 pub use error::Error;
 pub use farewell::Farewell;

@@ -22,6 +22,13 @@ impl FromIterator<u32> for FirstPlacement {
 }
 
 impl FirstPlacement {
+    /// Whether it may be of a job with this many ranks. One that is empty or was cut short says less.
+    pub fn fits(&self, ranks: u32) -> bool {
+        let dealt: u128 =
+            self.0.iter().map(|&(machines, each)| u128::from(machines) * u128::from(each)).sum();
+        if (1..MOST_RUNS).contains(&self.0.len()) { dealt == ranks.into() } else { dealt <= ranks.into() }
+    }
+
     /// The lowest rank on the machine of `rank`.
     pub fn first_beside(&self, rank: Rank) -> Rank {
         let (mut first, mut each) = (0, 1);

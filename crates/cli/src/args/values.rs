@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 pub fn duration(text: &str) -> Result<Duration, &'static str> {
-    const TEN_YEARS: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
     match humantime::parse_duration(text) {
         Ok(Duration::ZERO) => Err("it must be longer than zero"),
-        // Longer is as good as never, and would overflow the clocks that it is added to.
-        Ok(duration) => Ok(duration.min(TEN_YEARS)),
+        Ok(duration) => Ok(duration.min(regrow_job::LONGEST_TIME)),
         Err(_) => Err("write a time such as 500ms, 30s, 5m or 2h"),
     }
 }

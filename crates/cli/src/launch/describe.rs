@@ -9,7 +9,7 @@ use crate::words::{Result, count, refusal, say};
 use bytesize::ByteSize;
 use regrow_control::Founder;
 use regrow_job::tuning::FIRST_LOG_BUDGET;
-use regrow_job::{Description, FORMAT, JobDir};
+use regrow_job::{Description, FORMAT, JobDir, MOST_LOG_MEMORY, MOST_RANKS};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -47,6 +47,11 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
     let workers = hosts.iter().filter(|host| !host.spare);
     let ranks =
         ranks.unwrap_or_else(|| workers.map(|host| host.slots.unwrap_or(1)).fold(0, u32::saturating_add));
+    if !(1..=MOST_RANKS).contains(&ranks) {
+        return Err(refusal!(
+            "the machines have slots for {ranks} ranks, and a job has 1 to {MOST_RANKS}. Give -n."
+        ));
+    }
     let k = replicas(options.k, options.protection, &hosts)?;
     if options.archive_every.is_some() && !options.protection {
         return Err(refusal!(
@@ -167,7 +172,12 @@ pub fn replicas(k: Option<u32>, is_protected: bool, hosts: &[Founder]) -> Result
 
 fn check_log_memory(log_memory: u64, ranks: u32) -> Result<()> {
     let least = (u64::from(ranks) << 12).max(1 << 20);
-    if log_memory >= least {
+    if log_memory > MOST_LOG_MEMORY {
+        return Err(refusal!(
+            "--log-memory {} is too large for one rank. Give 1TiB or less.",
+            ByteSize(log_memory)
+        ));
+    } else if log_memory >= least {
         return Ok(());
     }
     Err(refusal!(

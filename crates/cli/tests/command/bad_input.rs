@@ -116,3 +116,11 @@ fn a_job_directory_that_is_in_use_or_is_none() {
         assert_refused(&sandbox, &format!("regrow {verb} lib"), "not a job directory");
     }
 }
+
+#[test]
+fn sizes_that_no_machine_has() {
+    let sandbox = Sandbox::new();
+    sandbox.write("hosts", "127.0.0.1:4294967295\n");
+    assert_refused(&sandbox, "regrow init job --hosts hosts -- true", "4294967295 ranks");
+    assert_refused(&sandbox, "regrow init job --log-memory 256TiB -- true", "too large");
+}

@@ -90,6 +90,25 @@ fn a_directory_that_is_damaged() {
 }
 
 #[test]
+fn a_description_that_no_command_could_have_written() {
+    let (sandbox, _) = job();
+    let sound = std::fs::read_to_string(sandbox.path("job/job.json")).unwrap();
+    for (right, wrong) in [
+        (r#""ranks": 1"#, r#""ranks": 0"#),
+        (r#""ranks": 1"#, r#""ranks": 3"#),
+        (r#""k": 1"#, r#""k": 0"#),
+        (r#""k": 1"#, r#""k": 3"#),
+        (r#""name": "m1""#, r#""name": "m0""#),
+        (r#""secs": 3,"#, r#""secs": 0,"#),
+        (r#""log_memory": null"#, r#""log_memory": 0"#),
+    ] {
+        sandbox.write("job/job.json", &sound.replace(right, wrong));
+        assert_refused(&sandbox, "status job", "cannot be right");
+    }
+    assert_all_refuse(&sandbox, "job.json is damaged");
+}
+
+#[test]
 fn a_directory_of_another_version() {
     let (sandbox, _) = job();
     sandbox.write("job/job.json", r#"{"format": 999}"#);
