@@ -140,3 +140,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [New files stayed in a directory that was moved before a resume](bug-run-directory-moved.md) | a line was appended twice, with exit code 0 |
 | [A listing skipped the files that a resume had put back](bug-listing-across-a-resume.md) | an offset in a directory was trusted across a roll-back |
 | [A damaged description, or an absurd size, hung the job or crashed its daemons](bug-impossible-descriptions.md) | `job.json`, `--log-memory` and a hosts file's slots had no bounds |
+| [A flood of garbage got a machine replaced](bug-datagram-flood.md) | strangers' datagrams shared one queue with gossip |

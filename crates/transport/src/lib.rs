@@ -27,7 +27,7 @@ mod socket;
 pub use bare::Bare;
 pub use connection::Connection;
 pub use credentials::{Channel, Credentials, Key, MAX_FRAME};
-pub use datagram::{DATAGRAM_OVERHEAD, open, protect};
+pub use datagram::{DATAGRAM_OVERHEAD, keep_strangers_out, open, protect, protect_for};
 pub use dial::dial;
 pub use error::Error;
 pub use listener::{Listener, Serving};

@@ -123,6 +123,33 @@ pub(crate) fn unacknowledged(socket: &TcpStream) -> u64 {
     count as u64
 }
 
+/// Drops each datagram that does not begin with `prefix`, before it is queued. This is classic BPF, which needs no privilege.
+pub(crate) fn require_prefix(socket: &std::net::UdpSocket, prefix: [u8; 8]) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
+    const UDP_HEADER: u32 = 8;
+    let step =
+        |code: u32, k, skipped_if_not| libc::sock_filter { code: code as u16, jt: 0, jf: skipped_if_not, k };
+    let (load, compare, keep) = (BPF_LD | BPF_W | BPF_ABS, BPF_JMP | BPF_JEQ | BPF_K, BPF_RET | BPF_K);
+    let prefix = u64::from_be_bytes(prefix);
+    let mut filter = [
+        step(load, UDP_HEADER, 0),
+        step(compare, (prefix >> 32) as u32, 3),
+        step(load, UDP_HEADER + 4, 0),
+        step(compare, prefix as u32, 1),
+        step(keep, u32::MAX, 0),
+        step(keep, 0, 0),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as _, filter: filter.as_mut_ptr() };
+    let (option, size) = ((&raw const program).cast(), size_of_val(&program) as _);
+    // SAFETY: the descriptor is open, and the program and its instructions outlive the call.
+    match unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, option, size)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// Writes with these flags, and raises no signal if the peer has gone.
 pub(crate) struct Sink<'a>(pub &'a TcpStream, pub SendFlags);
 

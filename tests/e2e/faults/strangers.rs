@@ -74,3 +74,21 @@ fn the_daemons_and_console_of_another_job() {
     };
     undisturbed(stranger);
 }
+
+#[test]
+fn garbage_takes_no_room_in_the_queue_for_gossip() {
+    let mut job = Job::run("-n 1", &Program::new("orphans.c", "0"));
+    let SocketAddr::V4(address) = job.status().machines[0].address else { panic!("loopback is IPv4") };
+    let own = format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port());
+    let dropped = || {
+        let sockets = std::fs::read_to_string("/proc/net/udp").unwrap();
+        let row = sockets.lines().find(|row| row.split_whitespace().nth(1) == Some(&own))?;
+        row.split_whitespace().last()?.parse::<u32>().ok()
+    };
+    // So few would all fit in the queue.
+    let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+    (0..20).for_each(|byte| _ = udp.send_to(&[byte; 48], address).unwrap());
+    job.wait("the kernel to drop them", |_| dropped().filter(|&dropped| dropped >= 20));
+    job.tell("enough");
+    assert_no_orphans(&job.finish());
+}

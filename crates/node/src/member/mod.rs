@@ -66,6 +66,7 @@ impl Member {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         udp.set_nonblocking(true)?;
+        regrow_transport::keep_strangers_out(&udp, &credentials)?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&udp, RECEIVE_BUFFER)?;
         let mut udp = UdpSocket::from_std(udp);
         poll.registry().register(&mut udp, DATAGRAMS, Interest::READABLE)?;
@@ -223,8 +224,9 @@ impl Driver {
         while let Some(output) = self.control.poll_output() {
             match output {
                 Output::Datagram { address, bytes } => {
-                    if let Err(error) =
-                        self.udp.send_to(&regrow_transport::protect(&self.credentials, &bytes), address)
+                    if let Err(error) = self
+                        .udp
+                        .send_to(&regrow_transport::protect_for(address, &self.credentials, &bytes), address)
                     {
                         tracing::debug!("could not send a datagram to {address}: {error}");
                     }

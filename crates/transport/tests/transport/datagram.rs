@@ -37,3 +37,20 @@ fn only_encryption_hides_gossip() {
         assert_eq!(packet.windows(rumour.len()).any(|window| window == rumour), !encrypt);
     }
 }
+
+#[test]
+fn a_packet_for_another_address_is_dropped_like_a_strangers() {
+    use regrow_transport::{keep_strangers_out, protect_for};
+    let credentials = Credentials::fresh(Key::generate(), false);
+    let [socket, other] = [(); 2].map(|()| std::net::UdpSocket::bind(crate::ANY_PORT).unwrap());
+    let [address, elsewhere] = [&socket, &other].map(|it| it.local_addr().unwrap());
+    keep_strangers_out(&socket, &credentials).unwrap();
+    let sound = protect_for(address, &credentials, b"hello");
+    for packet in [&[][..], &sound[..7], &protect_for(elsewhere, &credentials, b"hello"), &sound] {
+        other.send_to(packet, address).unwrap();
+    }
+    let mut packet = [0; 100];
+    let length = socket.recv(&mut packet).unwrap();
+    assert_eq!(packet[..length], sound);
+    assert_eq!(open(&credentials, &sound).unwrap(), b"hello");
+}
