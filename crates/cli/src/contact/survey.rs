@@ -35,8 +35,10 @@ pub struct Survey {
     pub left: BTreeMap<String, Costs>,
     /// Addresses that could not be reached, and whether that is because nothing listens there.
     pub failed: HashMap<SocketAddr, bool>,
-    /// A daemon that would not talk to this command, and why.
-    pub mismatch: Option<(SocketAddr, String)>,
+    /// The daemons that would not talk to this command, and why.
+    mismatches: BTreeMap<SocketAddr, String>,
+    /// How many addresses were called.
+    called: usize,
 }
 
 impl Survey {
@@ -69,8 +71,10 @@ impl Survey {
         if survey.view.events.is_empty() {
             survey.view.events = job.events_on_disk().into();
         }
-        // Once the job is known to be over, another may well have its ports.
-        if let Some((address, why)) = &survey.mismatch
+        // Once the job is known to be over, another may well have its ports. And such an answer proves nothing: anybody can
+        // give it at the port of a machine that is gone. With the wrong key, most machines would.
+        if let Some((address, why)) = survey.mismatches.first_key_value()
+            && 2 * survey.mismatches.len() >= survey.called
             && survey.answered.is_empty()
             && job.committed_end().is_none()
         {
@@ -161,6 +165,7 @@ impl Survey {
                     client.mesh.send_to_address(address, |frame| Request::Status.encode(frame));
                 }
             }
+            self.called = called.len();
             self.note_failures(&mut client);
             news.pursue(&mut client, &self.view, now);
             if now >= patience || (self.is_complete(known.len()) && !news.is_pending(&self.view)) {
@@ -226,9 +231,7 @@ impl Survey {
     fn note_failures(&mut self, client: &mut Client) {
         for failure in client.mesh.drain_failures() {
             self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
-            if let Some(mismatch) = failure.address.zip(mismatch::explain(&failure.error)) {
-                self.mismatch = Some(mismatch);
-            }
+            self.mismatches.extend(failure.address.zip(mismatch::explain(&failure.error)));
             let hung_up = failure.peer.filter(|peer| !self.answered.contains_key(peer));
             if let Some(machine) = hung_up.and_then(|peer| self.view.roster.machines.get(&peer)) {
                 self.failed.insert(machine.address, true);

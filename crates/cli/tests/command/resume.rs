@@ -26,3 +26,17 @@ fn a_job_that_has_lost_its_description_or_a_leg_is_not_taken_for_none() {
         assert_eq!(check_after(script), Some(2), "{script}");
     }
 }
+
+#[test]
+fn strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged() {
+    use regrow_transport::{Credentials, Key, Listener};
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job --machines 5 -- true").code, Some(0));
+    let job = regrow_job::JobDir::open(&sandbox.path("job")).unwrap();
+    let mut strangers = Vec::new();
+    for (host, code) in job.description().hosts.iter().zip([1, 1, 2]) {
+        let listener = Listener::bind(host.address).unwrap();
+        strangers.push(listener.serve(Credentials::fresh(Key::generate(), false), drop).unwrap());
+        assert_eq!(sandbox.run("regrow resume --check job").code, Some(code), "{}", strangers.len());
+    }
+}
