@@ -213,3 +213,16 @@ fn a_file_server_that_is_away_is_waited_for_and_a_halt_says_what_to_mend() {
     let report = cluster.finish_with(70).stderr;
     assert!(report.contains("Make it writable, and resume"), "{report}");
 }
+
+#[test]
+fn one_error_from_a_file_server_does_not_hide_a_change_from_the_archive() {
+    for how in ["truncate", "replace", "update"] {
+        let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("one_error.c", how));
+        fs::write(job.path("count"), "old count").unwrap();
+        job.status();
+        job.stop_with_archive();
+        job.resume("").tell("go").wait_for_file("ready").cut_all_power();
+        job.regrow("resume job --no-start");
+        assert_eq!(fs::read_to_string(job.path("count")).unwrap(), "old count", "{how}");
+    }
+}

@@ -34,7 +34,15 @@ impl Session<'_> {
         })
     }
 
-    /// The same for what the rank cannot go on without.
+    /// The answer to a look at a file, which may be an error, but not one that says nothing of the file.
+    pub(crate) fn despite_outage<T>(&mut self, doing: &str, look: impl Fn() -> Result<T>) -> Result<T> {
+        self.wait_out(doing, |_| match look() {
+            Err(errno) if is_outage(errno) => Err(errno),
+            answer => Ok(answer),
+        })
+    }
+
+    /// The same as [`Session::patiently`] for what the rank cannot go on without.
     pub(crate) fn wait_out<T>(&mut self, doing: &str, action: impl FnMut(&mut Self) -> Result<T>) -> T {
         match self.patiently(doing, action) {
             Ok(result) => result,

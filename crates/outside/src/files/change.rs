@@ -49,8 +49,12 @@ pub struct Edit {
 }
 
 impl Edit {
-    /// `None` if the call names no file, and so will fail.
-    pub fn of(call: Syscall, place: Option<Place>) -> Option<Edit> {
+    /// `None` if the call names no file, and so will fail. An error may have passed by the time that the call is made.
+    pub fn of(call: Syscall, place: Option<Place>) -> rustix::io::Result<Option<Edit>> {
+        super::names::unless_absent(Edit::look(call, place))
+    }
+
+    fn look(call: Syscall, place: Option<Place>) -> rustix::io::Result<Edit> {
         let opened = match place.map(|place| (place.directory, call.path(place.argument))) {
             None => reopen(call.int(0), OFlags::PATH),
             Some((directory, [])) => reopen(directory, OFlags::PATH),
@@ -64,10 +68,9 @@ impl Edit {
                 )
             }
         };
-        let opened = opened.ok()?;
-        let (file, size) =
-            (Location::of(opened.as_fd()).ok()?, rustix::fs::fstat(&opened).ok()?.st_size as u64);
-        let is_regular = rustix::fs::fstat(&opened).ok()?.st_mode & S_IFMT == S_IFREG;
+        let opened = opened?;
+        let (file, status) = (Location::of(opened.as_fd())?, rustix::fs::fstat(&opened)?);
+        let (size, is_regular) = (status.st_size as u64, status.st_mode & S_IFMT == S_IFREG);
         let bytes = |range| Claim { key: file.key(), range, action: Action::Write };
         let attribute = |name: &[u8]| Claim::whole(key(&(file.id, name)), Action::Write);
         let [_, second, start, len, ..] = call.args.map(|argument| argument as u64);
@@ -88,7 +91,7 @@ impl Edit {
             SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => (attribute(TIMES), 0, false),
             _ => (attribute(b"owner and mode"), 0, false),
         };
-        Some(Edit { file, claim, witness, is_void })
+        Ok(Edit { file, claim, witness, is_void })
     }
 }
 
@@ -196,9 +199,14 @@ impl Session<'_> {
         pinned.map_or_else(|| call.execute(), |pinned| pinned.answer(pinned.call.execute()))
     }
 
+    pub(super) fn look_at(&mut self, call: Syscall, place: Option<Place>) -> Option<Edit> {
+        self.persist("look at a file that it is about to change", |_| Edit::of(call, place))
+    }
+
     /// A change to a file's length, its contents or its attributes, other than by writing.
     pub(super) fn edit(&mut self, call: Syscall, place: Option<Place>, asked: Asked) -> Returned {
-        let Intent { before: (since, edit), in_doubt } = self.announce(asked, |_| Edit::of(call, place));
+        let Intent { before: (since, edit), in_doubt } =
+            self.announce(asked, |session| session.look_at(call, place));
         let claims = Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
         let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
         let mut is_replayed = true;
@@ -234,7 +242,7 @@ impl Session<'_> {
         since: Tick,
     ) -> bool {
         let doing = format!("changing {}", show(&before.file.path));
-        let Some(now) = Edit::of(call, place).filter(|now| now.file.id == before.file.id) else {
+        let Some(now) = self.look_at(call, place).filter(|now| now.file.id == before.file.id) else {
             self.recorder.halt(format!("it failed while {doing}, and that name is no longer the same file's"))
         };
         if !now.is_void

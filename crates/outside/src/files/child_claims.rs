@@ -102,12 +102,12 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
     let name = |place: Place| Name::of(place.directory, call.path(place.argument));
     let if_absent = |name: Name| name.file.is_none().then(|| name.claim(Action::MakeName));
     let if_present = |name: &Name| name.file.map(|_| name.claim(Action::RemoveName));
-    let edit = || Edit::of(call, Some(place)).map(|edit| edit.claim);
+    let edit = || Edit::of(call, Some(place)).map(|edit| edit.map(|edit| edit.claim));
     let claims = match (call.number, flags_of(call, place), second_place(call)) {
         (_, Some(flags), _) => {
             let made =
                 (flags & O_CREAT != 0).then(|| created(call, place, flags)).transpose()?.and_then(if_absent);
-            vec![made, (flags & O_TRUNC != 0).then(edit).flatten()]
+            vec![made, (flags & O_TRUNC != 0).then(edit).transpose()?.flatten()]
         }
         (SYS_rename | SYS_renameat | SYS_renameat2, _, Some(to)) => {
             let (from, to) = (name(place)?, name(to)?);
@@ -121,7 +121,7 @@ fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
             ..,
         )
         | (SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat, ..)
-        | (SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr, ..) => vec![edit()],
+        | (SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr, ..) => vec![edit()?],
         _ => Vec::new(),
     };
     Ok(claims.into_iter().flatten().collect())
@@ -166,6 +166,7 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
         let is_resize = matches!(call.number, SYS_ftruncate | SYS_fallocate);
         let edit = (call.int(0) >= 0 && (!is_resize || is_writable(call.int(0))))
             .then(|| Edit::of(call, None))
+            .transpose()?
             .flatten();
         return claim_for_thread(edit.map(|edit| edit.claim).as_slice());
     }

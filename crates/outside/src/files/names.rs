@@ -77,7 +77,7 @@ pub enum Effect {
 }
 
 /// Only an outage is an error. Anything else will make the program's own call fail too.
-fn unless_absent<T>(result: Result<T>) -> Result<Option<T>> {
+pub(super) fn unless_absent<T>(result: Result<T>) -> Result<Option<T>> {
     result.map(Some).or_else(|errno| if is_outage(errno) { Err(errno) } else { Ok(None) })
 }
 

@@ -264,11 +264,9 @@ impl Session<'_> {
     fn target_of(&mut self, call: Syscall, place: Place) -> Target {
         let (flags, directory, path) = (call.int(2), at(place.directory), call.path(1));
         let follows = flags & O_NOFOLLOW == 0 && flags & (O_CREAT | O_EXCL) != O_CREAT | O_EXCL;
-        let status = rustix::fs::statat(
-            directory,
-            path,
-            if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW },
-        );
+        let how = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
+        let status = self
+            .despite_outage(&format!("look up {}", show(path)), || rustix::fs::statat(directory, path, how));
         if flags & O_CREAT != 0 && (flags & O_EXCL != 0 || status.is_err()) {
             let mut name = self.look_up(place.directory, path);
             let (mut links, mut last) = (0, path.to_vec());
@@ -290,7 +288,7 @@ impl Session<'_> {
         }
         let is_emptied =
             flags & O_TRUNC != 0 && status.is_ok_and(|status| status.st_mode & S_IFMT == S_IFREG);
-        is_emptied.then(|| Edit::of(call, Some(place))).flatten().map_or(Target::Nothing, Target::Emptied)
+        is_emptied.then(|| self.look_at(call, Some(place))).flatten().map_or(Target::Nothing, Target::Emptied)
     }
 
     /// An earlier incarnation created the file. Its mode may forbid what its creator could do, so it is attached as after replay.
@@ -353,9 +351,10 @@ impl Session<'_> {
 
     /// `None` for a pipe, a socket, or a device with a state of its own.
     fn describe(&mut self, file: BorrowedFd) -> Option<(Found, Inode)> {
-        let (status, flags) = (examine(file, b"").ok()?, rustix::fs::fcntl_getfl(file).ok()?.bits() as i32);
         let path = super::path_of(file.as_raw_fd());
         let doing = format!("identify {}", show(&path));
+        let status = self.despite_outage(&doing, || examine(file, b"")).ok()?;
+        let flags = rustix::fs::fcntl_getfl(file).ok()?.bits() as i32;
         let system = self.persist(&doing, |_| regrow_undo::identity::system_of(file));
         let is_protected = || {
             status.stx_mode & 0o222 == 0
