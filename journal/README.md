@@ -143,3 +143,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A flood of garbage got a machine replaced](bug-datagram-flood.md) | strangers' datagrams shared one queue with gossip |
 | [One stranger at an old address blocked a resume](bug-stranger-blocks-resume.md) | a reply that nobody had authenticated was believed |
 | [One error from a file server hid a change from the archive](bug-one-error-hides-a-change.md) | a look of Regrow's own failed, and the error was taken for there being no such file |
+| [A script that ran again did something else](bug-script-runs-again-otherwise.md) | it found what it had changed the first time, or a replayed Python kept placeholders for its files |

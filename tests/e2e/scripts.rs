@@ -502,3 +502,48 @@ fn a_program_that_a_rank_starts_runs_alone() {
         assert_eq!(Job::run(options, &program).finish().stdout.matches("one of 1\n").count(), 2);
     }
 }
+
+fn wrapped(how: &str) -> Job {
+    Job::run(FROM_THE_START, &Program::new("loose_ends.c", how).through("wrappers.sh"))
+}
+
+#[test]
+fn a_script_that_runs_again_does_not_take_a_half_made_file_for_a_whole_one() {
+    let mut job = wrapped("halves");
+    job.wait_for_growth_from("grid", 0).kill_rank(0).tell("stop");
+    job.assert_halts(&["had changed", "/grid the first time"]);
+}
+
+#[test]
+fn a_script_that_runs_again_takes_the_directory_that_it_made_the_first_time() {
+    let mut job = wrapped("numbered");
+    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
+    job.tell("go");
+    assert_eq!(job.stop().read("run.1/state"), "done\n");
+}
+
+#[test]
+fn a_script_that_runs_again_empties_a_file_that_it_had_not_come_to() {
+    let mut job = wrapped("emptied");
+    std::fs::write(job.path("out"), "the longer output of an earlier run\n").unwrap();
+    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
+    job.tell("go");
+    assert_eq!(job.stop().read("out"), "step 1\nstep 2\n");
+}
+
+#[test]
+fn a_driver_that_is_replayed_does_not_go_on_with_a_placeholder_for_its_log() {
+    let mut job = early("plain", "driver.py");
+    job.wait_for_line("under way").kill_rank(0).tell("go").tell("stop");
+    job.assert_halts(&["/log open when it started another program"]);
+}
+
+#[test]
+fn a_program_that_loads_mpi_late_keeps_what_it_had_read_before() {
+    let directory = tempfile::tempdir().unwrap();
+    let (source, path) = (repository().join("tests/programs/loads_mpi.c"), directory.path().join("program"));
+    succeed(Command::new("gcc").arg(source).args(["-ldl", "-o"]).arg(&path));
+    let mut job = Job::run(FROM_THE_START, &Program { path, args: String::new() });
+    job.wait_for_file("joined").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().stdout, "seen 0\n");
+}

@@ -7,4 +7,7 @@ private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
 trapped) trap 'echo done >>log' EXIT; "$@" ;;
 nested) sh -c '"$@"; exit 0' - "$@"; echo done >>log ;;
 asked) trap 'touch stop' USR1; "$@" & wait; wait; echo done >>log ;;
+halves) [ -e grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
+numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;
+emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;
 esac

@@ -97,7 +97,11 @@ impl<F: AsFd> Board<F> {
 
     /// Whether the rank must wait in `MPI_Init` for a checkpoint, so that its script will never run again.
     pub fn awaits_checkpoint(&self) -> bool {
-        (self.word(HAS_SCRIPT) != 0 || self.has_changed_files()) && self.word(HAS_CHECKPOINT) == 0
+        (self.word(HAS_SCRIPT) != 0 || self.has_changed_files()) && !self.has_checkpoint()
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        self.word(HAS_CHECKPOINT) != 0
     }
 
     /// The incarnation whose file proves that the lines after the program have changed nothing, while that is so.

@@ -21,7 +21,7 @@ pub use waiting::wait;
 use crate::Session;
 use crate::files::Lent;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall};
+use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use crate::undoing::others::{Loan, has_descendants, insist_on, is_alive};
 use inherited::{Frames, Offsets};
@@ -164,6 +164,10 @@ pub fn leave(call: Syscall) -> Option<Returned> {
             session.halt_for_child();
         }
         session.settle();
+        if call.number != SYS_exit_group && !session.recorder.has_joined() {
+            session
+                .refuse_placeholders(|fd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|it| it.is_empty()));
+        }
         session.release_all_locks();
         session.recorder.bequeath(call.number == SYS_exit_group);
         session.outside.children.has_left = session.recorder.has_joined();
@@ -212,6 +216,7 @@ impl Session<'_> {
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
             self.settle();
+            self.refuse_placeholders(|_| true);
             self.recorder.bequeath(false);
             pipes::hand_to_script();
             regrow_shm::Board::inherited().inspect(|board| board.note_script());
@@ -247,6 +252,17 @@ impl Session<'_> {
         self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None });
         self.outside.files.expect_attaching();
         Start::Replayed(result)
+    }
+
+    /// Before `MPI_Init`, another process is about to become the rank, perhaps. Then nothing would put real files in
+    /// the places of this one's placeholders.
+    fn refuse_placeholders(&mut self, is_kept: impl Fn(i32) -> bool) {
+        if let Some(name) = self.outside.files.only_placeholder(is_kept) {
+            self.recorder.halt(format!(
+                "the script that starts it had to run again, and had {name} open when it started another program. \
+                 Close that first"
+            ));
+        }
     }
 
     /// Nothing is recorded from here on, so it must happen only once.

@@ -30,7 +30,6 @@ impl Session<'_> {
     pub(crate) fn join_leg(&mut self) {
         let Some(board) = Board::inherited() else { return };
         regrow_shm::fd::RESERVED.into_iter().for_each(crate::undoing::others::reserve_number);
-        board.set_rank(self.outside.files.claims.rank);
         let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
         if last != board.claims() {
             self.enter_leg(&board, !last.is_empty());

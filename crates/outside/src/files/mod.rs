@@ -47,6 +47,7 @@ mod write;
 pub mod writing_through;
 
 pub use child_claims::{claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread};
+pub use claims::Log;
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
 };
@@ -55,6 +56,7 @@ pub use location::{path_of, reopen};
 pub use locks::{is_lock_call, lock_for_child, locks_shown_by};
 pub use mapping::before_remapping;
 pub use mapping::has_file;
+pub use names::Name;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use paths::{Place, on_path, second_place};
 pub use script_locks::ProcessLocks;
@@ -122,6 +124,12 @@ impl Files {
         self.table.descriptors().filter(|&fd| self.table[fd].state != State::Scratch).collect()
     }
 
+    /// The name of a file that replay has opened only as a placeholder, which another process would take for the file.
+    pub fn only_placeholder(&self, is_kept: impl Fn(RawFd) -> bool) -> Option<String> {
+        let mut files = self.table.descriptors().filter(|&fd| is_kept(fd)).map(|fd| &self.table[fd]);
+        files.find(|it| it.state == State::Detached && !it.is_reopened_by_script).map(|it| it.name())
+    }
+
     pub fn recorded_mappings(&self) -> Vec<std::ops::Range<u64>> {
         mapping::recorded(&self.mappings)
     }
@@ -184,7 +192,7 @@ pub fn show(path: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(path)
 }
 
-fn parent(path: &[u8]) -> &[u8] {
+pub fn parent(path: &[u8]) -> &[u8] {
     &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0).max(1).min(path.len())]
 }
 

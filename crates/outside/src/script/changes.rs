@@ -70,7 +70,7 @@ fn is_shared_and_writable(mmap: Syscall) -> bool {
 }
 
 /// Python's caches are no part of any result.
-fn is_a_file(path: &[u8]) -> bool {
+pub fn is_a_file(path: &[u8]) -> bool {
     let is_device = path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/");
     !(is_device || path.starts_with(b"/proc/") || path.windows(11).any(|part| part == b"__pycache__"))
 }
@@ -118,6 +118,7 @@ fn check_open(call: Syscall, place: Place) -> Option<Returned> {
         (Turn::Repeated, Err(_)) if flags & O_CREAT != 0 => refuse("create", path),
         (_, Err(_)) => {}
         (_, Ok(status)) if flags & O_TRUNC == 0 || status.st_size == 0 => {}
+        (Turn::Repeated, Ok(_)) if !super::history::has_emptied_before(call, place) => {}
         // It was emptied the first time, and what it holds has been written since.
         (Turn::Repeated, Ok(_)) if call.number != SYS_creat => {
             return Some(call.with(place.argument + 1, (flags & !O_TRUNC) as usize).execute());

@@ -3,7 +3,8 @@
 //! Its processes run side by side, so one sequence of receipts cannot hold what they do, and an incarnation
 //! that starts from nothing runs them again. They are watched instead. The first time they may do anything.
 //! After that they may do whatever leaves every file as it is (`changes`), and all else halts the job
-//! before it is done. They must also hand the program what they did the first time (`input`).
+//! before it is done. They must not see what they changed the first time (`history`), and must hand the
+//! program what they did then (`input`).
 //!
 //! Their variables cannot be checked, so no program gets past `MPI_Init` until the rank has a durable checkpoint.
 //! After a checkpoint they are not run again. Those that wait for the rank are part of it (`waiting`, `keeping`).
@@ -12,6 +13,7 @@
 
 mod changes;
 mod family;
+mod history;
 mod input;
 mod keeping;
 mod nameless;
@@ -22,6 +24,7 @@ mod witness;
 
 pub use changes::cannot_be_watched;
 pub use family::{link, read};
+pub use history::require_same_changes;
 pub use keeping::Script;
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
@@ -79,10 +82,12 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         _ => {
             waiting::forestall(call, place);
             nameless::check(call, place);
-            changes::check(call, place)
-                .or_else(|| crate::undoing::others::keep_for(&board(), call))
-                .or_else(|| crate::files::writing_through::open(call))
-                .or_else(|| crate::files::lock_for_child(&board(), call))
+            history::follow(call, place, || {
+                changes::check(call, place)
+                    .or_else(|| crate::undoing::others::keep_for(&board(), call))
+                    .or_else(|| crate::files::writing_through::open(call))
+                    .or_else(|| crate::files::lock_for_child(&board(), call))
+            })
         }
     }
 }
