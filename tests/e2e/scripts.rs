@@ -547,3 +547,27 @@ fn a_program_that_loads_mpi_late_keeps_what_it_had_read_before() {
     job.wait_for_file("joined").kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().stdout, "seen 0\n");
 }
+
+#[test]
+fn a_script_goes_on_after_a_program_that_exits_without_its_exit_handlers() {
+    assert_eq!(wrapped("quick").finish().read("log"), "done\n");
+}
+
+/// The exit waits only so long for the thread, so on a very slow computer the job may halt.
+#[test]
+fn a_thread_that_is_busy_at_the_exit_does_not_lose_the_rest_of_a_restored_script() {
+    let mut job = wrapped("busy");
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    match job.path("log").exists() {
+        true => assert_eq!(job.finish().read("log"), "done\n"),
+        false => _ = job.assert_halts(&["another thread"]),
+    }
+}
+
+#[test]
+fn a_script_runs_the_program_that_a_link_leads_to_now() {
+    let mut job = wrapped("relinked");
+    job.wait_for_file("ready");
+    assert_eq!(job.stop().read("log"), "0\n1\n");
+}

@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include "testing.h"
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/stat.h>
 
 static const char *what;
@@ -20,6 +21,11 @@ static void put(const char *name, const char *how, const char *text) {
 static void gate(void) {
     put("ready", "w", "");
     await("stop");
+}
+
+/* It is in a command for all but a moment. */
+static void *run_commands(void *unused) {
+    for (;;) system("touch busy; sleep 0.5");
 }
 
 int main(int argc, char **argv) {
@@ -60,6 +66,17 @@ int main(int argc, char **argv) {
         int file = open("records", O_CREAT | O_RDWR, 0644);
         REQUIRE(fcntl(file, F_SETLKW, &own) == 0, "the range cannot be locked");
         gate();
+    } else if (is("quick")) {
+        MPI_Finalize();
+        _exit(0);
+    } else if (is("busy")) {
+        pthread_t thread;
+        gate();
+        MPI_Finalize();
+        pthread_create(&thread, NULL, run_commands, NULL);
+        await("busy");
+        usleep(100000);
+        return 0;
     } else {
         gate();
     }

@@ -10,4 +10,6 @@ asked) trap 'touch stop' USR1; "$@" & wait; wait; echo done >>log ;;
 halves) [ -e grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
 numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;
 emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;
+quick | busy) "$@"; sleep 1; echo done >>log ;;
+relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $? >>log; done; exec "$@" ;;
 esac

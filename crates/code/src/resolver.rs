@@ -85,8 +85,13 @@ impl Resolver {
         let path = &asker.absolute(path)?;
         let present = fs::metadata(path).ok();
         let is_new = present.as_ref().is_some_and(|it| self.is_new(it));
+        // A link on the way may have been changed to lead to another old file.
+        let leads_elsewhere = || {
+            let pinned = self.store.pinned(path, form).ok().flatten();
+            pinned.is_some_and(|pinned| fs::canonicalize(path).is_ok_and(|now| now != pinned.origin()))
+        };
         // What lies under /proc is another file in each process.
-        if path.starts_with("/proc") || is_new && asker.may_have_made {
+        if path.starts_with("/proc") || asker.may_have_made && (is_new || leads_elsewhere()) {
             return examine(&self.store, path, form);
         }
         if let Some(stand_in) = self.stand_in(asker, path) {

@@ -29,6 +29,9 @@ static RECORDED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// The rank's real pid, or zero while a capture may be about to change it.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 
+/// The thread that is ending the process, if one is.
+static EXITING_THREAD: AtomicUsize = AtomicUsize::new(0);
+
 /// The address of this thread's control block. Unlike its tid, that survives a restore.
 #[inline]
 pub fn thread() -> usize {
@@ -96,8 +99,16 @@ pub fn is_inside() -> bool {
     ENTRANCE.get().is_some_and(|entrance| (entrance.is_inside)())
 }
 
+/// From now on other threads get no turn, as if the process had ended already. One that is busy could take every turn.
+pub fn begin_exit() {
+    EXITING_THREAD.store(thread(), Relaxed);
+}
+
 /// `None` if the call has to go unrecorded.
 pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && is_rank() {
+        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 1, tv_nsec: 0 });
+    }
     let (mut action, mut result) = (Some(action), None);
     (ENTRANCE.get()?.enter)(patience, &mut |session| {
         // Those that may wait are the ones that use files.

@@ -51,7 +51,11 @@ impl RankProcess {
                 self.incarnation_id.rank
             );
             self.bury(Death::Killed(libc::SIGSEGV), news);
-        } else if lost_inner && !self.is_exiting && !matches!(self.phase, Phase::Aborted(_)) {
+        } else if lost_inner
+            && !self.is_exiting
+            && !self.board.has_rank_left()
+            && !matches!(self.phase, Phase::Aborted(_))
+        {
             // Only its parent learns how it died. But a signal that has ended the script was most likely for both.
             let signalled = death.filter(|death| matches!(death, Death::Killed(_)));
             self.bury(signalled.unwrap_or(Death::Killed(libc::SIGKILL)), news);

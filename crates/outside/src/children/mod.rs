@@ -33,6 +33,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 const START: i64 = SYS_clone;
+/// How long an exit after which a script goes on waits for another thread's turn to end.
+const EXIT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Held from the decision to start a child until its id is known.
 static IS_STARTING: AtomicBool = AtomicBool::new(false);
@@ -151,8 +153,7 @@ pub fn started(result: Returned) {
 
 /// The system calls that end this program. The caller makes them afterwards.
 pub fn leave(call: Syscall) -> Option<Returned> {
-    // A thread must be able to end the process while another waits for a message.
-    threads::enter(Patience::Brief, |session| {
+    let leave = |session: &mut Session| {
         let unreaped: Vec<i32> = session.outside.children.unreaped.keys().copied().collect();
         if !unreaped.is_empty() {
             // Going live shows whether the first time got this far.
@@ -176,7 +177,19 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         } else {
             session.leave_to_script(call.int(0));
         }
-    });
+    };
+    // A thread must be able to end the process while another waits for a message, or runs a command that never ends.
+    let is_awaited = call.number == SYS_exit_group && crate::script::awaits_rank();
+    if is_awaited {
+        threads::begin_exit();
+    }
+    let deadline = regrow_shm::clock() + EXIT_PATIENCE;
+    while threads::enter(Patience::Brief, leave).is_none() && call.number == SYS_exit_group {
+        if !is_awaited || threads::is_inside() || regrow_shm::clock() > deadline {
+            crate::script::leave_unrecorded();
+            break;
+        }
+    }
     crate::script::note_leaving();
     None
 }

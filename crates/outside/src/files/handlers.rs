@@ -19,8 +19,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 static EPOCH: AtomicU64 = AtomicU64::new(1);
-/// The latest epoch that this process has marked.
-static MARKED: AtomicU64 = AtomicU64::new(0);
+/// The latest epoch that this process has marked for each [`Deed`].
+static MARKED: [AtomicU64; DEEDS.len()] = [const { AtomicU64::new(0) }; DEEDS.len()];
 /// Whether a handler has made a call that no session has heard of yet.
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 /// How often a session has heard of such calls, and ended their claims.
@@ -32,20 +32,37 @@ static IS_TABLE_STALE: AtomicBool = AtomicBool::new(false);
 
 const DEED: &str = "used a file or started a process in a signal handler that interrupted Regrow";
 
-fn mark_name(rank: u32) -> Vec<u8> {
-    format!("unrecorded-{rank}").into()
+/// What a mark stands for. That of an exit is made by the script, which knows no epoch, and no capture follows it.
+#[derive(Clone, Copy)]
+pub enum Deed {
+    Call,
+    Exit,
+}
+
+const DEEDS: [Deed; 2] = [Deed::Call, Deed::Exit];
+
+fn mark_name(rank: u32, deed: Deed) -> Vec<u8> {
+    format!("{}-{rank}", ["unrecorded", "unrecorded-exit"][deed as usize]).into()
+}
+
+/// Needs no session.
+pub fn mark_deed(deed: Deed) {
+    let board = Board(borrow(fd::BOARD));
+    if let Err(errno) = patiently(|_| mark(&Log::of_rank(&board), deed)) {
+        crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"));
+    }
 }
 
 fn holder(rank: u32, reports: u64) -> String {
     format!("{rank}.handler-{reports}")
 }
 
-fn mark(log: &Log) -> rustix::io::Result<()> {
+fn mark(log: &Log, deed: Deed) -> rustix::io::Result<()> {
     let epoch = EPOCH.load(SeqCst);
-    if MARKED.load(SeqCst) < epoch {
-        let file = log.open(&mark_name(log.rank), OFlags::APPEND | OFlags::SYNC)?;
+    if MARKED[deed as usize].load(SeqCst) < epoch {
+        let file = log.open(&mark_name(log.rank, deed), OFlags::APPEND | OFlags::SYNC)?;
         log.write(&file, &epoch.to_le_bytes())?;
-        MARKED.store(epoch, SeqCst);
+        MARKED[deed as usize].store(epoch, SeqCst);
     }
     Ok(())
 }
@@ -73,7 +90,7 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     let mut log = Log::new((board.rank(), 0));
     log.directory = board.claims();
     let announce = |_| {
-        mark(&log)?;
+        mark(&log, Deed::Call)?;
         log.open_claims(&holder(log.rank, REPORTS.load(SeqCst)), &claims_of_call(call)?)
     };
     if let Err(errno) = patiently(announce) {
@@ -128,34 +145,42 @@ impl Session<'_> {
 
     pub(super) fn require_no_handler_news(&mut self) {
         if has_news() {
-            self.halt_for_handler();
+            self.halt_for(Deed::Call);
         }
     }
 
     /// Call as a later incarnation begins.
     pub(super) fn require_no_mark(&mut self) {
-        MARKED.store(0, SeqCst);
-        let mark = self.in_job_directory(|log| log.read(&mark_name(log.rank), 8));
-        let epoch = |bytes: Vec<u8>| bytes.try_into().map_or(u64::MAX, u64::from_le_bytes);
-        if mark.is_some_and(|(bytes, _)| epoch(bytes) >= EPOCH.load(SeqCst)) {
-            self.halt_for_handler();
+        for deed in DEEDS {
+            MARKED[deed as usize].store(0, SeqCst);
+            let mark = self.in_job_directory(|log| log.read(&mark_name(log.rank, deed), 8));
+            let epoch = |bytes: Vec<u8>| bytes.try_into().map_or(u64::MAX, u64::from_le_bytes);
+            if mark.is_some_and(|(bytes, _)| matches!(deed, Deed::Exit) || epoch(bytes) >= EPOCH.load(SeqCst))
+            {
+                self.halt_for(deed);
+            }
         }
     }
 
     /// Live, before a capture. The epoch advances first, so that a handler which interrupts this marks the new one.
     pub(super) fn begin_epoch(&mut self) {
-        if EPOCH.fetch_add(1, SeqCst) <= MARKED.load(SeqCst) {
+        if EPOCH.fetch_add(1, SeqCst) <= MARKED[Deed::Call as usize].load(SeqCst) {
             self.outside.has_had_helpers = true;
             sync_working_directory();
             if flaw().is_some() {
-                self.in_job_directory(|log| mark(log));
+                self.in_job_directory(|log| mark(log, Deed::Call));
             }
         }
     }
 
-    fn halt_for_handler(&mut self) -> ! {
-        self.recorder.halt(format!(
-            "it {DEED}, which cannot be replayed. Have the handler set a flag, and the program act on that"
-        ))
+    fn halt_for(&mut self, deed: Deed) -> ! {
+        self.recorder.halt(match deed {
+            Deed::Call => format!(
+                "it {DEED}, which cannot be replayed. Have the handler set a flag, and the program act on that"
+            ),
+            Deed::Exit => "it failed after the program had exited from a signal handler or beside a busy thread, so \
+                           how far its script got cannot be known"
+                .into(),
+        })
     }
 }

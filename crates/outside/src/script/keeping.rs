@@ -12,10 +12,41 @@ use regrow_shm::{Turn, fd};
 use rustix::fs::MemfdFlags;
 use rustix::io::FdFlags;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// An ancestor is given this long to come to its wait. One that reads the rank's output never does.
 const PATIENCE: (u32, Duration) = (1000, Duration::from_millis(10));
+
+/// Whether the rank has a script that is to go on after it, and whether that has to be restored first. An exit that
+/// gets no session must know.
+static HAS_SCRIPT: AtomicBool = AtomicBool::new(false);
+static IS_LOST: AtomicBool = AtomicBool::new(false);
+static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
+
+pub fn note_running() {
+    HAS_SCRIPT.store(true, Relaxed);
+}
+
+/// The program has called `MPI_Finalize`. An exit before that fails the job, whatever becomes of the script.
+pub fn note_finalized() {
+    HAS_FINALIZED.store(true, Relaxed);
+}
+
+pub fn awaits_rank() -> bool {
+    HAS_SCRIPT.load(Relaxed) && HAS_FINALIZED.load(Relaxed)
+}
+
+/// The rank exits from a signal handler, or while another thread keeps the receipts.
+pub fn leave_unrecorded() {
+    if IS_LOST.load(Relaxed) && awaits_rank() {
+        super::halt(
+            "the script that started it cannot be brought back, because the program exited from a signal handler, or \
+             while another thread was running a command. End the script with `exec`",
+        );
+    }
+    board().set_witness(Some(witness::UNRECORDED));
+}
 
 #[derive(Default)]
 pub enum Script {
@@ -132,6 +163,7 @@ impl Session<'_> {
             )),
             other => other,
         };
+        IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
     }
 
     /// The rank is about to exit. That its script goes on is a change like any other.

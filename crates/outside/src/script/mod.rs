@@ -25,7 +25,7 @@ mod witness;
 pub use changes::cannot_be_watched;
 pub use family::{link, read};
 pub use history::require_same_changes;
-pub use keeping::Script;
+pub use keeping::{Script, awaits_rank, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 
@@ -140,6 +140,7 @@ impl Outside {
         }
         if is_in_script {
             board.note_script();
+            keeping::note_running();
             self.script = Script::Running;
         }
     }

@@ -5,8 +5,12 @@
 //! that before its first change. A successor that does not find it halts.
 
 use super::{board, halt};
+use crate::files::handlers::{Deed, mark_deed};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
+
+/// In place of an incarnation: the exit has no receipt, so a successor would not know to look for a file.
+pub const UNRECORDED: u32 = u32::MAX - 1;
 
 fn path(incarnation: u32) -> Vec<u8> {
     [board().claims(), format!("/script-{}-{incarnation}", board().rank()).into_bytes()].concat()
@@ -25,6 +29,9 @@ pub fn exists(incarnation: u32) -> bool {
 }
 
 pub fn remove(incarnation: u32) {
+    if incarnation == UNRECORDED {
+        mark_deed(Deed::Exit);
+    }
     let removed = match rustix::fs::unlink(path(incarnation)) {
         Ok(()) | Err(Errno::NOENT) => {
             rustix::fs::open(board().claims(), OFlags::CLOEXEC, Mode::empty()).and_then(rustix::fs::fsync)
