@@ -31,15 +31,12 @@ fn moved_while_doing(what: &str) -> Job {
 
 #[test]
 fn a_file_that_was_open_on_the_lost_machines_own_disk_halts_the_job() {
-    moved_while_doing("hold").assert_halts(&["/held open", "own disk"]);
+    moved_while_doing("hold").assert_halts(&["/held", "own disk"]);
 }
 
 #[test]
-fn a_file_that_was_left_on_it_is_reported_and_halts_the_job_once_it_is_needed() {
-    let mut job = moved_while_doing("leave");
-    job.wait_for_warning("/left on the disk of a lost machine");
-    fs::write(job.path("stop"), "").unwrap();
-    job.assert_halts(&["it needs", "/left"]);
+fn so_does_one_that_was_left_on_it() {
+    moved_while_doing("leave").assert_halts(&["/left to the own disk of a lost machine"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::Session;
 use crate::syscall::Syscall;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -43,7 +43,9 @@ pub struct OwnDisk {
     pub(super) spans_hosts: bool,
     /// Each with the host that has it.
     pub(super) written: BTreeMap<Vec<u8>, u32>,
-    /// Those that the rank has had to leave behind.
+    /// Those that were out of reach when the job was resumed. To halt for them would leave no way to go on.
+    forgone: BTreeSet<Vec<u8>>,
+    /// The same, once they have been reported.
     left: BTreeMap<Vec<u8>, u32>,
     /// Of files that the rank has opened for reading, so that each is read for this only once.
     digests: BTreeMap<FileId, (Version, u128)>,
@@ -55,6 +57,8 @@ impl OwnDisk {
         self.spans_hosts = spans_hosts;
         self.written
             .retain(|path, host| host_now(path).unwrap_or(Some(*host)).map(|now| *host = now).is_some());
+        let elsewhere = self.written.iter().filter(|(_, host)| **host != this_host());
+        self.forgone = elsewhere.map(|(path, _)| path.clone()).collect();
     }
 
     /// What proves that another machine's copy of `file` is as good.
@@ -112,6 +116,7 @@ impl Session<'_> {
         let own_disk = &mut self.outside.files.own_disk;
         let Some(host) = found.at.host else { return };
         own_disk.left.remove(&found.at.path);
+        own_disk.forgone.remove(&found.at.path);
         if own_disk.written.len() < MOST_REMEMBERED {
             own_disk.written.insert(found.at.path.clone(), host);
         }
@@ -129,12 +134,22 @@ impl Session<'_> {
 
     pub(super) fn report_left_behind(&mut self) {
         const NAMED: usize = 5;
-        let OwnDisk { written, left, .. } = &mut self.outside.files.own_disk;
+        let OwnDisk { written, left, forgone, .. } = &mut self.outside.files.own_disk;
         let mut gone: BTreeMap<_, _> = written.extract_if(.., |_, host| *host != this_host()).collect();
+        // Python makes its caches again.
+        gone.retain(|path, _| !path.windows(11).any(|part| part == b"__pycache__"));
         if !gone.is_empty() {
             let names: Vec<_> = gone.keys().take(NAMED).map(|path| show(path)).collect();
             let more =
                 if gone.len() > NAMED { format!(" and {} more", gone.len() - NAMED) } else { String::new() };
+            // A command, a listing or the user would miss them, and nothing would show that.
+            if !gone.keys().all(|path| forgone.contains(path)) {
+                self.recorder.halt(format!(
+                    "it had written {}{more} to the own disk of a lost machine. Keep a job's files on a file system \
+                     that every machine shares",
+                    names.join(", ")
+                ));
+            }
             self.recorder.warn(format!(
                 "left {}{more} on the disk of a lost machine. The job will halt if it needs what was there",
                 names.join(", ")
