@@ -2,6 +2,7 @@
 
 use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
+use std::time::Duration;
 
 const ONE: &str = "-n 1 --checkpoint-every 1h";
 
@@ -156,4 +157,32 @@ fn a_script_does_not_go_on_when_an_inner_one_is_killed() {
 #[test]
 fn a_trap_that_asks_the_program_to_end_still_runs() {
     assert_eq!(signalled_within("asked", Signal::USR1).finish().read("log"), "done\n");
+}
+
+/// Only the daemon is paused, so the process meets what it would on waking: a lease that has run out.
+fn assert_needs_a_lease(mut job: Job) {
+    let daemon = job.wait_for_file("waiting").status().machines[0].pid.and_then(Process::find).unwrap();
+    daemon.signal(Signal::STOP);
+    job.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+    std::thread::sleep(Duration::from_secs(2));
+    job.tell("go");
+    std::thread::sleep(Duration::from_secs(1));
+    let has_written = job.path("log").exists();
+    daemon.signal(Signal::CONT);
+    assert!(!has_written);
+    assert_eq!(job.stop().read("log"), "late\n");
+}
+
+#[test]
+fn a_script_changes_no_file_without_a_lease() {
+    assert_needs_a_lease(Job::run("-n 1 --failure-timeout 1m", &program("late").through("wrappers.sh")));
+}
+
+#[test]
+fn a_child_changes_no_file_without_a_lease() {
+    let mut job = Job::init("-n 1 --failure-timeout 1m", &program("command"));
+    let command = r#"touch waiting; until [ -e go ] || [ ! -e "$PWD" ]; do sleep 0.1; done; echo late >>log"#;
+    std::fs::write(job.path("command"), command).unwrap();
+    job.start_nodes(1).attach();
+    assert_needs_a_lease(job);
 }

@@ -12,4 +12,5 @@ numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiti
 emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;
 quick | busy) "$@"; sleep 1; echo done >>log ;;
 relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $? >>log; done; exec "$@" ;;
+late) touch waiting; await go; echo late >>log; exec "$@" ;;
 esac

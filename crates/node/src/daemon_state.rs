@@ -82,6 +82,12 @@ pub struct DaemonIo<'a> {
 }
 
 impl DaemonState {
+    /// By the machine's clock.
+    fn end_of_lease(&self, until: Time) -> std::time::Duration {
+        let until = self.clock.on_machine(until);
+        self.fence.as_ref().map_or(until, |fence| fence.limit(until))
+    }
+
     /// Whether a link that had no room has some now. No event says so, if its socket took all that was queued.
     pub fn has_new_room(&mut self, peers: &dyn DataNetwork) -> bool {
         self.full_links.drain(..).any(|peer| peers.queued(peer) < MOST_QUEUED)
@@ -286,10 +292,16 @@ impl RankProcesses for DaemonIo<'_> {
     }
 
     fn permit_effect(&mut self, rank: Rank, until: Time) {
-        let (until, cut) = (self.state.clock.on_machine(until), self.state.roster.archives.cut);
-        let until = self.state.fence.as_ref().map_or(until, |fence| fence.limit(until));
+        let (until, cut) = (self.state.end_of_lease(until), self.state.roster.archives.cut);
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.link.permit_effect(until, cut);
+        }
+    }
+
+    fn lend_lease(&mut self, rank: Rank, until: Time) {
+        let until = self.state.end_of_lease(until);
+        if let Some(rank_process) = self.rank_process(rank) {
+            rank_process.lend_lease(until);
         }
     }
 

@@ -15,6 +15,7 @@ use crate::fd;
 use std::ffi::CStr;
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::path::Path;
+use std::time::Duration;
 
 const TURN: u64 = 0;
 const HAS_CHANGED_FILES: u64 = 4;
@@ -31,8 +32,10 @@ const HAS_CHECKPOINT: u64 = 60;
 const WITNESS: u64 = 64;
 const AWAITED_RANKS: u64 = 68;
 const HAS_RANK_LEFT: u64 = 72;
+const WANTS_LEASE: u64 = 76;
 const ABORT: u64 = 80;
-const CLAIMS: u64 = 88;
+const LEASE: u64 = 88;
+const CLAIMS: u64 = 96;
 const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
 const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 /// The kept dynamic loader reads this field by itself.
@@ -144,6 +147,7 @@ impl<F: AsFd> Board<F> {
     /// signal whoever has the first process's id by now. No process has this one.
     pub fn dismiss(&self) {
         self.set_cut(0);
+        self.set_long_word(LEASE, u64::MAX);
         self.set_first_process(i32::MAX as u32);
     }
 
@@ -208,6 +212,28 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_cut(&self, cut: u64) {
         self.set_long_word(CUT, cut);
+    }
+
+    /// Until when the script and the rank's children may change files, by [`clock`](crate::clock).
+    pub fn lease(&self) -> Duration {
+        Duration::from_nanos(self.long_word(LEASE))
+    }
+
+    pub fn set_lease(&self, until: Duration) {
+        self.set_long_word(LEASE, until.as_nanos() as u64);
+    }
+
+    /// The daemon looks at each tick.
+    pub fn wish_for_lease(&self) {
+        self.set_word(WANTS_LEASE, 1);
+    }
+
+    pub fn take_wish_for_lease(&self) -> bool {
+        let is_wanted = self.word(WANTS_LEASE) != 0;
+        if is_wanted {
+            self.set_word(WANTS_LEASE, 0);
+        }
+        is_wanted
     }
 
     /// The last of the rank's writes that is known to have reached this machine's kernel, and a digest of its run.

@@ -4,7 +4,7 @@ use super::{Phase, RankProcess};
 use crate::process::{Death, Process};
 use crate::tokens;
 use mio::Registry;
-use regrow_protocol::machine::{Exit, RankEvent, diverged};
+use regrow_protocol::machine::{Exit, RankEvent, TICK, diverged};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::roster::{Circumstance, Proposal};
@@ -35,6 +35,10 @@ impl RankProcess {
         let is_stirred = std::mem::take(&mut self.stirred);
         self.has_unread |= is_stirred;
         let Some(process) = &mut self.process else { return };
+        if now >= self.next_look_at_board {
+            self.next_look_at_board = now + TICK / 2;
+            news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
+        }
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };

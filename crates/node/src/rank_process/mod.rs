@@ -103,6 +103,7 @@ pub struct RankProcess {
     /// As they were before the process started.
     oom_kills: OomKills,
     pub board: Board<File>,
+    next_look_at_board: Time,
     pid: u32,
     ranks: u32,
     phase: Phase,
@@ -223,6 +224,7 @@ impl RankProcess {
             stirred: false,
             has_unread: false,
             pacing: Default::default(),
+            next_look_at_board: Time::ZERO,
             pid: 0,
             board,
             inherited: Some(receipts_file),
@@ -296,6 +298,13 @@ impl RankProcess {
     /// Its own process, and that of the script around it.
     pub fn processes(&self) -> Vec<u32> {
         self.process.iter().flat_map(Process::pids).collect()
+    }
+
+    /// Once the process has gone, whatever outlives it has either been dismissed or must change nothing more.
+    pub fn lend_lease(&self, until: Duration) {
+        if self.is_running() {
+            self.board.set_lease(until);
+        }
     }
 
     pub fn writes_made(&self) -> [u64; 2] {

@@ -22,7 +22,7 @@ mod tee;
 mod waiting;
 mod witness;
 
-pub use changes::cannot_be_watched;
+pub use changes::{cannot_be_watched, may_change};
 pub use family::{link, read};
 pub use history::require_same_changes;
 pub use keeping::{Script, awaits_rank, leave_unrecorded, note_finalized};
@@ -84,7 +84,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
             nameless::check(call, place);
             history::follow(call, place, || {
                 changes::check(call, place)
-                    .or_else(|| crate::undoing::others::keep_for(&board(), call))
+                    .or_else(|| crate::undoing::others::prepare(&board(), call))
                     .or_else(|| crate::files::writing_through::open(call))
                     .or_else(|| crate::files::lock_for_child(&board(), call))
             })

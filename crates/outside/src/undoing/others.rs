@@ -7,13 +7,20 @@ use crate::files::writing_through;
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
-use regrow_shm::{Board, fd};
+use regrow_shm::{Board, clock, fd};
 use regrow_undo::Keeper;
 use rustix::fs::{FlockOperation, Mode, OFlags, SeekFrom};
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// A change is begun only with this much of the lease left, and another is asked for at twice as much.
+const LEASE_SLACK: Duration = Duration::from_millis(500);
+const NAP: Duration = Duration::from_millis(2);
+/// A process that has waited this long for a lease ends if its daemon has gone.
+const ORPHANED: Duration = Duration::from_secs(5);
 
 /// Whether this process has [`fd::LENT_BOARD`].
 static HAS_LOAN: AtomicBool = AtomicBool::new(false);
@@ -142,18 +149,47 @@ fn answer(call: Syscall) -> Option<Returned> {
                 if pinned.failure.is_none() {
                     insist_on(|| crate::files::claim_for_child(pinned.call));
                 }
-                let result = keep_for(&board, call).or_else(|| writing_through::open(pinned.call));
+                let result = prepare(&board, call).or_else(|| writing_through::open(pinned.call));
                 return Some(pinned.answer(result.unwrap_or_else(|| pinned.call.execute())));
             }
             insist_on(|| crate::files::claim_for_child(call));
-            keep_for(&board, call)
+            prepare(&board, call)
                 .or_else(|| writing_through::open(call))
                 .or_else(|| crate::files::lock_for_child(&board, call))
         }
     }
 }
 
-/// Comes before a call by a child or a script. The result is the call's, if it must not be made.
+/// Comes last before a call by a child or a script, which may be on a machine that was paused and has been replaced.
+/// The result is the call's, if it must not be made.
+pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    // A record of how a file was must not come late either, and making one may take long.
+    await_lease(board, call);
+    keep_for(board, call).or_else(|| {
+        await_lease(board, call);
+        None
+    })
+}
+
+fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
+    let (began, lease) = (clock(), board.lease());
+    if began + 2 * LEASE_SLACK < lease || !crate::script::may_change(call, crate::route::place_of(call)) {
+        return;
+    }
+    board.wish_for_lease();
+    while clock() + LEASE_SLACK >= board.lease() {
+        // The path of the `regrow` command leads through the daemon's directory in `/proc`.
+        if clock() > began + ORPHANED
+            && rustix::fs::stat(board.regrow()).err() == Some(rustix::io::Errno::NOENT)
+        {
+            let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        }
+        let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+        board.wish_for_lease();
+    }
+}
+
+/// Keeps what the call is about to change. The result is the call's, if it must not be made.
 pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let cut @ 1.. = board.cut() else { return None };
     let name = || rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned();

@@ -19,6 +19,8 @@ pub enum RankEvent {
     },
     /// It is about to affect the world outside, and waits for [`permit_effect`](super::RankProcesses::permit_effect).
     Effect,
+    /// Its script or a child waits for [`lend_lease`](super::RankProcesses::lend_lease). They make no receipts.
+    HelperWantsLease,
     /// Comes before a capture, if the rank has used a file or a child since [`isolate`](super::RankProcesses::isolate).
     UsedOutside,
     /// Comes just before a capture that could not be restored on another machine, and says why.

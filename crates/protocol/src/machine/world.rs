@@ -118,6 +118,9 @@ pub trait RankProcesses {
     /// Answers `RankEvent::Effect`: the rank's receipts are saved, and no successor acts before `until`.
     fn permit_effect(&mut self, rank: Rank, until: Time);
 
+    /// Answers `RankEvent::HelperWantsLease`: no successor acts before `until`.
+    fn lend_lease(&mut self, _rank: Rank, _until: Time) {}
+
     /// Asks a rank to capture itself. Answered by `RankEvent::Captured`.
     fn request_capture(&mut self, rank: Rank);
 

@@ -72,7 +72,8 @@ impl HostedRank {
 
     /// Lets the rank affect the world outside, once its loggers have shown that it has no successor.
     pub(super) fn permit_effect(&mut self, cx: &mut Context<impl World>) {
-        let Some(pinged) = self.effect.filter(|_| cx.now >= self.sole_from) else { return };
+        let pinged = self.effect.into_iter().chain(self.helpers_effect).min();
+        let Some(pinged) = pinged.filter(|_| cx.now >= self.sole_from) else { return };
         let unsealed = if cx.config.protected {
             self.receipt_replicator.unsealed_at(cx.config.replicas)
         } else {
@@ -80,11 +81,15 @@ impl HostedRank {
         };
         match unsealed.filter(|&at| cx.now < at + LEASE / 2) {
             Some(at) => {
-                self.effect = None;
-                cx.world.permit_effect(self.incarnation_id.rank, at + LEASE);
+                // The rank may be about to start a child, which is then spared the asking.
+                self.helpers_effect = None;
+                cx.world.lend_lease(self.incarnation_id.rank, at + LEASE);
+                if self.effect.take().is_some() {
+                    cx.world.permit_effect(self.incarnation_id.rank, at + LEASE);
+                }
             }
             None if pinged == Time::ZERO || cx.now >= pinged + LEASE / 8 => {
-                self.effect = Some(cx.now);
+                self.effect.iter_mut().chain(&mut self.helpers_effect).for_each(|pinged| *pinged = cx.now);
                 self.receipt_replicator.ping(cx);
             }
             None => {}

@@ -65,6 +65,8 @@ pub struct HostedRank {
     printed: Mark,
     /// Set while the rank waits for a lease: when the loggers were last asked for one, or zero.
     effect: Option<Time>,
+    /// The same for its script and its children.
+    helpers_effect: Option<Time>,
     /// When every lease of an earlier incarnation has run out, with slack for clocks that drift.
     sole_from: Time,
 }
@@ -124,6 +126,7 @@ impl HostedRank {
             deliveries_saved: 0,
             printed: manifest.map_or(Mark::START, |manifest| manifest.printed),
             effect: None,
+            helpers_effect: None,
             sole_from: if incarnation_id.incarnation == 0 {
                 Time::ZERO
             } else {
@@ -183,6 +186,7 @@ impl HostedRank {
         !self.held.is_empty()
             || self.log.has_put_off()
             || self.effect.is_some()
+            || self.helpers_effect.is_some()
             || self.receipt_replicator.unsaved() > 0
     }
 
@@ -269,6 +273,7 @@ impl HostedRank {
                 self.note_outside_use();
                 self.hold(Held::Effect);
             }
+            RankEvent::HelperWantsLease => _ = self.helpers_effect.get_or_insert(Time::ZERO),
             RankEvent::UsedOutside => self.note_outside_use(),
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
             RankEvent::Rooted(reason) => self.moving.note_roots(reason),

@@ -1,0 +1,27 @@
+# A script or a child on a paused machine changed files after it was replaced
+
+## How it showed
+
+A machine was paused in a wrapper or in a command, and woke after it had been replaced. `> out` then emptied the finished output, or a line was
+appended a second time, and the job exited with 0.
+
+## Cause
+
+Scripts and children never looked at a lease, so the window was as long as they ran.
+
+## Fix
+
+The daemon puts each lease on the board, and renews it when a process asks there. A watched process waits for it before each call that may change a
+file. Such a request does not join the rank's queue, since these processes make no receipts. One whose daemon has gone ends itself.
+
+One call can still be late: that of a process which is frozen between its look at the lease and the kernel's change. Nothing outside that machine can
+recall it, and a silent machine with an open claim looks the same as one that has died in a write, which must be survived. That needs fencing.
+
+## Cost
+
+A change by a script or a child waits for the daemon's next tick and for the loggers, up to about 0.1 s, if no lease is in force. The first change by
+a script that runs again waits 2.5 s for its predecessor's lease. Each of their diverted calls reads the board twice more. It was not measured.
+
+## Test
+
+`loose_ends::a_script_changes_no_file_without_a_lease` and `loose_ends::a_child_changes_no_file_without_a_lease`.
