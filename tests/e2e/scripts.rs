@@ -571,3 +571,16 @@ fn a_script_runs_the_program_that_a_link_leads_to_now() {
     job.wait_for_file("ready");
     assert_eq!(job.stop().read("log"), "0\n1\n");
 }
+
+#[test]
+fn a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_has_been_restarted() {
+    let watched = || Job::run("-n 2", &Program::new("loose_ends.c", "watched").through("wrappers.sh"));
+    let mut job = watched();
+    job.wait_for_file("ready");
+    assert_eq!(job.stop().read("all"), "part\n");
+
+    let mut job = watched();
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    job.tell("stop");
+    job.assert_halts(&["asks after process"]);
+}

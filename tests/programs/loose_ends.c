@@ -77,6 +77,13 @@ int main(int argc, char **argv) {
         await("busy");
         usleep(100000);
         return 0;
+    } else if (is("watched")) {
+        char pid[16];
+        sprintf(pid, "%d\n", getppid());
+        if (rank == 0) put("pid", "w", pid), gate();
+        MPI_Barrier(MPI_COMM_WORLD);
+        MPI_Finalize();
+        return rank;
     } else {
         gate();
     }

@@ -13,4 +13,12 @@ emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;
 quick | busy) "$@"; sleep 1; echo done >>log ;;
 relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $? >>log; done; exec "$@" ;;
 late) touch waiting; await go; echo late >>log; exec "$@" ;;
+watched)
+    if "$@"; then
+        sleep 1; echo part >part
+    else
+        while kill -0 "$(<pid)" 2>/dev/null; do sleep 0.1; done
+        cat part >all || true
+    fi
+    ;;
 esac

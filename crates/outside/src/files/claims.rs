@@ -399,7 +399,7 @@ impl Session<'_> {
         self.wait_out(doing, |session| action(&mut session.outside.files.claims))
     }
 
-    pub(super) fn in_job_directory<T>(&mut self, action: impl FnMut(&mut Log) -> Result<T>) -> T {
+    pub(crate) fn in_job_directory<T>(&mut self, action: impl FnMut(&mut Log) -> Result<T>) -> T {
         self.persist("use the job directory", action)
     }
 

@@ -62,6 +62,7 @@ pub enum Script {
 pub struct Images {
     /// Innermost first.
     processes: Vec<Vec<u8>>,
+    pids: Vec<u32>,
     named: Vec<Named>,
     /// The descriptors that get a stand-in (`nameless`), each after its process's place.
     lost: Vec<(usize, RawFd)>,
@@ -135,8 +136,10 @@ impl Session<'_> {
             false => ancestors.iter().copied().map(image_of).collect(),
         };
         let images = images.and_then(|processes| {
+            self.note_ids(&ancestors);
             Ok(Images {
                 processes,
+                pids: ancestors.clone(),
                 named: self.find_named(&ancestors)?,
                 lost: nameless::find_shared(&ancestors),
                 gone: None,
@@ -199,6 +202,14 @@ impl Session<'_> {
             let Err(errno) = finish(&images, opened);
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
+        self.return_to_script();
+    }
+
+    /// Live. The script has not been lost, and is about to go on.
+    fn return_to_script(&mut self) {
+        if let Script::Kept(Ok(images)) = &self.outside.script {
+            self.forget_ids(&images.pids.clone());
+        }
         self.return_locks_to_script(None);
     }
 
@@ -211,7 +222,7 @@ impl Session<'_> {
                     .into(),
             );
         }
-        self.return_locks_to_script(None);
+        self.return_to_script();
     }
 }
 

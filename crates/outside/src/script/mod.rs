@@ -14,6 +14,7 @@
 mod changes;
 mod family;
 mod history;
+pub mod ids;
 mod input;
 mod keeping;
 mod nameless;
@@ -81,6 +82,9 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => {
             waiting::forestall(call, place);
+            if let Some(result) = ids::check(&board(), call, place) {
+                return Some(result);
+            }
             nameless::check(call, place);
             history::follow(call, place, || {
                 changes::check(call, place)

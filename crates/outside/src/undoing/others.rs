@@ -145,7 +145,9 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
             let board = Board(borrow(fd::LENT_BOARD));
-            if let Some(pinned) = Pinned::of(call) {
+            if let Some(result) = crate::script::ids::check(&board, call, crate::route::place_of(call)) {
+                return Some(result);
+            } else if let Some(pinned) = Pinned::of(call) {
                 if pinned.failure.is_none() {
                     insist_on(|| crate::files::claim_for_child(pinned.call));
                 }

@@ -1,0 +1,61 @@
+//! The process ids of a captured script. From a failure until the program ends the script has no process, and then
+//! it has another id. Whoever asks after the old one, as `kill -0` does, would be told that it has finished.
+//!
+//! So the job directory has a file for each such id until the script goes on, and that answer halts the job instead.
+
+use crate::Session;
+use crate::files::{Log, Place, this_host};
+use crate::outage::patiently;
+use crate::syscall::{Returned, Syscall, failure};
+use libc::*;
+use regrow_shm::Board;
+use rustix::fs::OFlags;
+use std::os::fd::BorrowedFd;
+
+fn name(pid: u32) -> Vec<u8> {
+    format!("scripts/{:x}.{pid}", this_host()).into()
+}
+
+impl Session<'_> {
+    pub(super) fn note_ids(&mut self, pids: &[u32]) {
+        pids.iter().for_each(|&pid| drop(self.in_job_directory(|log| log.open(&name(pid), OFlags::empty()))));
+    }
+
+    /// These processes are alive, and about to go on.
+    pub(super) fn forget_ids(&mut self, pids: &[u32]) {
+        for &pid in pids {
+            self.in_job_directory(|log| match rustix::fs::unlink(log.path(&name(pid))) {
+                Err(rustix::io::Errno::NOENT) => Ok(()),
+                removed => removed,
+            });
+        }
+    }
+}
+
+/// Comes before a call by a script or a child. The result is the call's, if it has been made.
+pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> Option<Returned> {
+    let (pid, result) = match (call.number, place) {
+        (SYS_kill | SYS_pidfd_open | SYS_getpgid | SYS_getsid, _) => {
+            (call.int(0).unsigned_abs(), Some(call.execute()))
+        }
+        (_, Some(place)) => {
+            let digits =
+                call.path(place.argument).strip_prefix(b"/proc/")?.split(|&byte| byte == b'/').next()?;
+            (str::from_utf8(digits).ok()?.parse().ok()?, None)
+        }
+        _ => return None,
+    };
+    let is_gone =
+        result.map_or_else(|| rustix::fs::stat(format!("/proc/{pid}")).is_err(), |it| it == failure(ESRCH));
+    let is_noted = || patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None);
+    if is_gone && is_noted() {
+        super::halt_by(
+            board,
+            &format!(
+                "its script or a child asks after process {pid}, which was the script of a rank that has been \
+                 restarted, and has not finished. Wait for a file or a lock instead"
+            ),
+        );
+    }
+    result
+}

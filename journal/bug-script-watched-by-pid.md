@@ -1,0 +1,26 @@
+# A script that was watched by its process id was taken to have ended
+
+## How it showed
+
+One rank's script waited with `kill -0` for another's to write a file. That rank had been restarted, so the first script went on too early, and the
+job exited with 0 and an empty result.
+
+## Cause
+
+From a failure until the program ends a script has no process, and then it has another id.
+
+## Fix
+
+The rank notes the ids of its captured script in the job directory, by computer, and removes them when the living script goes on. A script or a child
+that is told that such an id is gone, by `kill`, `pidfd_open`, `getpgid`, `getsid` or a path in `/proc`, halts the job.
+
+This does not cover a watcher that is a rank or is static, that reads a whole listing of processes, or that has moved to another computer.
+
+## Cost
+
+One file for each process of a script. Such a job halts where it could in principle have waited. So does one that asks after another process which has
+had the same id on that computer since.
+
+## Test
+
+`scripts::a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_has_been_restarted`.
