@@ -148,3 +148,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Files on a lost machine's own disk went missing](bug-files-left-on-a-lost-disk.md) | a command that collected them later found fewer, and the job exited with 0 |
 | [A script or a child on a paused machine changed files after it was replaced](bug-scripts-had-no-lease.md) | only ranks looked at a lease |
 | [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
+| [A lock was taken during a recovery](bug-lock-taken-during-a-recovery.md) | a static child or an outsider took it, and an update of the file that it guarded was lost |

@@ -53,3 +53,10 @@ fn a_failure_halts_the_job_while_a_process_is_left_in_the_background() {
     job.wait_for_line("waiting").kill_rank(1);
     job.assert_halts(&["while a child process was running"]);
 }
+
+#[test]
+fn a_failure_with_a_lock_halts_the_job_if_a_child_that_cannot_be_watched_may_have_taken_it() {
+    let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("loose_ends.c", "guard"));
+    job.wait_for_file("waiting").kill_rank(0).tell("stop");
+    job.assert_halts(&["/lock", "a child that cannot be watched"]);
+}

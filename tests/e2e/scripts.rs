@@ -404,8 +404,17 @@ fn scripts_take_turns_by_locks() {
 }
 
 #[test]
-fn a_lock_of_a_script_outlives_a_failure() {
-    for how in LOCKS {
+fn a_lock_that_the_script_alone_has_halts_the_job_at_a_failure() {
+    for how in ["private", "closes", "posix", "ofd"] {
+        let mut job = locking(how);
+        job.kill_rank(1).tell("stop");
+        job.assert_halts(&["its script alone had a lock on", "/lock"]);
+    }
+}
+
+#[test]
+fn a_lock_that_a_script_shares_with_its_program_outlives_a_failure() {
+    for how in ["inherited", "command"] {
         let mut job = locking(how);
         job.kill_rank(1).wait_for_recovery();
         assert_lock_was_held(job, how);
@@ -445,7 +454,8 @@ fn a_lock_that_came_through_exec_outlives_a_stop() {
 fn a_script_that_is_refused_an_upgrade_keeps_its_shared_lock() {
     for how in ["upgrade-posix", "upgrade-ofd"] {
         let mut job = locking(how);
-        job.kill_rank(1).wait_for_recovery();
+        job.stop_with_archive();
+        job.resume("");
         assert_eq!(job.stop().read("probed"), "READ 1 2\n", "{how}");
     }
 }

@@ -3,6 +3,7 @@
 #include "testing.h"
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 static const char *what;
@@ -84,6 +85,13 @@ int main(int argc, char **argv) {
         MPI_Barrier(MPI_COMM_WORLD);
         MPI_Finalize();
         return rank;
+    } else if (is("guard") && rank == 0) {
+        REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
+        gate();
+    } else if (is("guard")) {
+        /* Without Regrow's library the command cannot be watched. */
+        await("ready");
+        system("env -u LD_PRELOAD sh -c 'touch waiting; flock lock touch taken'");
     } else {
         gate();
     }

@@ -158,7 +158,8 @@ impl Outside {
 
     /// Likewise, what only its files stand in the way of, if it is to go on elsewhere.
     pub fn roots(&self) -> Option<String> {
-        self.files.roots()
+        let lock = self.files.locked_by_script().map(|name| format!("has a script with a lock on {name}"));
+        lock.or_else(|| self.files.roots())
     }
 }
 

@@ -453,6 +453,24 @@ impl Session<'_> {
         })
     }
 
+    /// Whether a child that cannot be watched may have run at `since` or later.
+    pub(super) fn has_unwatched_run(&mut self, since: Tick) -> bool {
+        let (all, is_all) =
+            ([Claim::whole(EVERYTHING, Action::Write)], |claim: &Claim| claim.key == EVERYTHING);
+        self.in_job_directory(|log| {
+            if log.open_rivals(&all)?.iter().any(is_all) {
+                return Ok(true);
+            }
+            for (rank, parts) in log.parts()?.split_off(&CHILDREN) {
+                let entries = log.entries(rank, &parts, since)?.unwrap_or_default();
+                if entries.iter().any(|entry| entry.overlapping(&all, since).any(is_all)) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+
     /// Whether the logs prove that no rank, this one included, has finished changing any of `what` at `since` or later.
     pub(super) fn is_untouched(&mut self, what: &[Claim], since: Tick) -> bool {
         let touches =

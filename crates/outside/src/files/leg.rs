@@ -17,6 +17,8 @@ pub struct Leg {
     only_computer: Option<Vec<u8>>,
     job_directory: Option<FileId>,
     pub is_resumed: bool,
+    /// This incarnation was restored from the last leg's archive.
+    pub is_new: bool,
     /// Other ranks may hold locks from the last leg that they have not yet written down in this one.
     pub has_unknown_locks: bool,
 }
@@ -31,6 +33,7 @@ impl Session<'_> {
         let Some(board) = Board::inherited() else { return };
         regrow_shm::fd::RESERVED.into_iter().for_each(crate::undoing::others::reserve_number);
         let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
+        self.outside.files.leg.is_new = false;
         if last != board.claims() {
             self.enter_leg(&board, !last.is_empty());
         }
@@ -53,6 +56,7 @@ impl Session<'_> {
             only_computer: (!spans_hosts).then(computer),
             job_directory,
             is_resumed,
+            is_new: is_resumed,
             has_unknown_locks: is_resumed,
         };
         let last = std::mem::replace(&mut files.leg, leg);

@@ -668,6 +668,12 @@ impl Session<'_> {
                     "it failed while {doing}, and a process that is no rank has changed that since"
                 ));
             }
+            // The lock may guard any other file.
+            if is_ordinary && self.has_unwatched_run(since) {
+                self.recorder.halt(format!(
+                    "it failed while {doing}, and a child that cannot be watched may have taken that since"
+                ));
+            }
         }
     }
 

@@ -112,6 +112,10 @@ impl Files {
         self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
     }
 
+    pub fn comes_from_archive(&self) -> bool {
+        self.leg.is_new
+    }
+
     pub fn is_detached(&self) -> bool {
         self.is_detached
     }

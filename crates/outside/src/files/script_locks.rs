@@ -47,6 +47,13 @@ impl ProcessLocks {
     }
 }
 
+impl super::Files {
+    pub fn locked_by_script(&self) -> Option<String> {
+        let file = self.script_files.iter().find(|it| !it.locks.is_empty())?;
+        Some(super::show(&file.found.at.path).into_owned())
+    }
+}
+
 impl Session<'_> {
     /// Call for each file of a script that has been captured. Each of `holders` is a place, its process and a descriptor.
     pub(crate) fn note_script_file(
@@ -113,8 +120,7 @@ impl Session<'_> {
 
     /// The name of a file on which the script holds a lock.
     pub(crate) fn file_locked_by_script(&self) -> Option<String> {
-        let file = self.outside.files.script_files.iter().find(|it| !it.locks.is_empty())?;
-        Some(super::show(&file.found.at.path).into_owned())
+        self.outside.files.locked_by_script()
     }
 
     /// Live. The script is about to go on, so the kernel must know its locks, and only it can say when they end.

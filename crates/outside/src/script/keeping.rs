@@ -151,6 +151,12 @@ impl Session<'_> {
                  rank fails"
             ));
         }
+        if let Some(name) = self.file_locked_by_script() {
+            self.recorder.warn(format!(
+                "is started by a script that has a lock on {name}, which the program has not inherited. The job \
+                 will halt if this rank fails"
+            ));
+        }
         self.record_all_locks();
         self.outside.script = Script::Kept(images);
     }
@@ -166,6 +172,14 @@ impl Session<'_> {
             )),
             other => other,
         };
+        // A resume is the user's own choice, and its locks were free for as long as the job did not run.
+        if let Some(name) = self.file_locked_by_script().filter(|_| !self.outside.files.comes_from_archive())
+        {
+            self.recorder.halt(format!(
+                "it failed while its script alone had a lock on {name}, which any process may have taken since. Let \
+                 the program inherit that lock"
+            ));
+        }
         IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
     }
 
