@@ -94,3 +94,33 @@ fn fewer_or_shorter_unsynced_writes_halt_a_rank_that_lost_its_machine() {
         failed_unsettled(what, true).assert_halts(&["diverged"]);
     }
 }
+
+fn loose_end(what: &str) -> Job {
+    Job::run("-n 1 --checkpoint-every 1h", &Program::new("loose_ends.c", what))
+}
+
+#[test]
+fn a_replay_that_would_have_made_another_change_or_run_another_command_halts_the_job() {
+    for what in ["name", "link", "length", "popen", "spawn"] {
+        let mut job = loose_end(&format!("random-{what}"));
+        job.wait_for_file("ready").kill_rank(0).tell("stop");
+        job.assert_halts(&["diverged"]);
+    }
+}
+
+#[test]
+fn a_server_is_not_asked_twice() {
+    let mut job = loose_end("client");
+    let _server = std::os::unix::net::UnixListener::bind(job.path("server")).unwrap();
+    job.tell("go").wait_for_file("ready").kill_rank(0).tell("stop");
+    job.assert_halts(&["it connected to a server"]);
+}
+
+#[test]
+fn a_server_that_was_not_there_is_not_there_in_replay() {
+    let mut job = loose_end("client");
+    job.tell("go").wait_for_file("ready");
+    let _server = std::os::unix::net::UnixListener::bind(job.path("server")).unwrap();
+    job.kill_rank(0);
+    assert_eq!(job.stop().stdout, "-1\n");
+}

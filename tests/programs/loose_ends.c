@@ -4,7 +4,12 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/file.h>
+#include <spawn.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+#include <x86intrin.h>
 
 static const char *what;
 
@@ -92,6 +97,26 @@ int main(int argc, char **argv) {
         /* Without Regrow's library the command cannot be watched. */
         await("ready");
         system("env -u LD_PRELOAD sh -c 'touch waiting; flock lock touch taken'");
+    } else if (!strncmp(what, "random-", 7)) {
+        /* Nothing records this number. */
+        char text[64], *words[] = {"true", text + 5, NULL};
+        long number = __rdtsc() % 1000000007;
+        pid_t child;
+        sprintf(text, "true %ld", number);
+        put("draft", "w", "");
+        if (is("random-name")) rename("draft", text);
+        if (is("random-link")) symlink(text, "link");
+        if (is("random-length")) ftruncate(open("draft", O_WRONLY), number);
+        if (is("random-popen")) pclose(popen(text, "r"));
+        if (is("random-spawn")) posix_spawnp(&child, "true", NULL, NULL, words, environ), wait(NULL);
+        gate();
+    } else if (is("client")) {
+        struct sockaddr_un server = {AF_UNIX, "server"};
+        int link = socket(AF_UNIX, SOCK_STREAM, 0);
+        await("go");
+        printf("%d\n", connect(link, (struct sockaddr *)&server, sizeof server));
+        close(link);
+        gate();
     } else {
         gate();
     }

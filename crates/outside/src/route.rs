@@ -221,7 +221,7 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Machine => None,
         Kind::Leave => children::leave(call),
         Kind::Wait => children::wait(call),
-        Kind::Network => warn_of_network(call),
+        Kind::Network => warn_of_network(call).or_else(|| connect(call)),
         Kind::Ipc(what) => use_only_once(call, what),
         Kind::MemoryFile => threads::enter(Patience::Endless, |session| session.create_in_memory(call)),
         Kind::Refused(name) => {
@@ -268,6 +268,55 @@ fn use_only_once(call: Syscall, what: &'static str) -> Option<Returned> {
         session.recorder.await_lease();
     });
     None
+}
+
+/// What passes through a connection is not recorded, so replay must not ask a server for the same again.
+fn connect(call: Syscall) -> Option<Returned> {
+    /// The C library asks these for names, in whichever thread first needs one, and to ask twice does no harm.
+    const SERVICES: [&[u8]; 6] = [
+        b"/var/run/nscd/",
+        b"/run/nscd/",
+        b"/run/systemd/",
+        b"/var/lib/sss/",
+        b"/var/run/nslcd/",
+        b"/dev/log",
+    ];
+    const SERVICE_PORTS: [u16; 5] = [0, 53, 111, 389, 636];
+    (call.number == SYS_connect).then_some(())?;
+    // SAFETY: the kernel would read this address.
+    let address = unsafe { crate::syscall::buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
+    let (family, rest) = address.split_first_chunk()?;
+    let is_server = match i32::from(sa_family_t::from_ne_bytes(*family)) {
+        AF_UNIX => !SERVICES.iter().any(|service| rest.starts_with(service)),
+        AF_INET | AF_INET6 => !SERVICE_PORTS.contains(&u16::from_be_bytes(*rest.first_chunk()?)),
+        _ => false,
+    };
+    // To connect a datagram socket sends nothing, and is how programs find out their own address.
+    let is_stream = rustix::net::sockopt::socket_type(crate::syscall::borrow(call.int(0).max(0)))
+        .is_ok_and(|kind| kind != rustix::net::SocketType::DGRAM);
+    (is_server && is_stream).then_some(())?;
+    let question = Question::about(call.number, 0);
+    let in_doubt = threads::enter(Patience::Endless, |session| {
+        let in_doubt = session.intend(question, |_| ()).in_doubt;
+        (!in_doubt).then(|| session.recorder.await_lease());
+        in_doubt
+    })?;
+    // This may wait for long, and for another thread.
+    let made = (!in_doubt).then(|| call.execute());
+    threads::enter(Patience::Endless, |session| {
+        let result = session.remember(question, |_| made.unwrap_or(0));
+        if result == 0 || [EINPROGRESS, EINTR].map(crate::syscall::failure).contains(&result) {
+            if made.is_none() {
+                session
+                    .recorder
+                    .halt("it connected to a server, and what passed between them was not recorded".into());
+            }
+            session.warn_once("server", || {
+                "connects to a server. The job will halt if that has to be replayed".into()
+            });
+        }
+        result
+    })
 }
 
 /// Local sockets are left out: the C library tries one whenever it looks up a user.

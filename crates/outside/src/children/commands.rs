@@ -8,7 +8,7 @@ use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::Used;
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 type System = unsafe extern "C" fn(*const c_char) -> c_int;
 
@@ -30,6 +30,61 @@ unsafe extern "C" fn system(command: *const c_char) -> c_int {
         |session: &mut Session| session.recorder.has_joined().then(|| session.run_command(text, run));
     threads::enter(Patience::Endless, recorded).flatten().unwrap_or_else(run)
 }
+
+type Words = *const *const c_char;
+type Spawn =
+    unsafe extern "C" fn(*mut c_int, *const c_char, *const c_void, *const c_void, Words, Words) -> c_int;
+
+/// Replay starts no child, so it would not notice that it had asked for another. This puts the words in a receipt.
+fn vouch_for(words: impl Iterator<Item = *const c_char>) {
+    if threads::is_rank() {
+        // SAFETY: the callers pass the strings of a command.
+        let strings = words.flat_map(|word| unsafe { CStr::from_ptr(word) }.to_bytes_with_nul());
+        let question = Question::new(libc::SYS_execveat, &Vec::from_iter(strings.copied()));
+        threads::enter(Patience::Endless, |session| {
+            session.recorder.has_joined().then(|| session.remember(question, |_| ()))
+        });
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn popen(command: *const c_char, mode: *const c_char) -> *mut c_void {
+    type Popen = unsafe extern "C" fn(*const c_char, *const c_char) -> *mut c_void;
+    vouch_for([command].into_iter().filter(|it| !it.is_null()));
+    // SAFETY: the C library has this function, with this type, and the caller passes what it expects.
+    unsafe {
+        std::mem::transmute::<*mut c_void, Popen>(libc::dlsym(libc::RTLD_NEXT, c"popen".as_ptr()))(
+            command, mode,
+        )
+    }
+}
+
+macro_rules! spawn {
+    ($function:ident, $name:literal) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $function(
+            pid: *mut c_int,
+            path: *const c_char,
+            actions: *const c_void,
+            attributes: *const c_void,
+            arguments: Words,
+            environment: Words,
+        ) -> c_int {
+            // SAFETY: the list ends with a null pointer.
+            let words = (0..).take_while(|_| !arguments.is_null()).map(|at| unsafe { *arguments.add(at) });
+            vouch_for([path].into_iter().chain(words).take_while(|it| !it.is_null()));
+            // SAFETY: the C library has this function, with this type, and the caller passes what it expects.
+            unsafe {
+                let next =
+                    std::mem::transmute::<*mut c_void, Spawn>(libc::dlsym(libc::RTLD_NEXT, $name.as_ptr()));
+                next(pid, path, actions, attributes, arguments, environment)
+            }
+        }
+    };
+}
+
+spawn!(posix_spawn, c"posix_spawn");
+spawn!(posix_spawnp, c"posix_spawnp");
 
 impl Session<'_> {
     fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {

@@ -151,6 +151,37 @@ pub(super) fn is_recorded_change(call: Syscall, place: Place) -> bool {
     is_change(call, place) && is_recorded(call, place, true)
 }
 
+/// All that a call says about its change, so that a replay which would have made another does not pass for the same.
+fn arguments(call: Syscall, place: Place) -> Vec<u8> {
+    let (next, mut all) = (place.argument + 1, call.path(place.argument).to_vec());
+    let ints =
+        |range: std::ops::Range<usize>| Vec::from_iter(range.flat_map(|at| call.int(at).to_le_bytes()));
+    all.push(0);
+    all.extend(second_place(call).iter().flat_map(|second| call.path(second.argument)));
+    all.extend(match call.number {
+        SYS_symlink | SYS_symlinkat => call.path(0).to_vec(),
+        SYS_open | SYS_openat => ints(next..next + 1 + usize::from(call.int(next) & O_CREAT != 0)),
+        SYS_creat | SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_chmod | SYS_fchmodat
+        | SYS_fchmodat2 => ints(next..next + 1),
+        SYS_chown | SYS_lchown | SYS_fchownat => ints(next..next + 2),
+        SYS_truncate => call.args[1].to_le_bytes().to_vec(),
+        SYS_renameat2 => ints(4..5),
+        SYS_setxattr | SYS_lsetxattr => attribute(call),
+        SYS_removexattr | SYS_lremovexattr => call.path(1).to_vec(),
+        _ => Vec::new(),
+    });
+    all
+}
+
+/// The name and the value in a call that sets an extended attribute.
+pub(super) fn attribute(call: Syscall) -> Vec<u8> {
+    /// The kernel refuses a longer value without reading it.
+    const LONGEST: usize = 64 << 10;
+    let len = if call.args[3] <= LONGEST { call.args[3] } else { 0 };
+    // SAFETY: the kernel would read this buffer.
+    [call.path(1), unsafe { crate::syscall::buffer(call.args[2], len) }].concat()
+}
+
 pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
     let (path, flags, filled) =
         (call.path(place.argument), open::flags_of(call, place), filled_by(call, place));
@@ -182,7 +213,7 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
                 session.refuse_to_leave_stand_in(fd);
             }
         }
-        let asked = Asked { question: Question::new(call.number, path), fds };
+        let asked = Asked { question: Question::new(call.number, &arguments(call, place)), fds };
         let attempt = || match (call.number, filled, flags, second) {
             (_, Some(filled), ..) => session.ask(call, asked, filled),
             (_, _, Some(flags), _) => session.open(call, place, flags, asked),
