@@ -150,3 +150,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
 | [A lock was taken during a recovery](bug-lock-taken-during-a-recovery.md) | a static child or an outsider took it, and an update of the file that it guarded was lost |
 | [Replay did not compare all that had left the rank](bug-replay-compares-too-little.md) | the new name of a `rename`, the command of `popen` and a request to a server could differ or be repeated unnoticed |
+| [Replay lacked a signal, a store by a child of `vfork`, or a system file as it was](bug-replay-lacks-what-is-unrecorded.md) | these are not recorded, and replay went on without them |

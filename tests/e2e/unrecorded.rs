@@ -1,6 +1,6 @@
 //! What no receipt holds must not give a wrong file: signal handlers, threads that race, and writes of other bytes.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Cluster, Job, Process, Program};
 use std::fs;
 
 const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
@@ -123,4 +123,46 @@ fn a_server_that_was_not_there_is_not_there_in_replay() {
     let _server = std::os::unix::net::UnixListener::bind(job.path("server")).unwrap();
     job.kill_rank(0);
     assert_eq!(job.stop().stdout, "-1\n");
+}
+
+fn signalled(options: &str) -> Job {
+    let mut job = Job::run(options, &Program::new("loose_ends.c", "signal"));
+    let rank = job.wait_for_file("ready").status().ranks[0].pid.and_then(Process::find).unwrap();
+    rank.signal(rustix::process::Signal::USR1);
+    job.wait_for_file("job/claims/unrecorded-signal-0")
+        .wait_for_growth_from("job/claims/unrecorded-signal-0", 0);
+    job
+}
+
+#[test]
+fn a_signal_that_had_been_handled_is_not_forgotten() {
+    let mut job = signalled("-n 1 --checkpoint-every 1h");
+    job.kill_rank(0).tell("stop");
+    job.assert_halts(&["a signal from another process"]);
+
+    let mut job = signalled("-n 1 --checkpoint-every 500ms");
+    let count = job.status().ranks[0].checkpoints;
+    job.wait_for_checkpoints(count + 3).kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().stdout, "1\n");
+}
+
+#[test]
+fn nor_is_a_store_by_a_child_of_vfork() {
+    let mut job = loose_end("vfork");
+    job.wait_for_file("ready").kill_rank(0).tell("stop");
+    job.assert_halts(&["a child of `vfork`"]);
+}
+
+#[test]
+fn replay_does_not_read_a_file_of_the_system_that_has_changed() {
+    let mut cluster =
+        Cluster::init("-n 1 --checkpoint-every 1h", &Program::new("loose_ends.c", "system-file"));
+    fs::create_dir(cluster.path("share")).unwrap();
+    fs::write(cluster.path("share/table"), "1").unwrap();
+    cluster.shell("mount -n --bind share /usr/local/share");
+    cluster.boot_all();
+    cluster.tell("go").wait_for_file("ready");
+    fs::write(cluster.path("share/table"), "2").unwrap();
+    cluster.kill_rank(0).tell("stop");
+    assert!(cluster.finish_with(70).stderr.contains("/usr/local/share/table has changed"));
 }

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/file.h>
+#include <signal.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -32,6 +33,12 @@ static void gate(void) {
 /* It is in a command for all but a moment. */
 static void *run_commands(void *unused) {
     for (;;) system("touch busy; sleep 0.5");
+}
+
+static volatile int was_told;
+
+static void tell(int signal) {
+    was_told = 1;
 }
 
 int main(int argc, char **argv) {
@@ -116,6 +123,20 @@ int main(int argc, char **argv) {
         await("go");
         printf("%d\n", connect(link, (struct sockaddr *)&server, sizeof server));
         close(link);
+        gate();
+    } else if (is("signal")) {
+        signal(SIGUSR1, tell);
+        REQUIRE(signal(SIGUSR1, tell) == tell, "the handler is another");
+        gate();
+        printf("%d\n", was_told);
+    } else if (is("vfork")) {
+        if (vfork() == 0) was_told = 1, _exit(0);
+        wait(NULL);
+        gate();
+        printf("%d\n", was_told);
+    } else if (is("system-file")) {
+        await("go");
+        fclose(fopen("/usr/local/share/table", "r"));
         gate();
     } else {
         gate();

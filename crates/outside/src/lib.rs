@@ -30,6 +30,7 @@ mod random_device;
 mod route;
 mod script;
 mod session;
+mod signals;
 mod syscall;
 mod threads;
 mod time;
@@ -93,6 +94,7 @@ pub struct Outside {
 impl Outside {
     /// The job's clock showed zero at `created`, since 1970. `place` is this rank, and the number of ranks.
     pub fn new(created: Option<Duration>, place: (u32, u32)) -> Outside {
+        files::note_beginning_of_replay(created.unwrap_or_default());
         Outside {
             clocks: time::Clocks::new(created),
             files: files::Files::new(place),
@@ -192,6 +194,10 @@ impl Session<'_> {
             self.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
         }
         self.require_kept_build();
+        // After a resume there is nothing to replay, and the system may have been brought up to date meanwhile.
+        if !self.outside.files.comes_from_archive() {
+            files::expect_replay();
+        }
     }
 
     /// Another process has become the rank, so this one's calls are its own affair.
@@ -201,6 +207,8 @@ impl Session<'_> {
 
     /// Call before a capture, and [`Session::after_capture`] after it.
     pub fn before_capture(&mut self) {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
+        files::note_beginning_of_replay(now.try_into().unwrap_or_default());
         self.keep_script();
         self.prepare_files_for_capture();
         self.outside.clocks.note_capture();

@@ -43,6 +43,7 @@ enum Kind {
     Start,
     Leave,
     Wait,
+    Signal,
     Pipe,
     Network,
     /// It reaches what the kernel keeps for any process on this machine, and no receipt can hold.
@@ -102,6 +103,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 | SYS_poll | SYS_ppoll => Kind::Pipe,
         SYS_select | SYS_pselect6 | SYS_tee | SYS_vmsplice => Kind::Pipe,
         SYS_epoll_ctl | SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => Kind::Pipe,
+        SYS_rt_sigaction => Kind::Signal,
         SYS_memfd_create => Kind::MemoryFile,
         SYS_shmat => Kind::Ipc("System V shared memory"),
         SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
@@ -170,12 +172,13 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if matches!(kind, Kind::Memory) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0 {
         files::before_remapping(call);
     }
-    if call.number == SYS_exit_group {
-        children::note_exit();
+    if matches!(kind, Kind::Leave) {
+        children::note_leaving(call);
     }
     files::late_input::before_call(call);
     let result = match kind {
         Kind::Memory | Kind::Sleep => None,
+        Kind::Signal if !threads::is_rank() => None,
         Kind::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
         Kind::Wait if script::is_watched() => script::route(call, None),
@@ -219,6 +222,7 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Identity => children::address(call).or_else(|| identity::translate(call)),
         Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
         Kind::Machine => None,
+        Kind::Signal => crate::signals::set_action(call),
         Kind::Leave => children::leave(call),
         Kind::Wait => children::wait(call),
         Kind::Network => warn_of_network(call).or_else(|| connect(call)),

@@ -20,6 +20,7 @@ pub use waiting::wait;
 
 use crate::Session;
 use crate::files::Lent;
+use crate::files::handlers::{Deed, mark_deed};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
@@ -40,6 +41,8 @@ const EXIT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 static IS_STARTING: AtomicBool = AtomicBool::new(false);
 /// Whether the child that is being started has exited while it still shared the rank's memory.
 static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
+/// Whether it has called `exec`, or is no child of `vfork` itself. `posix_spawn` stores only its report of a failure.
+static HAS_TRIED_EXEC: AtomicBool = AtomicBool::new(false);
 /// How many children have not been waited for. Any thread may ask, without a lock.
 static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 
@@ -116,7 +119,10 @@ pub fn start(call: Syscall, stack: usize) -> Start {
     }
     loop {
         let start = |session: &mut Session| {
-            (!IS_STARTING.load(Acquire)).then(|| session.start_child(flags & CLONE_VFORK == 0, stack))
+            (!IS_STARTING.load(Acquire)).then(|| {
+                HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
+                session.start_child(flags & CLONE_VFORK == 0, stack)
+            })
         };
         match threads::enter(Patience::Endless, start) {
             None => return Start::Unrecorded,
@@ -131,10 +137,11 @@ pub fn is_starting_child() -> bool {
     IS_STARTING.load(Relaxed)
 }
 
-/// Some process is about to exit, which may be a child of `vfork`.
-pub fn note_exit() {
+/// Some process is about to exit or to call `exec`, which may be a child of `vfork`.
+pub fn note_leaving(call: Syscall) {
     if is_starting_child() && !threads::is_rank() {
-        HAS_GIVEN_UP.store(true, Release);
+        let flag = if call.number == SYS_exit_group { &HAS_GIVEN_UP } else { &HAS_TRIED_EXEC };
+        flag.store(true, Release);
     }
 }
 
@@ -144,7 +151,11 @@ pub fn started(result: Returned) {
         session.outside.children.loan = None;
         let printed = diverted.end();
         let (offsets, frames) = std::mem::take(&mut session.outside.children.before_start);
-        let changes = if HAS_GIVEN_UP.swap(false, Acquire) { frames.changes() } else { Vec::new() };
+        let has_given_up = HAS_GIVEN_UP.swap(false, Acquire);
+        if has_given_up && !HAS_TRIED_EXEC.load(Acquire) {
+            mark_deed(Deed::Vfork);
+        }
+        let changes = if has_given_up { frames.changes() } else { Vec::new() };
         session.remember(Question::about(START, 1), |_| (result, changes));
         session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets) });
     });

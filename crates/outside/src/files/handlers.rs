@@ -37,12 +37,18 @@ const DEED: &str = "used a file or started a process in a signal handler that in
 pub enum Deed {
     Call,
     Exit,
+    Signal,
+    Vfork,
 }
 
-const DEEDS: [Deed; 2] = [Deed::Call, Deed::Exit];
+const DEEDS: [Deed; 4] = [Deed::Call, Deed::Exit, Deed::Signal, Deed::Vfork];
 
 fn mark_name(rank: u32, deed: Deed) -> Vec<u8> {
-    format!("{}-{rank}", ["unrecorded", "unrecorded-exit"][deed as usize]).into()
+    format!(
+        "{}-{rank}",
+        ["unrecorded", "unrecorded-exit", "unrecorded-signal", "unrecorded-vfork"][deed as usize]
+    )
+    .into()
 }
 
 /// Needs no session.
@@ -178,6 +184,10 @@ impl Session<'_> {
             Deed::Call => format!(
                 "it {DEED}, which cannot be replayed. Have the handler set a flag, and the program act on that"
             ),
+            Deed::Signal => "it had handled a signal from another process, which cannot be replayed. Have the program \
+                             look for a file instead".into(),
+            Deed::Vfork => "a child of `vfork` had exited without calling `exec`, and what it stored in the rank's \
+                            memory cannot be replayed. Use `fork`".into(),
             Deed::Exit => "it failed after the program had exited from a signal handler or beside a busy thread, so \
                            how far its script got cannot be known"
                 .into(),

@@ -11,6 +11,7 @@ use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use libc::*;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 /// Libraries read these on first use, in whichever thread that happens to be, so one sequence of receipts cannot hold it.
 const SYSTEM: [&[u8]; 16] = [
@@ -194,6 +195,8 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
             let opened = call.execute();
             pipes::copy_to_logs(opened as RawFd);
             return Some(opened);
+        } else if flags.is_some() {
+            require_same_in_replay(path);
         }
         return None;
     }
@@ -234,6 +237,45 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
             .find(|&result| result != super::pinned::LOOK_AGAIN)
             .expect("it has no end")
     })
+}
+
+/// When the rank started or was last captured, in nanoseconds since 1970.
+static CAPTURED_AT: AtomicI64 = AtomicI64::new(0);
+static MAY_BE_IN_REPLAY: AtomicBool = AtomicBool::new(false);
+
+/// A replay would begin at `time`.
+pub fn note_beginning_of_replay(time: std::time::Duration) {
+    CAPTURED_AT.store(time.as_nanos() as i64, Relaxed);
+}
+
+/// This process has been restarted or restored.
+pub fn expect_replay() {
+    MAY_BE_IN_REPLAY.store(true, Relaxed);
+}
+
+/// The rank is about to open a file whose contents are not recorded. Each machine writes its own `/etc` as it runs.
+fn require_same_in_replay(path: &[u8]) {
+    if !MAY_BE_IN_REPLAY.load(Relaxed) || !is_in_system(path) || is_within(path, &[b"/etc", b"/proc"]) {
+        return;
+    }
+    let is_newer = |status: rustix::fs::Stat| {
+        let modified =
+            status.st_mtime.saturating_mul(1_000_000_000).saturating_add(status.st_mtime_nsec as i64);
+        status.st_mode & S_IFMT == S_IFREG && modified > CAPTURED_AT.load(Relaxed)
+    };
+    if components(path).any(|part| part == b"__pycache__") || !rustix::fs::stat(path).is_ok_and(is_newer) {
+        return;
+    }
+    threads::enter(Patience::Brief, |session| {
+        if session.recorder.is_in_replay() {
+            session.recorder.halt(format!(
+                "{} has changed since its checkpoint, so replay may read other bytes there. Keep a job's files \
+                 outside the operating system's directories",
+                show(path)
+            ));
+        }
+        MAY_BE_IN_REPLAY.store(false, Relaxed);
+    });
 }
 
 /// There once a rank has changed a file of the system's.
