@@ -151,3 +151,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A lock was taken during a recovery](bug-lock-taken-during-a-recovery.md) | a static child or an outsider took it, and an update of the file that it guarded was lost |
 | [Replay did not compare all that had left the rank](bug-replay-compares-too-little.md) | the new name of a `rename`, the command of `popen` and a request to a server could differ or be repeated unnoticed |
 | [Replay lacked a signal, a store by a child of `vfork`, or a system file as it was](bug-replay-lacks-what-is-unrecorded.md) | these are not recorded, and replay went on without them |
+| [Two failures in a row dropped a write](bug-write-lost-with-copied-job-directories.md) | a position from another machine's clock made later writes look made |

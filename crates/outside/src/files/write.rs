@@ -56,6 +56,12 @@ impl Run {
         [self.position, self.digest.clone().finalize().into()]
     }
 
+    /// Of the latest write. Another run proves nothing, since machines with copies of the job directory have clocks of
+    /// their own, and a later position may then be an earlier write.
+    fn was_made_here(&self) -> bool {
+        (self.position..self.position + MOST_UNSETTLED).contains(&self.made_here[0])
+    }
+
     /// The new leg's clock starts again.
     pub fn enter_leg(&mut self) {
         (self.since, self.position) = (self.since.map(|_| 0), 0);
@@ -199,8 +205,7 @@ impl Session<'_> {
         }
         let ranges = written.unpublished.len();
         run.position += 1;
-        let may_be_lost =
-            if run.is_in_doubt { run.position > run.made_here[0] } else { file.found.at.host.is_none() };
+        let may_be_lost = if run.is_in_doubt { !run.was_made_here() } else { file.found.at.host.is_none() };
         if may_be_lost {
             written.hold_back(run.position, start, &bytes[..len]);
         }
@@ -622,5 +627,13 @@ mod tests {
         let held: Vec<_> =
             written.held_back.iter().map(|(&at, it)| (at, str::from_utf8(&it.1).unwrap())).collect();
         assert_eq!(held, [(0, "aa"), (2, "cc"), (4, "a"), (5, "dddd"), (9, "bbb")]);
+    }
+
+    #[test]
+    fn a_write_of_a_run_that_another_machines_clock_numbered_vouches_for_no_write_of_this_one() {
+        let at = |tick: u64, write: u64| (tick + 1) * 2 * MOST_UNSETTLED + write;
+        let is_made =
+            |made| Run { position: at(2, 2), made_here: [made, 0], ..Run::default() }.was_made_here();
+        assert_eq!([at(2, 1), at(2, 2), at(2, 3), at(50, 1)].map(is_made), [false, true, true, false]);
     }
 }
