@@ -527,8 +527,7 @@ fn a_script_that_runs_again_does_not_take_a_half_made_file_for_a_whole_one() {
 #[test]
 fn a_script_that_runs_again_takes_the_directory_that_it_made_the_first_time() {
     let mut job = wrapped("numbered");
-    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
-    job.tell("go");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_recovery();
     assert_eq!(job.stop().read("run.1/state"), "done\n");
 }
 
