@@ -12,7 +12,8 @@ numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiti
 emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;
 quick | busy) "$@"; sleep 1; echo done >>log ;;
 relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $? >>log; done; exec "$@" ;;
-late) touch waiting; await go; echo late >>log; exec "$@" ;;
+# To run `sleep` it would have to ask the daemon, which the test pauses.
+late) touch waiting; until [ -e go ] || [ ! -e "$PWD" ]; do :; done; echo late >>log; exec "$@" ;;
 watched)
     if "$@"; then
         sleep 1; echo part >part
