@@ -23,6 +23,7 @@ enum Step {
     Begun,
     Failed,
     MadeDirectory,
+    /// Or created, as `cp` does the first time.
     Emptied,
 }
 
@@ -176,7 +177,7 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
         note(Step::Failed, &paths);
     } else if is_mkdir {
         note(Step::MadeDirectory, &paths);
-    } else if flags_of(call, place).is_some_and(|flags| flags & O_TRUNC != 0) {
+    } else if flags_of(call, place).is_some_and(|flags| flags & (O_TRUNC | O_EXCL) != 0) {
         note(Step::Emptied, &paths);
     }
     result
