@@ -288,7 +288,10 @@ fn a_restored_script_goes_on_if_it_leaves_a_replaced_file_alone() {
 
 #[test]
 fn a_restored_script_releases_a_lock_by_closing_its_file() {
-    assert_eq!(restored_within("unlocks").stop().read("final"), "c\n");
+    let mut job = early("unlocks", "around.sh");
+    job.tell("go").wait_for_file("joined").stop_with_archive();
+    job.resume("").status();
+    assert_eq!(job.stop().read("final"), "c\n");
 }
 
 /// The job's command is a file whose interpreter is static. That appends to `launches`, and becomes the program.
