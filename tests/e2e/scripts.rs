@@ -342,7 +342,9 @@ fn a_write_to_a_deleted_file_that_another_rank_has_mapped_is_not_missed() {
 fn a_script_that_changes_nothing_runs_again_after_a_kill_before_mpi_init() {
     let mut job = early("plain", "harmless.sh");
     job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
-    assert_eq!(job.stop().read("afterwards"), "ended with 0\n");
+    let outcome = job.stop();
+    assert_eq!(outcome.read("afterwards"), "ended with 0\n");
+    assert_eq!(outcome.read("work/script"), include_str!("../programs/harmless.sh"));
 }
 
 #[test]

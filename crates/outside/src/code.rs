@@ -216,7 +216,12 @@ fn open_script(call: Syscall) -> Option<Returned> {
         line.split(|&byte| byte == 0).skip(1).find(|word| !word.starts_with(b"-")).unwrap_or_default().into()
     });
     let interpreter = PROGRAM.get().filter(|_| !script.is_empty() && call.path(1) == script)?;
-    let is_shell = interpreter.origin().as_os_str().as_bytes().ends_with(b"sh");
+    let origin = interpreter.origin().as_os_str().as_bytes();
+    // These run nothing, and refuse a file that is not the one that they have just looked at.
+    if [&b"/cp"[..], b"/install", b"/mv"].iter().any(|name| origin.ends_with(name)) {
+        return None;
+    }
+    let is_shell = origin.ends_with(b"sh");
     // A pipe, such as `/dev/stdin`, is no file to keep.
     rustix::fs::stat(&script[..]).map_or(true, |it| it.st_mode & S_IFMT == S_IFREG).then_some(())?;
     let kept = unless_repeating(Client::inherited()?.recall(script, is_shell))?;
