@@ -16,6 +16,8 @@ process that does not have the rank's output is given two seconds. One that has 
 After an orderly exit nothing is killed, and a warning names what is left running. A live descendant is a flaw of a capture, so no archive is made
 across it. A replay that reaches the exit with a descendant unaccounted for halts.
 
+So a resume no longer refuses because such a process went on working after a cut: the archive of that cut was given up.
+
 ## Cost
 
 A job that leaves a helper running ends two seconds later, or `--wait-for-machines` later if the helper has its output, and the helper outlives it. A

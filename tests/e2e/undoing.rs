@@ -190,6 +190,7 @@ fn no_archive_is_made_across_work_that_was_left_running_and_work_done_elsewhere_
     job.wait_for_file("sent").wait_for_growth("log").wait_for_growth("log").cut_all_power();
     job.assert_refuses("resume job", "the job ran ./ssh, whose changes to files cannot be seen");
     // The archive is from before that work began, so all of it is taken back.
+    assert!(!job.command("resume job").1.contains("background"));
     assert_eq!(job.command("resume job --accept-wrong-files --no-start").0, 0);
     assert!(!job.path("log").exists());
 }

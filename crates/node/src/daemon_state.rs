@@ -299,9 +299,9 @@ impl RankProcesses for DaemonIo<'_> {
     }
 
     fn lend_lease(&mut self, rank: Rank, until: Time) {
-        let until = self.state.end_of_lease(until);
+        let (until, cut) = (self.state.end_of_lease(until), self.state.roster.archives.cut);
         if let Some(rank_process) = self.rank_process(rank) {
-            rank_process.lend_lease(until);
+            rank_process.lend_lease(until, cut);
         }
     }
 

@@ -301,8 +301,9 @@ impl RankProcess {
     }
 
     /// Once the process has gone, whatever outlives it has either been dismissed or must change nothing more.
-    pub fn lend_lease(&self, until: Duration) {
+    pub fn lend_lease(&self, until: Duration, cut: u64) {
         if self.is_running() {
+            self.board.set_cut(cut);
             self.board.set_lease(until);
         }
     }

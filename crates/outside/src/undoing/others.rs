@@ -24,8 +24,6 @@ const ORPHANED: Duration = Duration::from_secs(5);
 
 /// Whether this process has [`fd::LENT_BOARD`].
 static HAS_LOAN: AtomicBool = AtomicBool::new(false);
-/// The cut that the job had passed when this child started.
-static FIRST_CUT: AtomicU64 = AtomicU64::new(0);
 /// Numbers the latest child, and all that descend from it.
 static FAMILY: AtomicU64 = AtomicU64::new(0);
 static KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
@@ -109,8 +107,7 @@ pub fn watch() {
 }
 
 fn note_loan() {
-    if let Some(board) = Board::lent() {
-        FIRST_CUT.store(board.cut(), Relaxed);
+    if Board::lent().is_some() {
         HAS_LOAN.store(true, Relaxed);
     }
 }
@@ -195,31 +192,20 @@ fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
 pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let cut @ 1.. = board.cut() else { return None };
     let name = || rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned();
-    let keep = |keeper: &mut Keeper| {
-        match call.number {
-            SYS_execve if crate::script::cannot_be_watched(call) || acts_elsewhere(call.path(0)) => {
-                let program = String::from_utf8_lossy(call.path(0));
-                keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
-            }
-            SYS_io_setup | SYS_io_uring_setup => keeper.before_unseen(format!(
-                "`{}` used asynchronous I/O, whose changes to files cannot be seen",
-                name()
-            )),
-            SYS_mprotect => keeper.before_unseen(format!(
-                "`{}` made an inherited mapping writable, whose changes to files cannot be seen",
-                name()
-            )),
-            _ => calls::keep_for(keeper, call),
-        }?;
-        // Nothing would do its work again after a resume.
-        let is_left_running = is_child() && FIRST_CUT.load(Relaxed) != cut;
-        if is_left_running && (keeper.has_met_change() || call.number == SYS_execve) {
-            keeper.before_unseen(format!(
-                "`{}` went on working, which had been left in the background",
-                name()
-            ))?;
+    let keep = |keeper: &mut Keeper| match call.number {
+        SYS_execve if crate::script::cannot_be_watched(call) || acts_elsewhere(call.path(0)) => {
+            let program = String::from_utf8_lossy(call.path(0));
+            keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
         }
-        Ok(())
+        SYS_io_setup | SYS_io_uring_setup => keeper.before_unseen(format!(
+            "`{}` used asynchronous I/O, whose changes to files cannot be seen",
+            name()
+        )),
+        SYS_mprotect => keeper.before_unseen(format!(
+            "`{}` made an inherited mapping writable, whose changes to files cannot be seen",
+            name()
+        )),
+        _ => calls::keep_for(keeper, call),
     };
     // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.
     let kept = patiently(|_| match KEEPER.try_lock() {

@@ -62,11 +62,6 @@ impl Keeper {
         self.shelf.cut
     }
 
-    /// Whether it has been told of anything that changes a file.
-    pub fn has_met_change(&self) -> bool {
-        self.has_created_shelf
-    }
-
     /// Something is about to be done that cannot be taken back. `what` continues "after the archive".
     pub fn before_unseen(&mut self, what: String) -> Result<()> {
         self.durably(|keeper| keeper.note_unseen(what))
