@@ -11,7 +11,7 @@ Daemons and consoles find the job directory by its path, and nothing that they w
 
 ## Fix
 
-Farewells and views have the job's id in their names, and left output and the journal have it in their checksums and tags. Readers ignore
+Farewells and views name their job, and left output and the journal have it in their checksums and tags. Readers ignore
 what is another job's. A daemon looks every 2 s whether another job has been made at its path, and then leaves, as it does for a later leg.
 It does not come back as a spare of that job. The old job writes no history there, and prunes no archives or undo records.
 

@@ -3,7 +3,7 @@
 //! A view grows with the job, and nearly all daemons leave with the same one. It is therefore kept
 //! apart, once for each roster version, and a daemon's own file holds only its own ranks.
 //!
-//! Every name has the job's id in it, because the daemons of a job that was moved away still write to its old path.
+//! Each has the job's id in its name and its contents, because the daemons of a job that was moved away still write to its old path.
 
 use crate::{Costs, JobDir, RankReport, files};
 use regrow_control::View;
@@ -36,6 +36,7 @@ pub struct Farewell {
 /// A farewell without its view.
 #[derive(Serialize, Deserialize)]
 struct Note {
+    job: u64,
     machine: String,
     ranks: Vec<RankReport>,
     costs: BTreeMap<String, Costs>,
@@ -50,8 +51,8 @@ impl Note {
         (self.committed, self.version)
     }
 
-    fn view_name(&self, job: &JobDir) -> String {
-        format!("{}{}.{}", job.stamp(), self.version, if self.committed { COMMITTED } else { "alone" })
+    fn view_name(&self) -> String {
+        format!("{:016x}.{}.{}", self.job, self.version, if self.committed { COMMITTED } else { "alone" })
     }
 }
 
@@ -60,6 +61,7 @@ impl JobDir {
     pub fn say_farewell(&self, farewell: &Farewell) -> io::Result<()> {
         let Farewell { machine, view, ranks, costs, end, committed } = farewell;
         let note = Note {
+            job: self.description().id,
             machine: machine.clone(),
             ranks: ranks.clone(),
             costs: costs.clone(),
@@ -68,30 +70,30 @@ impl JobDir {
             version: view.roster.version,
         };
         let views = self.leg_path().join(VIEWS);
-        if !views.join(note.view_name(self)).exists() {
-            files::publish(&views, &note.view_name(self), &encode(view))?;
+        if !views.join(note.view_name()).exists() {
+            files::publish(&views, &note.view_name(), &encode(view))?;
         }
         // A cut-off daemon must not overwrite what its successor of the same name has committed.
-        let name = format!("{machine}.{}", note.view_name(self));
+        let name = format!("{machine}.{}", note.view_name());
         files::publish(&self.leg_path().join(NOTES), &name, &encode(&note))
     }
 
     /// The end that some daemon has left with, if it was committed. Only one file is read, so all can afford to ask.
     pub fn committed_end(&self) -> Option<End> {
         let directory = self.leg_path().join(NOTES);
-        let mut committed = self.own_names(&directory).filter(|name| name.ends_with(COMMITTED));
-        committed.find_map(|name| read::<Note>(&directory.join(name))).map(|note| note.end)
+        let mut committed = files::published(&directory).filter(|name| name.ends_with(COMMITTED));
+        committed.find_map(|name| self.own_note(&directory.join(name))).map(|note| note.end)
     }
 
     /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.
     pub fn last_farewell(&self) -> Option<Farewell> {
         let directory = self.leg_path().join(NOTES);
         let mut notes: Vec<Note> =
-            self.own_names(&directory).filter_map(|name| read(&directory.join(name))).collect();
+            files::published(&directory).filter_map(|name| self.own_note(&directory.join(name))).collect();
         notes.sort_by_key(Note::authority);
         let views = self.leg_path().join(VIEWS);
         let (best, view) =
-            notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name(self)))?)))?;
+            notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;
         Some(Farewell {
             machine: best.machine.clone(),
             view,
@@ -102,13 +104,8 @@ impl JobDir {
         })
     }
 
-    fn stamp(&self) -> String {
-        format!("{:016x}.", self.description().id)
-    }
-
-    fn own_names(&self, directory: &Path) -> impl Iterator<Item = String> + use<> {
-        let stamp = self.stamp();
-        files::published(directory).filter(move |name| name.contains(&stamp))
+    fn own_note(&self, path: &Path) -> Option<Note> {
+        read(path).filter(|note: &Note| note.job == self.description().id)
     }
 }
 
