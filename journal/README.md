@@ -153,3 +153,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Replay lacked a signal, a store by a child of `vfork`, or a system file as it was](bug-replay-lacks-what-is-unrecorded.md) | these are not recorded, and replay went on without them |
 | [Two failures in a row dropped a write](bug-write-lost-with-copied-job-directories.md) | a position from another machine's clock made later writes look made |
 | [A script could not copy itself](bug-script-cannot-copy-itself.md) | `cp` was given the kept copy, and skipped it |
+| [A restore spoiled held mutexes, and dropped other state](bug-state-dropped-by-a-restore.md) | robust, priority-inheriting and C11 mutexes stayed locked, a split stack could not grow, and settings were lost |

@@ -99,7 +99,5 @@ Foreseen:
 - Parking is a signal, which ends a sleep or a poll in another thread. [Another layer](bug-checkpoint-wakes-threads.md) makes those again.
 - Pid, tids and inode numbers change, and `CLOCK_MONOTONIC` jumps between machines; [another layer](clocks.md) hides most
   of that. `/proc/self/exe` names the restorer; changing that needs a privilege.
-- Not carried: CPU affinity, `mlock`, `madvise` settings other than huge pages, the `siginfo` and count of
-  pending signals, permission to use AMX, and the owner of a robust or priority-inheriting mutex. A
-  recursive mutex held across a restore must be unlocked or relocked before it is used with a condition variable.
+- Not carried: the `siginfo` and count of pending signals, and `mlockall` for later mappings. [Much else](bug-state-dropped-by-a-restore.md) used not to be.
 - The kernel needs `CONFIG_CHECKPOINT_RESTORE`.

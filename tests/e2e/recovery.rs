@@ -108,6 +108,15 @@ fn rounding_modes_threads_and_open_files_come_back_on_another_machine() {
 }
 
 #[test]
+fn timers_clocks_and_files_that_name_a_thread_work_after_a_restore() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 500ms", &Program::new("kept_ids.c", "500+"));
+    job.wait_for_checkpoints(1).tell("lock");
+    let so_far = job.status().ranks[1].checkpoints;
+    job.wait_for_checkpoints(so_far + 2).kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn uninitialised_memory_is_the_same_in_a_replay_from_the_start() {
     let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 1h", &Program::new("leavings.c", "1000+"));
     job.wait_for_line("done 10%").kill_machines(&["m2"]);

@@ -7,6 +7,7 @@ use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, real_pid};
+use regrow_snapshot::owners::present_tid;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 static PID: AtomicI32 = AtomicI32::new(0);
@@ -32,6 +33,7 @@ pub fn translate(mut call: Syscall) -> Option<Returned> {
     let (shown, real) = (PID.load(Relaxed), real_pid());
     let ids = match call.number {
         libc::SYS_getppid => return Some(PARENT.load(Relaxed).into()),
+        libc::SYS_timer_create | libc::SYS_clock_getres => return None,
         _ if shown == real => return None,
         // A thread learns that it is the main one by finding that its id is the process's.
         libc::SYS_gettid => return (call.execute() == real.into()).then_some(shown.into()),
@@ -44,6 +46,31 @@ pub fn translate(mut call: Syscall) -> Option<Returned> {
         (*id, is_changed) = (real as usize, true);
     }
     is_changed.then(|| call.execute())
+}
+
+/// A tid from before a restore lives on in the id of a thread's CPU clock, and in the C library's timers.
+pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
+    let takes_clock =
+        [libc::SYS_clock_gettime, libc::SYS_clock_getres, libc::SYS_clock_nanosleep, libc::SYS_timer_create];
+    if !takes_clock.contains(&call.number) {
+        return None;
+    }
+    // Such an id is the complement of the tid, followed by three bits that say what is measured.
+    let clock = Some(call.int(0)).filter(|&clock| clock < 0);
+    let clock = clock.and_then(|clock| Some(!present_tid(!(clock >> 3))? << 3 | clock & 7));
+    let event = (call.number == libc::SYS_timer_create).then(|| call.input::<libc::sigevent>(1)).flatten();
+    let event =
+        event.filter(|event| event.sigev_notify & libc::SIGEV_THREAD_ID != 0).and_then(|mut event| {
+            event.sigev_notify_thread_id = present_tid(event.sigev_notify_thread_id)?;
+            Some(event)
+        });
+    if let Some(clock) = clock {
+        call = call.with(0, clock as usize);
+    }
+    if let Some(event) = &event {
+        call = call.with(1, std::ptr::from_ref(event) as usize);
+    }
+    (clock.is_some() || event.is_some()).then(|| call.execute())
 }
 
 /// If `path` is in the rank's directory under `/proc`, what follows that directory.

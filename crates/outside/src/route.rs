@@ -96,6 +96,7 @@ const fn kind(number: i64) -> Option<Kind> {
             Kind::Identity
         }
         SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
+        SYS_timer_create | SYS_clock_getres => Kind::Identity,
         SYS_getrandom | SYS_uname | SYS_sysinfo => Kind::Machine,
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
@@ -109,6 +110,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
         SYS_msgsnd | SYS_msgrcv | SYS_mq_open => Kind::Ipc("a message queue"),
         SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise => Kind::Memory,
+        SYS_mlock | SYS_mlock2 | SYS_mlockall => Kind::Memory,
         SYS_connect | SYS_bind => Kind::Network,
         SYS_openat2 => Kind::Refused("`openat2` with flags in `resolve`"),
         SYS_io_setup => Kind::Refused("`io_setup`"),
@@ -155,6 +157,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if regrow_undo::is_keepers_thread() {
         return Routed::Unwatched;
     }
+    regrow_snapshot::note_call(call.number, &call.args);
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
     }
@@ -194,6 +197,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         Kind::Clock if threads::is_rank() => time::answer(call, caller),
         _ => answer(call, kind),
     };
+    let result = result.or_else(|| identity::translate_thread(call));
     let mut result = files::late_input::after_call(call, result.or_else(|| code::before_kernel(call)));
     if result.is_none() && (threads::is_open() || script::is_watched()) {
         result = time::wait_through_checkpoints(call);

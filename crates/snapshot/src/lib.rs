@@ -38,7 +38,7 @@ mod thread;
 mod timers;
 mod waits;
 
-pub use capture::{Captured, Options, capture, is_copying};
+pub use capture::{Captured, Options, capture, is_copying, note_call};
 pub use error::{CaptureError, RestoreError};
 pub use launcher::launcher_gave;
 pub use platform::platform;

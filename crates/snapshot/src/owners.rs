@@ -1,50 +1,127 @@
 //! Locks that remember their owner by tid, which a restore changes.
 //!
-//! glibc's recursive and error-checking mutexes, and its write locks, record the tid of the thread
-//! that holds them. Searching memory for them could mistake a program's data for a lock. Instead
-//! [`interpose_locks!`](crate::interpose_locks) corrects each lock when its owner next uses it.
+//! glibc's recursive, error-checking, robust and priority-inheriting mutexes, and its write locks, record the tid of
+//! the thread that holds them. Searching memory for them could mistake a program's data for a lock. Instead
+//! [`interpose_locks!`](crate::interpose_locks) corrects each lock when it is next used.
 
 use std::ffi::{CStr, c_void};
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 
 use crate::sys::{self, syscall};
 
-/// The latest (thread pointer, tid) pairs that restores have retired, in a ring.
-static FORMER: [(AtomicUsize, AtomicI32); 4096] = [const { (AtomicUsize::new(0), AtomicI32::new(0)) }; 4096];
-static RETIRED: AtomicUsize = AtomicUsize::new(0);
-
-pub(crate) fn note_former_tid(tid: i32) {
-    let (thread, former) = &FORMER[RETIRED.fetch_add(1, Relaxed) % FORMER.len()];
-    thread.store(sys::thread_pointer(), Relaxed);
-    former.store(tid, Relaxed);
+struct Former {
+    thread: AtomicUsize,
+    tid: AtomicI32,
+    /// The tid that the same thread has now.
+    present: AtomicI32,
 }
 
-/// Replaces a tid that the calling thread once had with the one that it has now.
-fn adopt(owner: &AtomicI32) {
-    let (tid, me) = (owner.load(Relaxed), sys::thread_pointer());
-    let mut retired = FORMER.iter().take(RETIRED.load(Relaxed));
-    if tid != 0 && retired.any(|(thread, former)| former.load(Relaxed) == tid && thread.load(Relaxed) == me) {
-        // SAFETY: signal 0 only asks whether the thread exists. If it does, the lock may be its own.
-        if unsafe { syscall!(SYS_tgkill, sys::pid(), tid, 0) }.is_err() {
-            let _ = owner.compare_exchange(tid, sys::tid(), Relaxed, Relaxed);
-        }
+/// The latest tids that restores have retired, in a ring.
+static FORMER: [Former; 4096] =
+    [const { Former { thread: AtomicUsize::new(0), tid: AtomicI32::new(0), present: AtomicI32::new(0) } };
+        4096];
+static RETIRED: AtomicUsize = AtomicUsize::new(0);
+
+/// The other bits of a futex word that holds a tid are the kernel's flags.
+const TID_BITS: i32 = 0x3fff_ffff;
+
+fn retired() -> impl Iterator<Item = &'static Former> {
+    FORMER.iter().take(RETIRED.load(Relaxed))
+}
+
+/// The calling thread had `tid` until this restore.
+pub(crate) fn note_former_tid(tid: i32) {
+    let (me, now) = (sys::thread_pointer(), sys::tid());
+    let new = &FORMER[RETIRED.fetch_add(1, Relaxed) % FORMER.len()];
+    new.thread.store(me, Relaxed);
+    new.tid.store(tid, Relaxed);
+    new.present.store(tid, Relaxed);
+    for former in retired().filter(|it| it.thread.load(Relaxed) == me && it.present.load(Relaxed) == tid) {
+        former.present.store(now, Relaxed);
     }
 }
 
-/// If the calling thread locked `mutex` before a restore, makes glibc see that it still holds it.
+/// The tid of the thread that had `tid` before a restore, unless some thread has that now.
+pub fn present_tid(tid: i32) -> Option<i32> {
+    // SAFETY: signal 0 only asks whether the thread exists.
+    let exists = |tid: i32| unsafe { syscall!(SYS_tgkill, sys::pid(), tid, 0) }.is_ok();
+    let heirs = retired().filter(|former| former.tid.load(Relaxed) == tid).map(|it| it.present.load(Relaxed));
+    // Threads of different incarnations may have had the same, and the caller is the likeliest to be meant.
+    heirs.filter(|&heir| exists(heir)).max_by_key(|&heir| heir == sys::tid()).filter(|_| !exists(tid))
+}
+
+fn adopt(owner: &AtomicI32) {
+    let tid = owner.load(Relaxed) & TID_BITS;
+    if tid != 0
+        && let Some(present) = present_tid(tid)
+    {
+        replace(owner, tid, present);
+    }
+}
+
+fn replace(owner: &AtomicI32, former: i32, present: i32) {
+    let renamed = |word| (word & TID_BITS == former).then_some(word & !TID_BITS | present);
+    let _ = owner.fetch_update(Relaxed, Relaxed, renamed);
+}
+
+// The 32-bit fields of a `pthread_mutex_t`, whose positions are part of glibc's ABI.
+const WORD: usize = 0;
+const OWNER: usize = 2;
+const KIND: usize = 4;
+
+/// If a thread locked `mutex` before a restore, makes glibc and the kernel see that it still holds it.
 ///
 /// # Safety
 /// `mutex` points to an initialised `pthread_mutex_t`.
 pub unsafe fn adopt_mutex(mutex: *mut c_void) {
-    const OWNER: usize = 2;
-    const KIND: usize = 4;
-    // SAFETY: the position of these fields is part of glibc's ABI.
+    const ROBUST_OR_INHERITING: i32 = 16 | 32;
+    // SAFETY: as promised.
     let fields = unsafe { &*mutex.cast::<[AtomicI32; 5]>() };
-    if matches!(
-        fields[KIND].load(Relaxed) & 127,
-        libc::PTHREAD_MUTEX_RECURSIVE | libc::PTHREAD_MUTEX_ERRORCHECK
-    ) {
+    let kind = fields[KIND].load(Relaxed);
+    if kind & ROBUST_OR_INHERITING != 0 {
+        adopt(&fields[WORD]);
         adopt(&fields[OWNER]);
+    } else if matches!(kind & 3, libc::PTHREAD_MUTEX_RECURSIVE | libc::PTHREAD_MUTEX_ERRORCHECK) {
+        adopt(&fields[OWNER]);
+    }
+}
+
+/// Corrects the robust mutexes of the calling thread, since the kernel looks for its tid in them when it ends.
+///
+/// # Safety
+/// `head` is null, or the thread's `struct robust_list_head`.
+pub(crate) unsafe fn adopt_robust_list(head: usize, former: i32) {
+    /// The kernel goes no further either.
+    const LONGEST: usize = 2048;
+    // SAFETY: glibc keeps the list fit for the kernel to walk at any moment. The lowest bit of a link is a flag.
+    unsafe {
+        let Some(&[first, offset, pending]) = (head as *const [usize; 3]).as_ref() else { return };
+        let next =
+            |&entry: &usize| Some(*(entry as *const usize) & !1).filter(|&next| next != head && next != 0);
+        let held = std::iter::successors(Some(first & !1).filter(|&first| first != head), next).take(LONGEST);
+        for entry in held.chain([pending & !1]).filter(|&entry| entry != 0) {
+            replace(&*(entry.wrapping_add(offset) as *const AtomicI32), former, sys::tid());
+        }
+    }
+}
+
+/// A thread that was parked in its wait for a priority-inheriting mutex goes back into the kernel, past any interposer.
+/// If the kernel did not know the owner, glibc would wait for ever.
+pub(crate) fn adopt_awaited(frame: &libc::ucontext_t) {
+    const SYSCALL: [u8; 2] = [0x0f, 0x05];
+    let register = |name: i32| frame.uc_mcontext.gregs[name as usize];
+    let is_locking = register(libc::REG_RAX) == libc::SYS_futex
+        && matches!(
+            register(libc::REG_RSI) as i32 & libc::FUTEX_CMD_MASK,
+            libc::FUTEX_LOCK_PI | libc::FUTEX_LOCK_PI2
+        );
+    let next = register(libc::REG_RIP) as *const u8;
+    // SAFETY: the thread is about to run the instruction, which has a second byte if it begins so. If it is this
+    // system call, its first argument is a futex word.
+    unsafe {
+        if is_locking && *next == SYSCALL[0] && *next.add(1) == SYSCALL[1] {
+            adopt(&*(register(libc::REG_RDI) as *const AtomicI32));
+        }
     }
 }
 
@@ -58,50 +135,83 @@ pub unsafe fn adopt_rwlock(lock: *mut c_void) {
     adopt(unsafe { &*lock.cast::<AtomicI32>().add(CURRENT_WRITER) });
 }
 
+/// What pthread calls, and those of C11, return to a thread that is not the owner.
 #[doc(hidden)]
 pub const NOT_OWNER: i32 = libc::EPERM;
+#[doc(hidden)]
+pub const THRD_ERROR: i32 = 2;
 
 /// The address of the definition of `name` that ours hides.
 #[doc(hidden)]
 pub fn hidden_definition(name: &CStr, cache: &AtomicUsize) -> usize {
     if cache.load(Relaxed) == 0 {
-        // SAFETY: the name ends with a NUL.
-        cache.store(unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize, Relaxed);
+        // SAFETY: the names end with a NUL.
+        let found = unsafe {
+            // Before glibc 2.36, `dlsym` finds the obsolete versions of these.
+            if name == c"pthread_cond_wait" || name == c"pthread_cond_timedwait" {
+                libc::dlvsym(libc::RTLD_NEXT, name.as_ptr(), c"GLIBC_2.3.2".as_ptr())
+            } else {
+                libc::dlsym(libc::RTLD_NEXT, name.as_ptr())
+            }
+        };
+        cache.store(found as usize, Relaxed);
     }
     cache.load(Relaxed)
 }
 
-/// Defines the pthread calls that check a lock's owner, so that locks can be held across a restore.
+/// Defines the calls that check a lock's owner, so that locks can be held across a restore.
 /// Use it once, in the library that is preloaded.
 #[macro_export]
 macro_rules! interpose_locks {
     () => {
-        $crate::interpose_locks!(adopt_mutex, pthread_mutex_lock);
-        $crate::interpose_locks!(adopt_mutex, pthread_mutex_trylock);
-        $crate::interpose_locks!(adopt_mutex, pthread_mutex_timedlock, deadline: *const ::std::ffi::c_void);
-        $crate::interpose_locks!(adopt_mutex, pthread_mutex_unlock);
-        $crate::interpose_locks!(adopt_rwlock, pthread_rwlock_unlock);
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_lock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_trylock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_timedlock(lock, deadline));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_clocklock(lock, clock, deadline));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_unlock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_cond_wait(condition, lock));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_cond_timedwait(condition, lock, deadline));
+        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_cond_clockwait(condition, lock, clock, deadline));
+        $crate::interpose_locks!(adopt_rwlock(lock), NOT_OWNER, pthread_rwlock_unlock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_lock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_trylock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_timedlock(lock, deadline));
+        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_unlock(lock));
+        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, cnd_wait(condition, lock));
+        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, cnd_timedwait(condition, lock, deadline));
     };
-    ($adopt:ident, $name:ident $(, $argument:ident: $type:ty)*) => {
+    ($adopt:ident($lock:ident), $not_owner:ident, $name:ident($($argument:ident),*)) => {
         const _: () = {
             use ::std::ffi::{CStr, c_int, c_void};
             use ::std::sync::atomic::AtomicUsize;
 
-            #[unsafe(no_mangle)]
-            unsafe extern "C" fn $name(lock: *mut c_void $(, $argument: $type)*) -> c_int {
-                type Call = unsafe extern "C" fn(*mut c_void $(, $type)*) -> c_int;
+            extern "C" fn hidden() -> usize {
                 static HIDDEN: AtomicUsize = AtomicUsize::new(0);
-                // SAFETY: the caller passes what glibc's function of this name and type expects.
+                const NAME: &[u8] = concat!(stringify!($name), "\0").as_bytes();
+                // SAFETY: its only NUL is its last byte.
+                $crate::owners::hidden_definition(unsafe { CStr::from_bytes_with_nul_unchecked(NAME) }, &HIDDEN)
+            }
+
+            // Looking it up takes the loader's lock, which a constructor may hold while it waits for another thread.
+            #[used]
+            #[unsafe(link_section = ".init_array")]
+            static AT_START_UP: extern "C" fn() -> usize = hidden;
+
+            // Each argument is passed on in its register, whatever its type.
+            #[unsafe(no_mangle)]
+            unsafe extern "C" fn $name($($argument: *mut c_void),*) -> c_int {
+                type Call = unsafe extern "C" fn($($argument: *mut c_void),*) -> c_int;
+                // SAFETY: the caller passes what glibc's function of this name expects. A thread that is cancelled
+                // in it unwinds through this frame, which has nothing to drop.
                 unsafe {
-                    let name = CStr::from_bytes_with_nul_unchecked(concat!(stringify!($name), "\0").as_bytes());
-                    let hidden = $crate::owners::hidden_definition(name, &HIDDEN);
+                    let hidden = hidden();
                     let call = || {
-                        $crate::owners::$adopt(lock);
-                        ::std::mem::transmute::<usize, Call>(hidden)(lock $(, $argument)*)
+                        $crate::owners::$adopt($lock);
+                        ::std::mem::transmute::<usize, Call>(hidden)($($argument),*)
                     };
-                    // EPERM, "not the owner", may mean that a restore came between those two lines.
+                    // "Not the owner" may mean that a restore came between those two lines.
                     match call() {
-                        $crate::owners::NOT_OWNER => call(),
+                        $crate::owners::$not_owner => call(),
                         result => result,
                     }
                 }

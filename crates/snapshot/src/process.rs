@@ -21,7 +21,13 @@ pub struct Process {
     timers: Timers,
     limits: [Limit; Limit::KINDS],
     umask: Mode,
+    is_dumpable: bool,
+    may_use_amx: bool,
 }
+
+const ARCH_GET_XCOMP_PERM: usize = 0x1022;
+const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
+const XFEATURE_XTILEDATA: usize = 18;
 
 impl Process {
     pub fn save(parked: &Parked, text: &mut Table<u8>) -> Result<Process> {
@@ -36,7 +42,13 @@ impl Process {
         };
         let mask = umask(Mode::empty());
         umask(mask);
+        let mut features = 0u64;
+        // SAFETY: the kernel fills `features`, if it knows the call.
+        let _ = unsafe { syscall!(SYS_arch_prctl, ARCH_GET_XCOMP_PERM, &raw mut features) };
         Ok(Process {
+            // SAFETY: this only asks.
+            is_dumpable: unsafe { syscall!(SYS_prctl, libc::PR_GET_DUMPABLE) } != Ok(0),
+            may_use_amx: features >> XFEATURE_XTILEDATA & 1 == 1,
             actions: array::from_fn(|index| SignalAction::of(index as i32 + 1)),
             pending,
             timers,
@@ -51,6 +63,15 @@ impl Process {
 
     pub fn restore(&self, parked: &Parked) -> Result<()> {
         umask(self.umask);
+        // SAFETY: both only set flags.
+        unsafe {
+            if !self.is_dumpable {
+                syscall!(SYS_prctl, libc::PR_SET_DUMPABLE, 0)?;
+            }
+            if self.may_use_amx {
+                syscall!(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, XFEATURE_XTILEDATA)?;
+            }
+        }
         for (signal, action) in (1..).zip(&self.actions) {
             // SAFETY: the same action was installed before, and its code is back at the same address.
             unsafe { action.install(signal) };

@@ -12,6 +12,23 @@ use crate::owners;
 use crate::restore::abandon;
 use crate::sys::{self, syscall};
 
+/// A `cpu_set_t`.
+type Cores = [u64; 16];
+
+static GIVEN_CORES: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+
+/// Call at start-up and after a restore, before the program runs.
+pub fn note_given_cores() {
+    GIVEN_CORES.iter().zip(cores()).for_each(|(given, word)| given.store(word, SeqCst));
+}
+
+fn cores() -> Cores {
+    let mut cores = Cores::default();
+    // SAFETY: the kernel fills at most `cores`.
+    let _ = unsafe { syscall!(SYS_sched_getaffinity, 0, size_of::<Cores>(), cores.as_mut_ptr()) };
+    cores
+}
+
 pub struct Thread {
     pub context: Context,
     pub pointer: usize,
@@ -25,6 +42,10 @@ pub struct Thread {
     robust_list: (usize, usize),
     signal_stack: libc::stack_t,
     name: [u8; 16],
+    /// As the kernel gives it: 20 less the nice value.
+    priority: usize,
+    /// Only if the program has chosen them. Otherwise they are the launcher's to choose, on each machine.
+    cores: Option<Cores>,
     /// Rounding modes and exception flags. Without them, numbers would differ silently.
     mxcsr: u32,
     x87: [u32; 7],
@@ -42,6 +63,9 @@ impl Thread {
             robust_list: (0, 0),
             signal_stack: libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 },
             name: [0; 16],
+            // SAFETY: this only asks.
+            priority: unsafe { syscall!(SYS_getpriority, libc::PRIO_PROCESS, 0) }.unwrap_or(20),
+            cores: Some(cores()).filter(|cores| *cores != GIVEN_CORES.each_ref().map(|it| it.load(SeqCst))),
             mxcsr: 0,
             x87: [0; 7],
         };
@@ -89,7 +113,13 @@ impl Thread {
                 *cached = tid;
             }
             syscall!(SYS_set_robust_list, self.robust_list.0, self.robust_list.1)?;
+            owners::adopt_robust_list(self.robust_list.0, self.captured_tid);
             syscall!(SYS_sigaltstack, &raw const self.signal_stack, 0)?;
+            // This machine may allow neither, which changes only the speed.
+            let _ = syscall!(SYS_setpriority, libc::PRIO_PROCESS, 0, 20 - self.priority as isize);
+            if let Some(cores) = &self.cores {
+                let _ = syscall!(SYS_sched_setaffinity, 0, size_of::<Cores>(), cores.as_ptr());
+            }
             syscall!(SYS_prctl, libc::PR_SET_NAME, &raw const self.name)?;
         }
         Rseq::get().map_or(Ok(()), Rseq::register)

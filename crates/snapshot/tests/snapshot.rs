@@ -38,6 +38,21 @@ fn the_stack_has_the_room_that_it_was_started_with_and_not_the_restorer_s() {
 }
 
 #[test]
+fn a_stack_that_is_split_and_other_memory_that_grows_go_on_growing() {
+    Subject::new("settings.c").with("split").assert_survives(1);
+}
+
+#[test]
+fn advice_locked_memory_priority_and_chosen_cores_come_back() {
+    Subject::new("settings.c").assert_survives(2);
+}
+
+#[test]
+fn mutexes_of_every_kind_can_be_held_and_awaited_across_a_restore() {
+    Subject::new("locks.c").assert_survives(2);
+}
+
+#[test]
 fn signals_timers_limits_and_rounding_come_back() {
     Subject::new("process.c").assert_survives(3);
 }

@@ -127,7 +127,8 @@ pub fn has_file(range: Range<usize>) -> bool {
 /// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
 pub fn before_remapping(call: Syscall) {
     let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
-    if is_advice || !has_file(addresses(call)) {
+    let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
+    if is_advice || is_lock || !has_file(addresses(call)) {
         return;
     }
     if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {

@@ -371,7 +371,11 @@ impl Session<'_> {
             _ => return None,
         };
         let own = format!("/proc/{}/", crate::threads::real_pid());
+        let own_thread = format!("{own}task/{}/", rustix::thread::gettid().as_raw_nonzero());
         let at = match (kind, path.strip_prefix(own.as_bytes())) {
+            _ if let Some(rest) = path.strip_prefix(own_thread.as_bytes()) => {
+                Location { path: [b"/proc/thread-self/", rest].concat(), ..Location::default() }
+            }
             (_, Some(rest)) => Location { path: [b"/proc/self/", rest].concat(), ..Location::default() },
             (Kind::Generated, _) => Location { path, ..Location::default() },
             _ => self.persist(&doing, |_| Location::on(system, file)),

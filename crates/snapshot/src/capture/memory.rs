@@ -1,6 +1,8 @@
 //! Saves the address space: every mapping, and the pages that cannot be had from a file.
 
 use std::ffi::CStr;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrayvec::ArrayVec;
 use rustix::fs::{FileType, OFlags, Stat};
@@ -10,7 +12,7 @@ use super::descriptors::OpenFile;
 use super::identities::Identities;
 use super::pagemap::Pagemap;
 use super::writer::Writer;
-use crate::image::{Backing, Mapping, Pages, Record};
+use crate::image::{ADVICE, Backing, Mapping, Pages, Record, Settings};
 use crate::procfs::{self, Area, Lossy};
 use crate::scratch::{LEFT_OUT, Table};
 use crate::sys::{USER_TOP, syscall};
@@ -23,27 +25,56 @@ enum Treatment<'a> {
     Refuse(&'static str),
 }
 
+/// Only `smaps` shows the flags of a mapping. The kernel walks every page table for that, which can lengthen a capture
+/// by half. So it is read at the first capture, and later only if there were flags, or there may be new ones.
+static MAY_HAVE_FLAGS: AtomicBool = AtomicBool::new(true);
+/// This is never taken back, since a thread may be parked just before its call.
+static HAS_SET_FLAGS: AtomicBool = AtomicBool::new(false);
+
+/// Call before any system call of the program's that [`capture`](crate::capture) should know of.
+pub fn note_call(number: i64, arguments: &[usize; 6]) {
+    let sets_flags = match number {
+        libc::SYS_mlock | libc::SYS_mlock2 | libc::SYS_mlockall => true,
+        libc::SYS_madvise => ADVICE.iter().any(|&(advice, _)| advice == arguments[2] as i32),
+        libc::SYS_mmap => arguments[3] as i32 & (libc::MAP_GROWSDOWN | libc::MAP_LOCKED) != 0,
+        _ => false,
+    };
+    if sets_flags {
+        HAS_SET_FLAGS.store(true, Relaxed);
+    }
+}
+
 pub fn save(
     writer: &mut Writer,
-    copied: &[std::ops::Range<u64>],
+    copied: &[Range<u64>],
     open: &[OpenFile],
     identities: &mut Identities,
     text: &mut Table<u8>,
 ) -> Result<()> {
     let pagemap = Pagemap::open()?;
-    // Not smaps: that walks every page table, only to count.
-    for line in procfs::lines(procfs::read(c"/proc/thread-self/maps", text)?) {
-        let area = Area::parse(line)?;
+    let reads_flags = MAY_HAVE_FLAGS.load(Relaxed) || HAS_SET_FLAGS.load(Relaxed);
+    let path = if reads_flags { c"/proc/thread-self/smaps" } else { c"/proc/thread-self/maps" };
+    let listing = procfs::read(path, text)?;
+    let (stack, mut all_flags, mut has_flags) =
+        (stack_in(listing)?, procfs::values(listing, "VmFlags:"), false);
+    for area in areas(listing) {
+        let (area, flags) = (area?, all_flags.next().unwrap_or_default());
+        let has = |flag: &[u8]| procfs::words(flags).any(|word| word == flag);
+        let advice = (0..).zip(ADVICE).map(|(bit, (_, flag))| u8::from(has(flag)) << bit).sum();
+        let settings = Settings { is_locked: has(b"lo"), advice };
         let of_the_kernel = area.start >= USER_TOP || area.is_vdso_part() || area.name == b"[uprobes]";
         if of_the_kernel || procfs::contains(area.name, LEFT_OUT) {
             continue;
         }
+        let is_stack = stack.contains(&area.start);
+        has_flags |= advice != 0 || settings.is_locked || has(b"gd") && !is_stack;
         let mapping = |backing| {
             Record::Mapping(Mapping {
                 start: area.start,
                 end: area.end,
                 protection: area.protection,
-                backing,
+                settings,
+                backing: if is_stack || has(b"gd") { Backing::Stack } else { backing },
             })
         };
         let is_copied =
@@ -67,7 +98,29 @@ pub fn save(
             }
         }
     }
+    MAY_HAVE_FLAGS.fetch_and(has_flags || writer.has_refused(), Relaxed);
     Ok(())
+}
+
+fn areas(listing: &[u8]) -> impl DoubleEndedIterator<Item = Result<Area<'_>>> {
+    listing
+        .split(|&byte| byte == b'\n')
+        .filter(|line| line.first().is_some_and(|first| !first.is_ascii_uppercase()))
+        .map(Area::parse)
+}
+
+/// `mlock`, `mprotect` and the like split the main stack, and only one of its parts keeps the name.
+fn stack_in(listing: &[u8]) -> Result<Range<u64>> {
+    let mut stack = 0..0;
+    for area in areas(listing).rev() {
+        match area? {
+            Area { name: b"[stack]", start, end, .. } => stack = start..end,
+            _ if stack.is_empty() => {}
+            Area { name: b"", start, end, .. } if end == stack.start => stack.start = start,
+            _ => break,
+        }
+    }
+    Ok(stack)
 }
 
 /// A file that the process has open can still change, so a copy of its mapping would go stale. Memory that may be meant

@@ -15,6 +15,7 @@ use rustix::thread::{Timespec, nanosleep};
 
 use self::descriptors::OpenFile;
 use self::identities::Identities;
+pub use self::memory::note_call;
 use self::writer::Writer;
 use crate::error::{Doing, Failure};
 use crate::image::{self, Record};

@@ -95,14 +95,27 @@ pub struct Mapping<'a> {
     pub start: u64,
     pub end: u64,
     pub protection: u8,
+    pub settings: Settings,
     #[serde(borrow)]
     pub backing: Backing<'a>,
 }
 
+/// What `mlock` and `madvise` have set for a mapping.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub is_locked: bool,
+    /// A bit for each of [`ADVICE`].
+    pub advice: u8,
+}
+
+/// The advice that lasts, with its name among the `VmFlags` of `/proc/self/smaps`.
+pub const ADVICE: [(i32, &[u8]); 3] =
+    [(libc::MADV_DONTFORK, b"dc"), (libc::MADV_WIPEONFORK, b"wf"), (libc::MADV_DONTDUMP, b"dd")];
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Backing<'a> {
     Anonymous,
-    /// The main stack, which grows.
+    /// Memory that grows downwards, as the main stack does.
     Stack,
     /// Pages that the image lacks are read from the file, so it must be the same one.
     File {

@@ -20,7 +20,13 @@ pub fn manifest() -> Vec<u8> {
         open(4, Source::Duplicate(3)),
         open(5, Source::Unlinked { directory: b"/tmp", size: PAGE }),
         Record::Contents { fd: 5, offset: 0, contents: page(0) },
-        Record::Mapping(Mapping { start, end: start + 4 * PAGE, protection: 3, backing: Backing::Stack }),
+        Record::Mapping(Mapping {
+            start,
+            end: start + 4 * PAGE,
+            protection: 3,
+            settings: Default::default(),
+            backing: Backing::Stack,
+        }),
         Record::Pages(Pages { address: start, contents: page(1), huge: false }),
         Record::Pages(Pages { address: start + 2 * PAGE, contents: page(2), huge: false }),
         Record::Process(Process {

@@ -14,7 +14,7 @@ use super::script::Script;
 use super::{Locate, as_path, file_error};
 use crate::RestoreError;
 use crate::error::Doing;
-use crate::image::{Backing, FileIdentity, Image, Mapping, Region};
+use crate::image::{ADVICE, Backing, FileIdentity, Image, Mapping, Region};
 use crate::platform::Host;
 use crate::sys::USER_TOP;
 
@@ -95,7 +95,7 @@ impl<'a> AddressSpace<'a> {
     }
 
     fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64) {
-        let Mapping { start, end, protection, backing } = region.mapping;
+        let Mapping { start, end, protection, settings, backing } = region.mapping;
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
             Backing::Stack => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0, &b"the stack"[..]),
@@ -122,6 +122,9 @@ impl<'a> AddressSpace<'a> {
         if region.pages.iter().any(|pages| pages.huge) {
             script.attempt(libc::SYS_madvise, &[start, len, libc::MADV_HUGEPAGE as u64]);
         }
+        for (_, (advice, _)) in (0..).zip(ADVICE).filter(|(bit, _)| settings.advice >> bit & 1 == 1) {
+            script.attempt(libc::SYS_madvise, &[start, len, advice as u64]);
+        }
         for pages in &region.pages {
             for done in (0..pages.contents.len).step_by(PIECE as usize) {
                 let (address, len) = (pages.address + done, PIECE.min(pages.contents.len - done));
@@ -132,6 +135,10 @@ impl<'a> AddressSpace<'a> {
         }
         if while_filling != protection {
             script.call(libc::SYS_mprotect, &[start, len, protection]);
+        }
+        // A lower `ulimit -l` is no reason to refuse a restore.
+        if settings.is_locked {
+            script.attempt(libc::SYS_mlock2, &[start, len, libc::MLOCK_ONFAULT.into()]);
         }
     }
 

@@ -145,6 +145,7 @@ pub(crate) unsafe fn take_over(message: NonZeroUsize) {
     unsafe {
         let handover = *(message.get() as *const Handover);
         launcher::note_streams(handover.streams);
+        crate::thread::note_given_cores();
         let _ = syscall!(SYS_munmap, handover.script_start, handover.script_len);
     }
 }

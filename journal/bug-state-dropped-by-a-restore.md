@@ -1,0 +1,30 @@
+# A restore spoiled held mutexes, and dropped other state
+
+## How it showed
+
+After a restore, unlocking a robust, a priority-inheriting or a C11 recursive mutex failed, and so did a condition wait with an error-checking one. `timer_create` with `SIGEV_THREAD`
+and a thread's CPU clock gave `EINVAL`, and an open `/proc/thread-self/stat` halted the job. A stack that `mlock` or `madvise` had split could not grow, so the rank died of SIGSEGV.
+`MADV_WIPEONFORK` and the like, `mlock`, `nice`, affinity, `PR_SET_DUMPABLE` and the permission to use AMX were forgotten without a word.
+
+## Cause
+
+Threads get new ids, and only two kinds of mutex were corrected, in five calls. The flags of a mapping were never read, and only the part named `[stack]` came back growing.
+
+## Fix
+
+Every call that checks a mutex's owner corrects it, whichever thread holds it (`snapshot/src/owners.rs`). A restored thread also corrects the robust mutexes that it holds, and the
+priority-inheriting one that it waits for. Former ids are translated in clocks and timers (`outside/src/identity.rs`). A capture reads `/proc/self/smaps` for the flags, and keeps the other settings.
+Cores are restored only where the program chose them, since ranks may be packed differently after a loss.
+
+Still open: pending real-time signals come back once, without their values. A mutex is not corrected if another restored thread happens to get its owner's former id.
+The permission to use AMX is restored, but that could not be tried on such a processor.
+
+## Cost
+
+Reading `smaps` made a capture of 512 MiB take 105 ms in place of 65, on a busy virtual machine. So it is read only at the first capture, and in a rank that has set such flags.
+One that sets them later by its own system calls is missed. Condition waits pass through one more function. The image's format has changed.
+
+## Test
+
+`mutexes_of_every_kind_can_be_held_and_awaited_across_a_restore`, `a_stack_that_is_split_and_other_memory_that_grows_go_on_growing` and `advice_locked_memory_priority_and_chosen_cores_come_back`
+in `crates/snapshot/tests/snapshot.rs`, and `recovery::timers_clocks_and_files_that_name_a_thread_work_after_a_restore`.
