@@ -154,3 +154,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Two failures in a row dropped a write](bug-write-lost-with-copied-job-directories.md) | a position from another machine's clock made later writes look made |
 | [A script could not copy itself](bug-script-cannot-copy-itself.md) | `cp` was given the kept copy, and skipped it |
 | [A restore spoiled held mutexes, and dropped other state](bug-state-dropped-by-a-restore.md) | robust, priority-inheriting and C11 mutexes stayed locked, a split stack could not grow, and settings were lost |
+| [Archives and stops were refused for good](bug-archives-refused-for-good.md) | an unfinished archive kept its room, and a rank that had exited kept its flaw |
+| [Archives that were still needed could be deleted](bug-archives-deleted-early.md) | by a leg that had been cut off, or after one machine could not see them |

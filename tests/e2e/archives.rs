@@ -313,6 +313,15 @@ fn a_rank_that_has_exited_stays_so_and_an_unfinished_line_is_printed_whole() {
 }
 
 #[test]
+fn what_a_rank_held_before_it_exited_does_not_refuse_a_stop() {
+    let program = Program::new("stragglers.c", "holds");
+    let mut job = Job::run("-n 3 --machines 3 -k 2 --checkpoint-every 500ms", &program);
+    job.wait_for_warning("no checkpoint can bring back");
+    job.tell("go").wait_to_see("the last rank to exit", |status| status.ranks[2].exit.is_some());
+    stop_and_resume_stragglers(job);
+}
+
+#[test]
 fn a_rank_that_waits_in_mpi_finalize_is_stopped_and_resumed_with_the_others() {
     let mut job = Job::run("-n 3 --machines 3 -k 2", &Program::new("stragglers.c", "waits"));
     job.wait_for_line("the last rank has gone");

@@ -1,9 +1,9 @@
 //! The job directory, as launchers, daemons and consoles use it.
 
-use regrow_control::{Founder, View};
-use regrow_job::{Description, Error, FORMAT, Farewell, JobDir, RankReport};
+use regrow_control::{Founder, Past, View};
+use regrow_job::{Description, Error, FORMAT, Farewell, Index, JobDir, RankReport, Resumed};
 use regrow_protocol::Destination;
-use regrow_protocol::roster::{End, Roster};
+use regrow_protocol::roster::{Archived, End, Roster};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -156,4 +156,54 @@ fn a_job_that_has_been_moved_deletes_its_own_store_and_not_that_of_the_job_with_
     assert!(path.join("store").exists() && !moved.join("store").exists());
     successor.remove_own_store();
     assert!(!path.join("store").exists());
+}
+
+fn write_parts(job: &JobDir, number: u64) {
+    for rank in 0..job.description().ranks {
+        job.own_archive(number).write_part(rank, 1, [0; 2], 100, |_, _| Ok(()), || true).unwrap();
+    }
+}
+
+fn archive(job: &JobDir, number: u64) -> Archived {
+    write_parts(job, number);
+    let archived = Archived { number, unix_ms: 0, bytes: 0 };
+    let bytes = job.own_archive(number).publish(Index { archived, cpu: 0, events: Vec::new() }).unwrap();
+    Archived { bytes, ..archived }
+}
+
+fn resume(job: &JobDir, from: Archived) -> JobDir {
+    let past = Past { kept: vec![from], ..Past::default() };
+    let resumed = Some(Resumed { archives: vec![job.own_archive(from.number).name], past });
+    job.draft_next_leg().unwrap().begin(Description { resumed, ..description() }).unwrap()
+}
+
+#[test]
+fn an_archive_that_an_earlier_leg_never_finished_gives_its_room_back() {
+    let (_scratch, job) = job();
+    let origin = archive(&job, 1);
+    write_parts(&job, 2);
+    let next = resume(&job, origin);
+    write_parts(&next, 3);
+    next.prune_archives(&[origin]).unwrap();
+    assert!(job.own_archive(1).labels().is_ok() && next.own_archive(3).labels().is_ok());
+    assert!(!job.own_archive(2).path().exists());
+}
+
+#[test]
+fn a_leg_that_was_cut_off_cannot_delete_the_archive_that_the_next_goes_on_from() {
+    let (_scratch, job) = job();
+    let origin = resume(&job, archive(&job, 1)).origin().unwrap();
+    job.own_archive(1).remove_part(0).unwrap();
+    job.own_archive(1).remove().unwrap();
+    assert!(origin.index().is_ok() && origin.labels().is_ok());
+}
+
+#[test]
+fn the_newest_whole_archive_that_was_taken_off_the_list_stays_until_two_newer_ones_are_valid() {
+    let (_scratch, job) = job();
+    let [_, whole, _, _, newer, newest] = [1, 2, 3, 4, 5, 6].map(|number| archive(&job, number));
+    job.own_archive(3).mark_damaged("it is wrong").unwrap();
+    fs::remove_file(job.own_archive(4).path().join("1")).unwrap();
+    assert_eq!(job.with_fallback(&[newer]).unwrap(), [whole, newer]);
+    assert_eq!(job.with_fallback(&[newer, newest]).unwrap(), [newer, newest]);
 }

@@ -337,6 +337,10 @@ impl Vaults for DaemonIo<'_> {
         if let Some(rank_process) = self.rank_process(id.rank) {
             rank_process.gauges.note_capture(now);
             rank_process.image_len = manifest.image_len;
+            // Those were of an earlier capture. This checkpoint has no process to bring back.
+            if manifest.exit.is_some() {
+                (rank_process.flaw, rank_process.rooted) = (None, None);
+            }
             rank_process.pinned =
                 Some(Pinned::new(manifest, &rank_process.staging, &rank_process.log, patience));
         }

@@ -126,15 +126,31 @@ impl JobDir {
         Ok(self.archive_directories()?.first().map_or(0, |archive| archive.name.number))
     }
 
-    /// Deletes whatever is older than the newest of `kept`, and is not among them.
+    /// Deletes whatever is older than the newest of `kept`, and is not among them. So goes what earlier legs have left
+    /// and this one has not inherited, such as an archive that was being written, since no resume can go back to that.
     pub fn prune_archives(&self, kept: &[Archived]) -> io::Result<()> {
         let Some(newest) = kept.last() else { return Ok(()) };
         let is_kept = |number| kept.iter().any(|kept| kept.number == number);
-        let is_surplus =
-            |archive: &Archive| archive.name.number < newest.number && !is_kept(archive.name.number);
+        let is_surplus = |&Archive { name, .. }: &Archive| {
+            name.number < newest.number && !is_kept(name.number)
+                || name.leg < self.leg() && !self.inherited_archives().contains(&name)
+        };
         let surplus: Vec<_> = self.archive_directories()?.into_iter().filter(is_surplus).collect();
-        // The next leg may have gone on from one of them.
-        if self.is_superseded()? { Ok(()) } else { surplus.iter().try_for_each(Archive::remove) }
+        surplus.iter().try_for_each(Archive::remove)
+    }
+
+    /// `kept`, after an older archive that is whole if it has only one. A machine that could not see the job directory
+    /// has every archive taken off the list, but none may go until two newer ones are valid.
+    pub fn with_fallback(&self, kept: &[Archived]) -> io::Result<Vec<Archived>> {
+        let [only] = kept else { return Ok(kept.to_vec()) };
+        for archive in self.archives()?.iter().filter(|archive| archive.name.number < only.number) {
+            match archive.index().and_then(|index| archive.labels().map(|_| index)) {
+                Ok(index) => return Ok(vec![index.archived, *only]),
+                Err(finding) if matches!(finding.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(kept.to_vec())
     }
 
     fn inherited_archives(&self) -> &[ArchiveName] {
@@ -197,13 +213,21 @@ impl Archive {
         files::publish(&self.path(), DAMAGED, finding.as_bytes())
     }
 
+    /// Like [`remove_part`](Self::remove_part), it does nothing once the job has been resumed. The next leg may have gone
+    /// on from this archive, although the leg that wrote it has given it up.
     pub fn remove(&self) -> io::Result<()> {
+        if self.job.is_superseded()? {
+            return Ok(());
+        }
         // It must stop being valid before it stops being whole.
         unless_missing(fs::remove_file(self.path().join(INDEX)))?;
         unless_missing(fs::remove_dir_all(self.path()))
     }
 
     pub fn remove_part(&self, rank: Rank) -> io::Result<()> {
+        if self.job.is_superseded()? {
+            return Ok(());
+        }
         unless_missing(fs::remove_file(self.path().join(INDEX)))?;
         unless_missing(fs::remove_file(self.part(rank)))?;
         // This fails for all but the last.

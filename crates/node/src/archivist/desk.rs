@@ -76,7 +76,8 @@ impl Desk {
     }
 
     fn prune(&self, kept: &[Archived]) -> io::Result<()> {
-        self.job.prune_archives(kept)?;
+        let kept = self.job.with_fallback(kept)?;
+        self.job.prune_archives(&kept)?;
         if self.job.is_superseded()? {
             return Ok(());
         }
