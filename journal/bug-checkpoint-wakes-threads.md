@@ -23,7 +23,8 @@ information.
 A signal of the program's that comes within about a microsecond of parking's may fail to end a wait, as if it had come just before the
 call. That cannot happen to `sigsuspend`, or to a poll with a signal mask, which is how a program rules that race out.
 
-A socket with `SO_RCVTIMEO` or `SO_SNDTIMEO` still gives `EINTR`, and a write that is waiting for room in a pipe or a socket still comes back short.
+A transfer on a socket with `SO_RCVTIMEO` or `SO_SNDTIMEO` goes on likewise, and so does a `write`, a `send` or a `recv` with `MSG_WAITALL` that has moved some
+of its bytes (`outside/src/time/transfers.rs`). A `writev` or a `sendmsg` can still come back short, and `connect` with a timeout can still give `EINTR`.
 
 ## Cost
 
@@ -31,4 +32,4 @@ One more system call for each wait with a timeout, and two for one with a signal
 
 ## Test
 
-`clocks::checkpoints_and_restores_end_no_wait_of_another_thread`.
+`clocks::checkpoints_and_restores_end_no_wait_of_another_thread` and `clocks::checkpoints_end_no_transfer_of_another_thread`.

@@ -159,3 +159,11 @@ fn timers_that_share_a_place_in_no_fixed_order_have_the_right_totals() {
 fn no_clock_of_an_interpreted_program_ticks() {
     Job::run("-n 2 --machines 3 -k 2", &Program::script("exact_readings.py")).finish();
 }
+
+#[test]
+fn checkpoints_end_no_transfer_of_another_thread() {
+    let mut job =
+        Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 500ms", &Program::new("slow_transfers.c", ""));
+    job.wait_for_checkpoints(2);
+    job.stop().assert_passed();
+}

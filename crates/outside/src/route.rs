@@ -91,6 +91,9 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_clock_gettime | SYS_getrusage | SYS_times => Kind::Clock,
         SYS_futex | SYS_clock_nanosleep => Kind::Deadline,
         SYS_nanosleep | SYS_pause | SYS_rt_sigtimedwait => Kind::Sleep,
+        SYS_recvfrom | SYS_recvmsg | SYS_sendto | SYS_sendmsg | SYS_accept | SYS_accept4 | SYS_setsockopt => {
+            Kind::Sleep
+        }
         SYS_gettid | SYS_getppid | SYS_kill | SYS_tkill | SYS_tgkill | SYS_rt_sigqueueinfo => Kind::Identity,
         SYS_rt_tgsigqueueinfo | SYS_sched_getaffinity | SYS_sched_setaffinity | SYS_prlimit64 => {
             Kind::Identity
@@ -200,7 +203,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     let result = result.or_else(|| identity::translate_thread(call));
     let mut result = files::late_input::after_call(call, result.or_else(|| code::before_kernel(call)));
     if result.is_none() && (threads::is_open() || script::is_watched()) {
-        result = time::wait_through_checkpoints(call);
+        result = time::wait_through_checkpoints(call).or_else(|| time::transfer_through_checkpoints(call));
     }
     if let Some(place) = kind.place(call)
         && files::flags_of(call, place).is_some()

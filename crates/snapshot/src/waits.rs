@@ -59,6 +59,11 @@ impl Attempt {
         Attempt { gate: GATE.load(SeqCst) }
     }
 
+    /// Whether threads have been parked since this began.
+    pub fn has_parked(self) -> bool {
+        GATE.load(SeqCst) != self.gate
+    }
+
     /// What the kernel returns. `None` if the thread was parked before the call, or the call failed only for that.
     ///
     /// # Safety

@@ -12,6 +12,7 @@ mod resolution;
 mod teams;
 mod ticks;
 mod timeline;
+mod transfers;
 mod unrecorded;
 mod waits;
 
@@ -21,6 +22,7 @@ pub use deadlines::wait;
 pub use readings::Clocks;
 pub use resolution::clock_resolution;
 pub use timeline::{freeze, now_for_any_thread, thaw};
+pub use transfers::transfer_through_checkpoints;
 pub use waits::wait_through_checkpoints;
 
 use crate::Session;
