@@ -156,3 +156,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restore spoiled held mutexes, and dropped other state](bug-state-dropped-by-a-restore.md) | robust, priority-inheriting and C11 mutexes stayed locked, a split stack could not grow, and settings were lost |
 | [Archives and stops were refused for good](bug-archives-refused-for-good.md) | an unfinished archive kept its room, and a rank that had exited kept its flaw |
 | [Archives that were still needed could be deleted](bug-archives-deleted-early.md) | by a leg that had been cut off, or after one machine could not see them |
+| [A silent vault](bug-silent-vault.md) | survivors with full logs waited for it as long as for a slow one |

@@ -16,6 +16,8 @@ const URGENTLY: Duration = Duration::from_millis(500);
 const ROUTINELY: Duration = Duration::from_secs(5);
 /// The least time that a vault gets before another is tried as well.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A daemon answers an inquiry from memory. One that has not after this long is silent, and not merely slow.
+const SILENT_AFTER: Duration = Duration::from_millis(250);
 /// The rate that is expected of a deposit, in bytes a second, until one has been timed. All of a
 /// machine's ranks deposit at once, over one link, and give way to payloads.
 const MODEST_RATE: u64 = 4 << 20;
@@ -123,10 +125,14 @@ pub struct CheckpointReplicator {
     /// The number of the latest checkpoint that has been on k vaults, in either form.
     stored: u64,
     inquired: Option<Time>,
+    /// When each member was sent the first inquiry that it has not answered.
+    unanswered: BTreeMap<MachineId, Time>,
     turn: usize,
     /// How long the deposit took that gave the last checkpoint its k-th copy. Time lost on silent vaults is
     /// left out, or each wait for one would lengthen the next.
     took: Option<Duration>,
+    /// A sender is stopped for want of this checkpoint, so a silent vault is not waited for.
+    pub is_urgent: bool,
     /// Until when.
     disgraced: BTreeMap<MachineId, Time>,
     /// How many copies each member has lost.
@@ -148,8 +154,10 @@ impl CheckpointReplicator {
             inherited,
             stored: 0,
             inquired: None,
+            unanswered: BTreeMap::new(),
             turn: 0,
             took: None,
+            is_urgent: false,
             disgraced: BTreeMap::new(),
             losses: BTreeMap::new(),
             trouble: None,
@@ -193,6 +201,14 @@ impl CheckpointReplicator {
     /// How long the latest deposit took.
     pub fn took(&self) -> Duration {
         self.took.unwrap_or_default()
+    }
+
+    pub fn has_silent_member(&self, now: Time) -> bool {
+        self.members.iter().any(|member| self.is_silent(member, now))
+    }
+
+    fn is_silent(&self, member: &MachineId, now: Time) -> bool {
+        self.unanswered.get(member).is_some_and(|&since| now >= since + SILENT_AFTER)
     }
 
     pub fn is_settled(&self, k: usize) -> bool {
@@ -285,6 +301,7 @@ impl CheckpointReplicator {
         self.writer.set = set.version;
         self.members = set.members.clone();
         self.inquired = None;
+        self.unanswered.retain(|machine, _| set.members.contains(machine));
         self.losses.retain(|machine, _| set.members.contains(machine));
         self.recounts.retain(|machine, _| set.members.contains(machine));
         for stored in self.latest.iter_mut().chain(&mut self.previous) {
@@ -308,6 +325,7 @@ impl CheckpointReplicator {
         checkpoints: &[CheckpointId],
         cx: &mut Context<impl World>,
     ) -> Option<DurableCheckpoint> {
+        self.unanswered.remove(&from);
         let latest = self.latest.as_mut().filter(|_| writer.incarnation_id == self.writer.incarnation_id)?;
         let attempt = latest.attempts.get(&from).copied();
         // A member of an earlier set gives no new copy, but may have lost one that is still counted on.
@@ -413,6 +431,7 @@ impl CheckpointReplicator {
     fn inquire(&mut self, cx: &mut Context<impl World>) {
         self.inquired = Some(cx.now);
         for &member in self.members.iter() {
+            self.unanswered.entry(member).or_insert(cx.now);
             cx.world.send(
                 Peer::Machine(member),
                 &Message::Inquire { writer: self.writer, durable: self.durable },
@@ -428,9 +447,11 @@ impl CheckpointReplicator {
         let patience = PATIENCE + self.took.map_or(untimed, |took| took * 2);
         let is_fresh =
             |attempt: &Attempt| cx.now < attempt.at + if attempt.failed { RETRY } else { patience };
-        let under_way =
-            stored.attempts.values().filter(|attempt| !attempt.failed && is_fresh(attempt)).count();
         self.disgraced.retain(|_, &mut until| cx.now < until);
+        let is_passed_over = |member: &MachineId| self.is_urgent && self.is_silent(member, cx.now);
+        let is_awaited =
+            |&(to, attempt): &(_, &Attempt)| !attempt.failed && is_fresh(attempt) && !is_passed_over(to);
+        let under_way = stored.attempts.iter().filter(is_awaited).count();
 
         let mut candidates: Vec<MachineId> = self.members.to_vec();
         candidates.retain(|member| {
@@ -439,7 +460,11 @@ impl CheckpointReplicator {
                 && !stored.attempts.get(member).is_some_and(is_fresh)
         });
         candidates.sort_by_key(|member| {
-            (stored.attempts.get(member).map(|a| a.at), self.disgraced.get(member).copied())
+            (
+                is_passed_over(member),
+                stored.attempts.get(member).map(|a| a.at),
+                self.disgraced.get(member).copied(),
+            )
         });
         for to in candidates.into_iter().take(missing.saturating_sub(under_way)) {
             if stored.stage == Stage::Durable {

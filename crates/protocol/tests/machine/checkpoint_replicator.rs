@@ -1,11 +1,12 @@
 //! Rank 0 runs here, and has taken a checkpoint.
 
+use crate::hosting::{NEIGHBOUR, ack, append, capture, mark, receive, running, save, stream_status, writer};
 use crate::lone::*;
-use regrow_protocol::MachineId;
 use regrow_protocol::machine::{Config, RankEvent, VaultEvent};
-use regrow_protocol::message::{Message, Writer};
+use regrow_protocol::message::{Message, Pressure, Writer};
 use regrow_protocol::rank::Capture;
 use regrow_protocol::roster::Proposal;
+use regrow_protocol::{Basis, CheckpointId, MachineId};
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -161,4 +162,46 @@ fn a_vault_that_has_lost_a_copy_is_passed_over_for_later_checkpoints() {
     let mut acts = capture_again(&mut lone);
     acts.retain(|act| matches!(act, Act::Deposit(..)));
     assert_eq!(acts, [ME, C].map(|to| Act::Deposit(checkpoint(0, 2), to)));
+}
+
+/// Whether C is asked within a second to store what B has been sent. C answers inquiries, and B may.
+fn tries_another(pressure: Pressure, does_b_answer: bool) -> bool {
+    let mut lone = running(config());
+    receive(&mut lone, 10);
+    lone.hear(B, Message::StreamStatus(stream_status(10, pressure)), &[]);
+    assert!(capture(&mut lone, 10).contains(&Act::Deposit(checkpoint(0, 1), B)));
+    (0..10).any(|_| {
+        tell(&mut lone, &[ME], 2, true);
+        tell(&mut lone, if does_b_answer { &[B, C] } else { &[C] }, 2, false);
+        lone.wait(SECOND / 10).contains(&Act::Deposit(checkpoint(0, 1), C))
+    })
+}
+
+#[test]
+fn a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped() {
+    assert!(tries_another(Pressure::Full, false));
+    assert!(!tries_another(Pressure::Full, true), "it is only slow");
+    assert!(!tries_another(Pressure::Filling, false), "nobody is waiting");
+}
+
+#[test]
+fn nor_is_a_commit_waited_for_then() {
+    let falls_back = |does_c_answer: bool| {
+        let mut lone = running(config());
+        append(&mut lone, NEIGHBOUR, 1 << 20);
+        save(&mut lone);
+        lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
+        receive(&mut lone, 10);
+        lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Full)), &[]);
+        capture(&mut lone, 10);
+        let round = lone.machine.roster().round;
+        lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: mark(1 << 20) }, &[]);
+        let checkpoints = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }];
+        let holding = Message::Holding { recount: 0, writer: writer(&lone), checkpoints };
+        for vault in [ME, B].into_iter().chain(does_c_answer.then_some(C)) {
+            lone.hear(vault, holding.clone(), &[]);
+        }
+        lone.wait(SECOND / 2).iter().any(|act| matches!(act, Act::Repin(id, _) if *id == checkpoint(0, 1)))
+    };
+    assert!(falls_back(false) && !falls_back(true));
 }

@@ -102,7 +102,11 @@ impl HostedRank {
     }
 
     /// How long others may take over a round, judging by this rank's own deposits.
-    pub(super) fn patience(&self, need: Pressure) -> Duration {
+    pub(super) fn patience(&self, need: Pressure, cx: &Context<impl World>) -> Duration {
+        // No round is committed while a machine is silent, and a sender is waiting.
+        if self.schedule.need == Pressure::Full && self.checkpoint_replicator.has_silent_member(cx.now) {
+            return Duration::ZERO;
+        }
         let took = self.checkpoint_replicator.took();
         if need == Pressure::Full { SHORT_PATIENCE + took * 2 } else { LONG_PATIENCE + took * 4 }
     }
@@ -184,7 +188,7 @@ impl HostedRank {
                 if self
                     .checkpoint_replicator
                     .uncommitted_since()
-                    .is_some_and(|since| cx.now >= since + self.patience(need))
+                    .is_some_and(|since| cx.now >= since + self.patience(need, cx))
                 {
                     self.checkpoint_replicator.fall_back(cx);
                 }

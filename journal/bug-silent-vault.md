@@ -1,0 +1,25 @@
+# Survivors with full logs waited seconds for a silent vault
+
+## How it showed
+
+Two machines fell silent that only held checkpoints. Ranks that never talked to a failed rank stood still for 2 to 4 s, if their logs were full.
+
+## Cause
+
+A full log waits for its receivers' checkpoints. Those gave a silent vault three seconds, as they do a slow one, and then gave a second to a round that could not be committed.
+
+## Fix
+
+A daemon answers an inquiry from memory, so one that has not answered for a quarter of a second is silent. While a sender is stopped for want of a checkpoint, such a vault is passed over at once,
+and the checkpoint does not wait for its round (`machine/checkpoint_replicator.rs`, `hosted_rank/round.rs`).
+
+A rank with a full log still waits for the deposit itself. It waits for a second and two deposits more if the silent machine has ranks and is none of its receiver's vaults.
+Spilling meanwhile would hide that, and was not done: it lengthens the very tails that then have to be stored.
+
+## Cost
+
+Where answers really take a quarter of a second while logs are full, more checkpoints are stored with whole tails, and on more vaults. This was not measured.
+
+## Test
+
+`a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped` and `nor_is_a_commit_waited_for_then` in `crates/protocol/tests/machine/checkpoint_replicator.rs`.
