@@ -147,7 +147,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script lost its last lines, or ran a stale program](bug-last-lines-of-a-script.md) | an exit beside a busy thread skipped the restored script, `_exit` was taken for a kill, and a changed link was not noticed |
 | [Files on a lost machine's own disk went missing](bug-files-left-on-a-lost-disk.md) | a command that collected them later found fewer, and the job exited with 0 |
 | [A script or a child on a paused machine changed files after it was replaced](bug-scripts-had-no-lease.md) | only ranks looked at a lease |
-| [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
 | [A lock was taken during a recovery](bug-lock-taken-during-a-recovery.md) | a static child or an outsider took it, and an update of the file that it guarded was lost |
 | [Replay did not compare all that had left the rank](bug-replay-compares-too-little.md) | the new name of a `rename`, the command of `popen` and a request to a server could differ or be repeated unnoticed |
 | [Replay lacked a signal, a store by a child of `vfork`, or a system file as it was](bug-replay-lacks-what-is-unrecorded.md) | these are not recorded, and replay went on without them |
@@ -157,3 +156,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Archives and stops were refused for good](bug-archives-refused-for-good.md) | an unfinished archive kept its room, and a rank that had exited kept its flaw |
 | [Archives that were still needed could be deleted](bug-archives-deleted-early.md) | by a leg that had been cut off, or after one machine could not see them |
 | [A silent vault](bug-silent-vault.md) | survivors with full logs waited for it as long as for a slow one |
+| [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |

@@ -11,15 +11,15 @@ From a failure until the program ends a script has no process, and then it has a
 
 ## Fix
 
-The rank notes the ids of its captured script in the job directory, by computer, and removes them when the living script goes on. A script or a child
-that is told that such an id is gone, by `kill`, `pidfd_open`, `getpgid`, `getsid` or a path in `/proc`, halts the job.
+The rank notes the ids of its captured script in the job directory, by computer. They are removed when the living script goes on, or when the restored
+process has ended. Until then `kill -0` by a script or a child succeeds. Any other signal, `pidfd_open`, `getpgid`, `getsid` or a path in `/proc`
+halts the job if it finds such an id gone.
 
 This does not cover a watcher that is a rank or is static, that reads a whole listing of processes, or that has moved to another computer.
 
 ## Cost
 
-One file for each process of a script. Such a job halts where it could in principle have waited. So does one that asks after another process which has
-had the same id on that computer since.
+One file for each process of a script. If the kernel gives a lost script's id to another process, whoever watches that one waits for the script too.
 
 ## Test
 

@@ -595,6 +595,15 @@ fn a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_h
 
     let mut job = watched();
     job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("all"), "part\n");
+
+    let mut job = watched();
+    job.wait_for_file("ready").stop_with_archive();
+    job.resume("").status();
+    assert_eq!(job.stop().read("all"), "part\n");
+
+    let mut job = watched();
+    job.wait_for_file("ready").tell("looks").kill_rank(0).wait_for_recovery();
     job.tell("stop");
     job.assert_halts(&["asks after process"]);
 }

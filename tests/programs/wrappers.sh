@@ -16,8 +16,10 @@ relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $?
 late) touch waiting; until [ -e go ] || [ ! -e "$PWD" ]; do :; done; echo late >>log; exec "$@" ;;
 watched)
     if "$@"; then
-        sleep 1; echo part >part
+        await asking; sleep 1; echo part >part
     else
+        if [ -e looks ]; then [ -d "/proc/$(<pid)" ]; fi
+        touch asking
         while kill -0 "$(<pid)" 2>/dev/null; do sleep 0.1; done
         cat part >all || true
     fi

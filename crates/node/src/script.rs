@@ -1,13 +1,14 @@
-//! `regrow __finish IMAGE... OPEN...`: what a restored rank becomes as it exits, if a script had started it.
+//! `regrow __finish IMAGE... ID... OPEN...`: what a restored rank becomes as it exits, if a script had started it.
 //!
 //! Each IMAGE is a descriptor that holds a process of that script, captured as it waited for the one before.
+//! Each ID names a file among the claims, which makes the process id that an image had answer until it has ended.
 //! Each OPEN is a descriptor that takes the place of some of theirs, as `FILE:PLACE FD PLACE FD ...`. A PLACE counts
 //! images, and the FD of a working directory is `AT_FDCWD`.
 
 use regrow_shm::{Board, fd};
 use rustix::process::{Pid, Signal, WaitOptions};
 use std::fs::File;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 
 /// The file, and who had it at which descriptor.
@@ -21,6 +22,7 @@ fn parse_open(word: &[u8]) -> Option<(OwnedFd, Vec<[i32; 2]>)> {
 pub fn finish() -> ! {
     let words = std::env::args_os().skip(2).map(OsStringExt::into_vec);
     let (open, images): (Vec<_>, Vec<_>) = words.partition(|word| word.contains(&b':'));
+    let (ids, images): (Vec<_>, Vec<_>) = images.into_iter().partition(|word| word.contains(&b'/'));
     let images: Option<Vec<RawFd>> =
         images.iter().map(|word| str::from_utf8(word).ok()?.parse().ok()).collect();
     let open: Option<Vec<_>> = open.iter().map(|word| parse_open(word)).collect();
@@ -54,9 +56,24 @@ pub fn finish() -> ! {
             }
             _ => crash(),
         }
+        ids.get(place as usize).into_iter().for_each(|id| forget_id(&board, id));
     }
     let status = board.child_status();
     if libc::WIFEXITED(status) { std::process::exit(libc::WEXITSTATUS(status)) } else { crash() }
+}
+
+#[expect(clippy::disallowed_methods, reason = "this process has no event loop")]
+fn forget_id(board: &Board<impl AsFd>, name: &[u8]) {
+    use regrow_undo::outage::{is_outage, wait_out};
+    let path = [&board.claims()[..], b"/", name].concat();
+    // An earlier incarnation may have come this far.
+    match wait_out(|&errno| is_outage(errno), |_| rustix::fs::unlink(&path[..])) {
+        Ok(()) | Err(rustix::io::Errno::NOENT) => {}
+        Err(errno) => {
+            board.complain(&format!("its script cannot use the job directory: {errno}"));
+            crash()
+        }
+    }
 }
 
 /// The daemon then halts the job if there is a complaint, and otherwise restarts the rank.

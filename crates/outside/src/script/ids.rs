@@ -1,7 +1,8 @@
 //! The process ids of a captured script. From a failure until the program ends the script has no process, and then
 //! it has another id. Whoever asks after the old one, as `kill -0` does, would be told that it has finished.
 //!
-//! So the job directory has a file for each such id until the script goes on, and that answer halts the job instead.
+//! So the job directory has a file for each such id, until the script goes on or its restored process has ended.
+//! Meanwhile `kill -0` succeeds, and any other question about the id halts the job.
 
 use crate::Session;
 use crate::files::{Log, Place, this_host};
@@ -17,14 +18,21 @@ fn name(pid: u32) -> Vec<u8> {
 }
 
 impl Session<'_> {
-    pub(super) fn note_ids(&mut self, pids: &[u32]) {
-        pids.iter().for_each(|&pid| drop(self.in_job_directory(|log| log.open(&name(pid), OFlags::empty()))));
+    /// Returns the names of their files.
+    pub(super) fn note_ids(&mut self, pids: &[u32]) -> Vec<Vec<u8>> {
+        let names = Vec::from_iter(pids.iter().map(|&pid| name(pid)));
+        self.keep_ids(&names);
+        names
+    }
+
+    pub(super) fn keep_ids(&mut self, names: &[Vec<u8>]) {
+        names.iter().for_each(|name| drop(self.in_job_directory(|log| log.open(name, OFlags::empty()))));
     }
 
     /// These processes are alive, and about to go on.
-    pub(super) fn forget_ids(&mut self, pids: &[u32]) {
-        for &pid in pids {
-            self.in_job_directory(|log| match rustix::fs::unlink(log.path(&name(pid))) {
+    pub(super) fn forget_ids(&mut self, names: &[Vec<u8>]) {
+        for name in names {
+            self.in_job_directory(|log| match rustix::fs::unlink(log.path(name)) {
                 Err(rustix::io::Errno::NOENT) => Ok(()),
                 removed => removed,
             });
@@ -49,11 +57,14 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
         result.map_or_else(|| rustix::fs::stat(format!("/proc/{pid}")).is_err(), |it| it == failure(ESRCH));
     let is_noted = || patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None);
     if is_gone && is_noted() {
+        if call.number == SYS_kill && call.int(1) == 0 {
+            return Some(0);
+        }
         super::halt_by(
             board,
             &format!(
                 "its script or a child asks after process {pid}, which was the script of a rank that has been \
-                 restarted, and has not finished. Wait for a file or a lock instead"
+                 restarted, and has not finished. Wait with `kill -0`, or for a file"
             ),
         );
     }

@@ -62,7 +62,8 @@ pub enum Script {
 pub struct Images {
     /// Innermost first.
     processes: Vec<Vec<u8>>,
-    pids: Vec<u32>,
+    /// The files that stand for their ids (`ids`).
+    ids: Vec<Vec<u8>>,
     named: Vec<Named>,
     /// The descriptors that get a stand-in (`nameless`), each after its process's place.
     lost: Vec<(usize, RawFd)>,
@@ -136,10 +137,9 @@ impl Session<'_> {
             false => ancestors.iter().copied().map(image_of).collect(),
         };
         let images = images.and_then(|processes| {
-            self.note_ids(&ancestors);
             Ok(Images {
                 processes,
-                pids: ancestors.clone(),
+                ids: self.note_ids(&ancestors),
                 named: self.find_named(&ancestors)?,
                 lost: nameless::find_shared(&ancestors),
                 gone: None,
@@ -179,6 +179,12 @@ impl Session<'_> {
                 "it failed while its script alone had a lock on {name}, which any process may have taken since. Let \
                  the program inherit that lock"
             ));
+        }
+        // The new leg has a directory of its own, and other scripts may still have these ids.
+        if let Script::Lost(images) = &self.outside.script
+            && self.outside.files.comes_from_archive()
+        {
+            self.keep_ids(&images.ids.clone());
         }
         IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
     }
@@ -222,7 +228,7 @@ impl Session<'_> {
     /// Live. The script has not been lost, and is about to go on.
     fn return_to_script(&mut self) {
         if let Script::Kept(Ok(images)) = &self.outside.script {
-            self.forget_ids(&images.pids.clone());
+            self.forget_ids(&images.ids.clone());
         }
         self.return_locks_to_script(None);
     }
@@ -250,6 +256,7 @@ fn finish(images: &Images, opened: Vec<Option<OwnedFd>>) -> rustix::io::Result<s
         }
         words.push(file.into_raw_fd().to_string().into_bytes());
     }
+    words.extend(images.ids.iter().cloned());
     let holders = images.named.iter().map(|it| &it.holders);
     for (file, holders) in opened.into_iter().zip(holders).chain([(None, &images.lost)]) {
         let file = file.map_or_else(nameless::make_stand_in, Ok)?;
