@@ -157,3 +157,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Archives that were still needed could be deleted](bug-archives-deleted-early.md) | by a leg that had been cut off, or after one machine could not see them |
 | [A silent vault](bug-silent-vault.md) | survivors with full logs waited for it as long as for a slow one |
 | [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
+| [A finished job whose farewell could not be read was run again](bug-unreadable-farewell.md) | an error or a wrong bit changed how a job seemed to have ended |

@@ -5,6 +5,7 @@
 //!
 //! Each has the job's id in its name and its contents, because the daemons of a job that was moved away still write to its old path.
 
+use crate::archive::checked::{decode, encode};
 use crate::{Costs, JobDir, RankReport, files};
 use regrow_control::View;
 use regrow_protocol::roster::End;
@@ -85,6 +86,19 @@ impl JobDir {
         committed.find_map(|name| self.own_note(&directory.join(name))).map(|note| note.end)
     }
 
+    /// Whether the job may have ended with 0, though [`JobDir::last_farewell`] does not say so. That leaves out what it cannot read.
+    pub fn may_have_finished(&self) -> bool {
+        let id = format!(".{:016x}.", self.description().id);
+        let is_end = |name: &str| name.contains(&id) && name.ends_with(COMMITTED);
+        let may_have_ended = match fs::read_dir(self.leg_path().join(NOTES)) {
+            Err(error) => !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory),
+            Ok(mut entries) => {
+                entries.any(|it| it.map_or(true, |it| is_end(&it.file_name().to_string_lossy())))
+            }
+        };
+        may_have_ended && self.committed_end().is_none_or(|end| end.code == 0)
+    }
+
     /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.
     pub fn last_farewell(&self) -> Option<Farewell> {
         let directory = self.leg_path().join(NOTES);
@@ -109,10 +123,6 @@ impl JobDir {
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("a Vec accepts every write")
-}
-
 fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    postcard::from_bytes(&fs::read(path).ok()?).ok()
+    decode(&fs::read(path).ok()?)
 }

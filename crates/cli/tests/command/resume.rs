@@ -40,3 +40,39 @@ fn strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged()
         assert_eq!(sandbox.run("regrow resume --check job").code, Some(code), "{}", strangers.len());
     }
 }
+
+#[test]
+fn a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again() {
+    use regrow_control::{JobState, View};
+    use regrow_protocol::roster::{End, Roster};
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job -- true").code, Some(0));
+    let end = End { code: 0, halted: false, report: String::new() };
+    let roster = Roster { version: 2, end: Some(end.clone()), ..Roster::default() }.into();
+    let view = View { roster, state: JobState::Finished, ..View::default() };
+    let farewell = regrow_job::Farewell {
+        machine: "m0".into(),
+        view,
+        ranks: vec![],
+        costs: [].into(),
+        end,
+        committed: true,
+    };
+    regrow_job::JobDir::open(&sandbox.path("job")).unwrap().say_farewell(&farewell).unwrap();
+    let check = || sandbox.run("regrow resume --check job").code;
+    assert_eq!(check(), Some(3));
+
+    for directory in ["job/farewells", "job/views"] {
+        let file = std::fs::read_dir(sandbox.path(directory)).unwrap().next().unwrap().unwrap().path();
+        let sound = std::fs::read(&file).unwrap();
+        for at in 0..sound.len().min(10) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 2;
+            std::fs::write(&file, damaged).unwrap();
+            assert_eq!(check(), Some(2), "byte {at} in {directory}");
+        }
+        std::fs::write(&file, sound).unwrap();
+    }
+    sandbox.shell("rm -r job/farewells; ln -s farewells job/farewells");
+    assert_eq!(check(), Some(2));
+}

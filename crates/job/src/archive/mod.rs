@@ -7,7 +7,7 @@
 //!   damaged        a machine has found one of the parts to be wrong
 //! ```
 
-mod checked;
+pub(crate) mod checked;
 mod part;
 
 pub use part::Label;

@@ -119,6 +119,11 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
                 )
             }))
         }
+        // Going on would take back the results of a job that has finished, or have a batch script run it again.
+        _ if job.may_have_finished() => Err(refusal!(
+            "cannot tell whether the job in {path} has finished: the farewells/ or views/ in {} are damaged or cannot be read. Nothing was changed. Repair that, or delete its farewells/ if you know that the job has not finished.",
+            job.leg_path().display()
+        )),
         _ => Ok(choice::choose(job, &survey.view.roster.archives.kept)?.ok_or_else(|| {
             Nothing(
                 NO_ARCHIVE,
