@@ -145,7 +145,12 @@ impl Keeper {
             self.keep_range(&replaced, ALL)?;
         }
         self.keep_name(to, Fate::Made)?;
-        let Some(source) = source else { return Ok(()) };
+        let Some(source) = source else {
+            // What is supplied may be a directory, with names that get no record here. They are known to be new only if
+            // the one that it replaces has been listed.
+            let may_be_replaced = how == Move::Replacing && look(to)?.is_some_and(|it| it.kind.is_dir());
+            return if may_be_replaced { self.keep_move(to, to, Move::NotReplacing) } else { Ok(()) };
+        };
         if let Some(id) = self.keep_range(&source, 0..0)? {
             self.note(&Record::Moved(id, to.to_vec()))?;
             self.announce(&source, from, to)?;

@@ -301,6 +301,20 @@ fn a_directory_may_move_between_any_look_and_its_call() {
     assert!(refusals.get() <= 3 + config.cases / 500, "{} of {} were refused", refusals.get(), config.cases);
 }
 
+#[test]
+fn a_directory_that_was_not_there_at_the_look_may_replace_an_empty_one() {
+    let (mut world, _) = model(false);
+    world.run(&[MakeDirectory("e")]);
+    let listing = world.pass_cut();
+    let (late, empty) = (world.path("f"), world.path("e"));
+    world.keeper().before_moving(at(&late), at(&empty), crate::Move::Replacing).unwrap();
+    world.run(&[Move("d", "f")]);
+    fs::rename(late, empty).unwrap();
+    world.run(&[Move("e", "d")]);
+    world.roll_back(2).unwrap();
+    assert_eq!(world.listing(), listing);
+}
+
 fn is_refused(turns: Vec<(usize, i32, Call)>) -> bool {
     let (mut world, _) = model(false);
     world.run(&[MakeDirectory("e"), Append("e/a", 30), Append("e/b", 40), Append("d/a", 50)]);
