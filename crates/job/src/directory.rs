@@ -189,7 +189,7 @@ impl JobDir {
                 // These are left by a command that was killed while it made the job.
                 let is_harmless = match &*entry.file_name().to_string_lossy() {
                     STARTED | legs::LEGS => fs::read_dir(entry.path())?.next().is_none(),
-                    name => name == KEY || name.starts_with(legs::DRAFT),
+                    name => name == KEY || name == INPUT || name.starts_with(legs::DRAFT),
                 };
                 if !is_harmless {
                     return Ok(false);
