@@ -12,6 +12,7 @@ Farewells and views had no checksum, and one that could not be read counted as a
 ## Fix
 
 Both have the checksum that an archive's index has. A resume refuses if a committed farewell may exist, unless one that is sound has a code other than 0.
+If only the view is lost, `regrow attach` cannot check that the output is whole. It exits with 70, and says that the job ended with 0.
 
 ## Cost
 

@@ -71,6 +71,11 @@ fn a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again() {
             std::fs::write(&file, damaged).unwrap();
             assert_eq!(check(), Some(2), "byte {at} in {directory}");
         }
+        if directory == "job/views" {
+            assert!(regrow_job::JobDir::open(&sandbox.path("job")).unwrap().claim("m0"));
+            let outcome = sandbox.run("regrow attach job");
+            assert!(outcome.stderr.contains("do not run it again"), "{outcome:?}");
+        }
         std::fs::write(&file, sound).unwrap();
     }
     sandbox.shell("rm -r job/farewells; ln -s farewells job/farewells");
