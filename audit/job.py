@@ -320,4 +320,5 @@ class Job:
     def finish(self):
         self.advance()
         self.signal("finish")
+        (self.folder / "linger").unlink(missing_ok=True)
         self.ended(0)

@@ -18,6 +18,9 @@ MPICH lets a job succeed in which some ranks exit with 0 and never call `MPI_Fin
 does that sends its messages of the barrier as it exits, and waits for none. The barrier is then no longer sure to hold the others, but under MPICH
 they would not have returned from it at all. Each rank flushes stdout before it waits, since another may end the job meanwhile.
 
+The audit's `scribe` had two ranks that exited early, and now wait. So `drain-leavers`, `stops-leavers` and `power-cuts-leavers` repeat its scenarios
+with ranks that have exited.
+
 Tests in which a rank exited while others went on now part after the barrier: `moments.c`, `staggered.c`, `stragglers.c`, `rotation.c`, and the
 audit's `archive-unsynced-leaver` and `damaged-archives-of-leavers`. The simulator still lets a rank end at any point, which includes all that a real
 one can do.

@@ -93,6 +93,7 @@ MOMENTS = [any_time, in_archive, in_stop, in_resume, in_recovery, in_drain]
 
 @scenario("power-cut", [46, 47, 48], quick=True, moments=[in_archive], seed=30)
 @scenario("power-cuts", [46, 47, 48], moments=MOMENTS * 2, seed=31)
+@scenario("power-cuts-leavers", [46, 47, 48], moments=MOMENTS, seed=27, have_exited=True)
 @scenario("power-cuts-archiving", [46, 47, 48], moments=[in_archive] * 10, seed=32)
 @scenario("power-cuts-stopping", [46, 47, 48], moments=[in_stop] * 10, seed=33)
 @scenario("power-cuts-rolling-back", [46, 47, 48], moments=[in_roll_back] * 4, seed=34)

@@ -32,6 +32,14 @@ def load(job, options, every="1s", timeout="5s", bulk=0, steps=0, pause=3000, pr
               program, steps, pause, bulk, script=script)
 
 
+def let_most_exit(job):
+    """All ranks of `scribe` pass MPI_Finalize. The odd ones that stayed go on writing files, which then show the steps."""
+    job.signal("linger")
+    job.signal("finish")
+    job.until("the last ranks have exited", lambda: all(rank["exit"] == 0 for rank in job.status()["ranks"][-2:]))
+    job.pace = 1, "file"
+
+
 def redundant(job, k=3):
     job.advance()
     job.until(f"can_lose is {k - 1} again", lambda: job.status()["can_lose"] == k - 1)

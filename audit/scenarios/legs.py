@@ -10,7 +10,7 @@ import time
 
 from job import descendants, end_descendants, process_name, send
 
-from .common import load, require
+from .common import let_most_exit, load, require
 
 ARCHIVES_ARE_USED, STOPS, NOTHING_TWICE = 46, 25, 49
 # Fewer machines than at first, more, and in other racks.
@@ -22,18 +22,13 @@ class Legs:
     """A job with archives. It remembers which lines of output an archive covers, since those can never be undone."""
 
     def __init__(self, job, options=SPARES, seed=0, archive_every="1s", program="scribe", have_exited=False, **settings):
-        """With `have_exited`, all ranks pass MPI_Finalize first. Most exit, and rank 1's files then show the steps."""
         self.job, self.choose, self.number, self.covered = job, random.Random(seed), 0, set()
         self.only_stopped = True
         archives = f"--archive-every {archive_every}" if archive_every else ""
         load(job, f"{options} {archives} --wait-for-machines 10s", program=program, **{"bulk": 16384, **settings})
         job.advance()
-        self.have_exited = have_exited
         if have_exited:
-            job.signal("linger")
-            job.signal("finish")
-            job.until("the last ranks have exited", lambda: all(rank["exit"] == 0 for rank in job.status()["ranks"][-2:]))
-            job.pace = 1, "file"
+            let_most_exit(job)
 
     def shown(self, name="stdout"):
         return self.job.text(name).split("\n")[:-1]
@@ -131,12 +126,7 @@ class Legs:
         require(self.runs_again(), "`resume` refused: " + " ".join(self.job.text("stderr").splitlines()[-2:]))
 
     def finish(self):
-        if self.have_exited:
-            self.job.advance()
-            (self.job.folder / "linger").unlink()
-            self.job.ended(0)
-        else:
-            self.job.finish()
+        self.job.finish()
         self.collect()
 
     def collect(self):

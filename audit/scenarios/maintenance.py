@@ -5,7 +5,7 @@ import random
 import resource
 import time
 
-from .common import load, redundant, require, scenario, up
+from .common import let_most_exit, load, redundant, require, scenario, up
 
 
 def ranks_on(status, *names):
@@ -37,10 +37,13 @@ def doctor(job):
 @scenario("drain", [55], quick=True, options="--machines 6 --spares 2", drained=["m0"], rack=None)
 @scenario("drain-no-spare", [55], options="--machines 8", drained=["m0", "m1"], rack=None)
 @scenario("drain-rack", [55], options="--machines 12 --racks 4", drained=["m0", "m1", "m2"], rack="r0")
-def drain(job, options, drained, rack):
+@scenario("drain-leavers", [55], options="--machines 6 --spares 2", drained=["m0", "m5"], rack=None, have_exited=True)
+def drain(job, options, drained, rack, have_exited=False):
     """The moment that it returns, they are switched off together with as many others as `can_lose` allows."""
     load(job, options, program="scribe", every="3s", bulk=16384)
     job.checkpointed()
+    if have_exited:
+        let_most_exit(job)
     redundant(job)
     before = job.status()
     must(job, "drain", *(["--rack", rack] if rack else drained))

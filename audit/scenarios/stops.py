@@ -13,6 +13,7 @@ from .legs import SPARES, Legs
 @scenario("stops", [25, 47, 48, 49], times=16, seed=41, archive_every=None)
 @scenario("stops-amid-archives", [25, 47, 48, 49], times=10, seed=42, archive_every="200ms")
 @scenario("stops-wildcards", [25, 47, 49], times=10, seed=43, program="traffic")
+@scenario("stops-leavers", [25, 47, 48, 49], times=4, seed=47, archive_every=None, have_exited=True)
 def stops(job, times, **settings):
     legs = Legs(job, **settings)
     for _ in range(times):
