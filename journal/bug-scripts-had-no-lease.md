@@ -14,8 +14,7 @@ Scripts and children never looked at a lease, so the window was as long as they 
 The daemon puts each lease on the board, and renews it when a process asks there. A watched process waits for it before each call that may change a
 file. Such a request does not join the rank's queue, since these processes make no receipts. One whose daemon has gone ends itself.
 
-One call can still be late: that of a process which is frozen between its look at the lease and the kernel's change. Nothing outside that machine can
-recall it, and a silent machine with an open claim looks the same as one that has died in a write, which must be survived. That needs fencing.
+The gap between the look at the lease and the call is [another bug](bug-paused-before-a-call.md).
 
 ## Cost
 

@@ -22,6 +22,7 @@ mod kill;
 mod late_input;
 mod late_names;
 mod lateness;
+mod leases;
 mod limits;
 mod locks;
 mod loose_ends;

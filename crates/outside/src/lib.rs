@@ -12,6 +12,7 @@
 //! | `time`, `identity`, `canary`, `random_device`, `files`, `children` | know what each call means |
 //! | `code` | makes the rank and its script run the kept copies of programs and libraries |
 //! | `script` | watches the processes around the rank, which replay runs again |
+//! | `lease` | keeps a process that has been paused from making a change late |
 //! | `limits`, `outage` | keep the program's limits, and a file server's errors, from stopping this work |
 //! | `undoing` | keeps what is needed to put files back as they were at an archive |
 //!
@@ -23,6 +24,7 @@ mod children;
 mod code;
 mod files;
 mod identity;
+mod lease;
 mod limits;
 mod outage;
 mod patch;
@@ -80,6 +82,7 @@ pub struct Outside {
     /// Why the latest capture left out a process of the script that does not wait for the rank.
     detached: Option<String>,
     keeper: Option<regrow_undo::Keeper>,
+    alarm: Option<lease::Alarm>,
     /// The files that the rank writes in place of `tee`.
     logs: Vec<RawFd>,
     /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on
@@ -102,6 +105,7 @@ impl Outside {
             script: script::Script::None,
             detached: None,
             keeper: None,
+            alarm: None,
             logs: Vec::new(),
             has_had_helpers: false,
             has_writable_mapping: false,
@@ -211,6 +215,7 @@ impl Session<'_> {
         files::note_beginning_of_replay(now.try_into().unwrap_or_default());
         self.keep_script();
         self.prepare_files_for_capture();
+        self.outside.alarm = None;
         self.outside.clocks.note_capture();
         time::freeze();
         threads::forget_process();

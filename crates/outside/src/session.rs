@@ -48,6 +48,9 @@ pub trait Recorder {
     /// Waits until every receipt so far is saved, and no other incarnation can change a file.
     fn await_lease(&mut self);
 
+    /// After `await_lease`: when the lease ends, by the machine's clock. `None` if there is no daemon.
+    fn lease_end(&mut self) -> Option<Duration>;
+
     /// After `await_lease`: the number of the latest archive's cut that the whole job has passed, or 0.
     fn cut(&mut self) -> u64;
 

@@ -86,6 +86,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
         }
     }
 
+    fn lease_end(&mut self) -> Option<Duration> {
+        self.link.daemon().map(|daemon| daemon.lease_end())
+    }
+
     fn cut(&mut self) -> u64 {
         self.link.daemon().map_or(0, |daemon| daemon.cut())
     }

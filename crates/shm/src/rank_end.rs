@@ -438,9 +438,7 @@ impl RankEnd {
         self.note_outside_use(true);
         // Either a daemon that ends the lease sees that, or we see that it has.
         sync::fence(SeqCst);
-        while self.has_unsaved
-            || crate::clock() + slack >= Duration::from_nanos(self.header().from_daemon.lease.load(Relaxed))
-        {
+        while self.has_unsaved || crate::clock() + slack >= self.lease_end() {
             let permitted = self.header().from_daemon.effects_permitted.load(Acquire);
             self.tell(&Record::Effect);
             self.wait_until(Awaited::Lease, |end| {
@@ -448,6 +446,11 @@ impl RankEnd {
             });
             self.has_unsaved = false;
         }
+    }
+
+    /// By [`clock`](crate::clock).
+    pub fn lease_end(&self) -> Duration {
+        Duration::from_nanos(self.header().from_daemon.lease.load(Relaxed))
     }
 
     /// The cut that a change falls after, if it is made straight after [`await_lease`](Self::await_lease).

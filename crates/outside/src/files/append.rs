@@ -7,7 +7,6 @@ use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
 use super::location::refresh;
 use super::read::Asked;
-use super::write::write_with;
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, borrow};
@@ -48,8 +47,7 @@ impl Session<'_> {
             if made.len < bytes.len() {
                 session.await_lease_to_write(fd, 0..0);
                 session.claim(Stage::Begun, vec![claim.clone()], None);
-                session.recorder.await_lease();
-                let written = write_with(fd, &bytes[made.len..], None, flag);
+                let written = session.write_leased(fd, &bytes[made.len..], None, flag);
                 let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
                 if made.len > 0 && (written < 0 || reached != end + written as u64) {
                     let name = session.outside.files.table[fd].name();

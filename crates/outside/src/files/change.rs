@@ -195,8 +195,8 @@ impl Session<'_> {
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
             return LOOK_AGAIN;
         }
-        self.recorder.await_lease();
-        pinned.map_or_else(|| call.execute(), |pinned| pinned.answer(pinned.call.execute()))
+        let result = self.execute_leased(pinned.as_ref().map_or(call, |pinned| pinned.call));
+        pinned.map_or(result, |pinned| pinned.answer(result))
     }
 
     pub(super) fn look_at(&mut self, call: Syscall, place: Option<Place>) -> Option<Edit> {

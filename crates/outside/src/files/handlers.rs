@@ -104,9 +104,12 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     }
     HAS_NEWS.store(true, SeqCst);
     IS_TABLE_STALE.fetch_or(!is_transient, SeqCst);
-    others::keep_for(&board, call).or_else(|| {
-        flags_of(call, route::place_of(call)?)?;
-        let opened = call.execute();
+    others::prepare(&board, call).or_else(|| {
+        let changed = crate::lease::change(&board, call, call);
+        if route::place_of(call).and_then(|place| flags_of(call, place)).is_none() {
+            return changed;
+        }
+        let opened = changed.unwrap_or_else(|| call.execute());
         match usize::try_from(opened).map(|fd| OPENED.get(fd / 64)) {
             Ok(Some(word)) => drop(word.fetch_or(1 << (opened % 64), SeqCst)),
             Ok(None) => IS_TABLE_STALE.store(true, SeqCst),

@@ -18,7 +18,7 @@ use super::location::{refresh, reopen};
 use super::table::{Kind, State, is_listed};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, borrow, failure, returned};
+use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock, fd};
 use regrow_undo::identity::{true_size, true_size_where};
@@ -132,10 +132,10 @@ impl Session<'_> {
             self.follow_offset(fd);
         }
         let file = &self.outside.files.table[fd];
-        let write = || write_with(fd, bytes, at, appends.filter(|&appends| appends != has_flag));
+        let flag = appends.filter(|&appends| appends != has_flag);
         let question = Question::about(libc::SYS_write, fd as usize);
         if file.state == State::Scratch {
-            let result = write();
+            let result = write_with(Syscall::execute, fd, bytes, at, flag);
             self.halt_if_outage(fd, result);
             return result;
         } else if !file.is_writable() {
@@ -143,7 +143,7 @@ impl Session<'_> {
         } else if bytes.is_empty() {
             return 0;
         } else if file.found.kind == Kind::Generated {
-            return self.remember(question, |_| write());
+            return self.remember(question, |_| write_with(Syscall::execute, fd, bytes, at, flag));
         } else if appends.unwrap_or(has_flag) {
             return self.append(fd, bytes, at.is_none());
         }
@@ -175,6 +175,7 @@ impl Session<'_> {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
                 self.await_lease_to_write(fd, start..start + bytes.len() as u64);
+                let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);
                 let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
                 if result == bytes.len() as i64 {
                     self.recorder.pass();
@@ -482,12 +483,22 @@ impl Session<'_> {
         missing
     }
 
+    pub(super) fn write_leased(
+        &mut self,
+        fd: RawFd,
+        bytes: &[u8],
+        at: Option<u64>,
+        appends: Option<bool>,
+    ) -> Returned {
+        write_with(|call| self.execute_leased(call), fd, bytes, at, appends)
+    }
+
     fn write_again(&mut self, fd: RawFd, mut start: u64, mut rest: &[u8]) {
         let file = &self.outside.files.table[fd];
         let (appends, name) = ((file.found.flags & libc::O_APPEND != 0).then_some(false), file.name());
         while !rest.is_empty() {
             self.await_lease_to_write(fd, start..start + rest.len() as u64);
-            let result = write_with(fd, rest, Some(start), appends);
+            let result = self.write_leased(fd, rest, Some(start), appends);
             let Ok(len) = usize::try_from(result) else {
                 let error = std::io::Error::from_raw_os_error(-result as i32);
                 self.recorder.halt(format!("what it wrote to {name} cannot be written again: {error}"))
@@ -534,7 +545,8 @@ impl Session<'_> {
             for (_, range) in &writes {
                 session.await_lease_to_write(fd, range.clone());
                 let held = &session.outside.files.table[fd].written.get_or_insert_default().held_back;
-                match write_with(fd, &held[&range.start].1, Some(range.start), appends) {
+                let bytes = held[&range.start].1.clone();
+                match session.write_leased(fd, &bytes, Some(range.start), appends) {
                     error @ ..0 => return Err(Errno::from_raw_os_error(-error as i32)),
                     len if len as u64 != range.end - range.start => return Err(Errno::IO),
                     _ => {}
@@ -558,16 +570,16 @@ impl Session<'_> {
         &mut self,
         fd: RawFd,
         range: Range<u64>,
-        write: impl Fn() -> Returned,
+        write: impl Fn(&mut Self) -> Returned,
     ) -> Returned {
-        let result = write();
+        let result = write(self);
         let Some(errno) = self.outage_in(fd, result) else { return result };
         let mut failed = errno;
         self.wait_out(&format!("write {}", self.outside.files.table[fd].name()), |session| {
             session.store_again(fd, failed);
             session.claim_for_writing(fd, range.clone());
             session.await_lease_to_write(fd, range.clone());
-            let result = write();
+            let result = write(session);
             session.outage_in(fd, result).inspect(|&errno| failed = errno).map_or(Ok(result), Err)
         })
     }
@@ -604,14 +616,22 @@ impl Session<'_> {
 }
 
 /// `appends` is given only where it differs from the file's own flag, since old kernels refuse it.
-pub fn write_with(fd: RawFd, bytes: &[u8], at: Option<u64>, appends: Option<bool>) -> Returned {
+fn write_with(
+    execute: impl FnOnce(Syscall) -> Returned,
+    fd: RawFd,
+    bytes: &[u8],
+    at: Option<u64>,
+    appends: Option<bool>,
+) -> Returned {
     let flag = appends.map_or(0, |appends| if appends { libc::RWF_APPEND } else { libc::RWF_NOAPPEND });
-    let flags = rustix::io::ReadWriteFlags::from_bits_retain(flag as u32);
-    returned(crate::limits::imposed(libc::SYS_write, || match (at, appends) {
-        (Some(at), None) => rustix::io::pwrite(borrow(fd), bytes, at),
-        (None, None) => rustix::io::write(borrow(fd), bytes),
-        _ => rustix::io::pwritev2(borrow(fd), &[std::io::IoSlice::new(bytes)], at.unwrap_or(u64::MAX), flags),
-    }))
+    let part = [bytes.as_ptr() as usize, bytes.len()];
+    let (number, [start, len]) = match (at, appends) {
+        (Some(_), None) => (libc::SYS_pwrite64, part),
+        (None, None) => (libc::SYS_write, part),
+        _ => (libc::SYS_pwritev2, [&raw const part as usize, 1]),
+    };
+    let args = [fd as usize, start, len, at.unwrap_or(u64::MAX) as usize, 0, flag as usize];
+    execute(Syscall { number, args })
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 use super::{flags_of, parent};
 use crate::syscall::{Returned, Syscall, borrow};
 use libc::*;
+use regrow_shm::Board;
 use rustix::fs::{CWD, Mode, OFlags};
 use std::os::fd::BorrowedFd;
 
@@ -13,7 +14,7 @@ fn is_on_fuse(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
 }
 
 /// Makes the call, if it opens such a file for writing.
-pub fn open(call: Syscall) -> Option<Returned> {
+pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let place = crate::route::place_of(call)?;
     let flags = flags_of(call, place).filter(|flags| flags & O_ACCMODE != O_RDONLY)? | O_SYNC;
     let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
@@ -24,5 +25,6 @@ pub fn open(call: Syscall) -> Option<Returned> {
         SYS_creat => Syscall { number: SYS_open, ..call.with(2, call.args[1]) },
         _ => call,
     };
-    Some(call.with(place.argument + 1, flags as usize).execute())
+    let call = call.with(place.argument + 1, flags as usize);
+    Some(crate::lease::change(board, call, call).unwrap_or_else(|| call.execute()))
 }

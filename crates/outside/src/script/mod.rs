@@ -89,8 +89,9 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
             history::follow(call, place, || {
                 changes::check(call, place)
                     .or_else(|| crate::undoing::others::prepare(&board(), call))
-                    .or_else(|| crate::files::writing_through::open(call))
+                    .or_else(|| crate::files::writing_through::open(&board(), call))
                     .or_else(|| crate::files::lock_for_child(&board(), call))
+                    .or_else(|| crate::lease::change(&board(), call, call))
             })
         }
     }

@@ -148,13 +148,16 @@ fn answer(call: Syscall) -> Option<Returned> {
                 if pinned.failure.is_none() {
                     insist_on(|| crate::files::claim_for_child(pinned.call));
                 }
-                let result = prepare(&board, call).or_else(|| writing_through::open(pinned.call));
+                let result = prepare(&board, call)
+                    .or_else(|| writing_through::open(&board, pinned.call))
+                    .or_else(|| crate::lease::change(&board, call, pinned.call));
                 return Some(pinned.answer(result.unwrap_or_else(|| pinned.call.execute())));
             }
             insist_on(|| crate::files::claim_for_child(call));
             prepare(&board, call)
-                .or_else(|| writing_through::open(call))
+                .or_else(|| writing_through::open(&board, call))
                 .or_else(|| crate::files::lock_for_child(&board, call))
+                .or_else(|| crate::lease::change(&board, call, call))
         }
     }
 }
@@ -170,7 +173,7 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     })
 }
 
-fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
+pub fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
     let (began, lease) = (clock(), board.lease());
     if began + 2 * LEASE_SLACK < lease || !crate::script::may_change(call, crate::route::place_of(call)) {
         return;

@@ -1,0 +1,208 @@
+//! Makes a change to a file only while the lease lasts, though the process may be paused at any instruction.
+//!
+//! To look at the clock and then make the call leaves a gap. So a timer is set for the end of the lease, and its handler
+//! turns back a thread that has not yet entered the kernel. A call that is merely slow is not disturbed.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::Session;
+use crate::syscall::{Returned, Syscall, failure};
+use crate::threads::real_pid;
+use libc::*;
+use regrow_shm::{Board, clock};
+use rustix::process::Pid;
+use std::arch::global_asm;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+/// The C library keeps this signal for cancelling threads, so no program uses it.
+const SIGNAL: usize = 32;
+const SA_RESTORER: usize = 0x0400_0000;
+/// The result of a call that was not made. No program gets it from the kernel.
+const TOO_LATE: Returned = -513;
+
+/// The C library's own handler, if it has set one.
+static DISPLACED: AtomicUsize = AtomicUsize::new(0);
+
+// The first function takes a `Syscall`, and the end of the lease in nanoseconds. It keeps the time in the red zone.
+global_asm!(
+    ".pushsection .text.regrow_lease, \"ax\", @progbits",
+    ".irp name, call, entered, too_late, return",
+    ".globl regrow_lease_\\name",
+    ".hidden regrow_lease_\\name",
+    ".endr",
+    "regrow_lease_call:",
+    ".cfi_startproc",
+    "mov r9, rdi",
+    "mov r8, rsi",
+    "mov eax, {clock_gettime}",
+    "mov edi, {clock}",
+    "lea rsi, [rsp - 16]",
+    "syscall",
+    "imul rax, qword ptr [rsp - 16], 1000000000",
+    "add rax, [rsp - 8]",
+    "cmp rax, r8",
+    "jae regrow_lease_too_late",
+    "mov rax, [r9]",
+    "mov rdi, [r9 + 8]",
+    "mov rsi, [r9 + 16]",
+    "mov rdx, [r9 + 24]",
+    "mov r10, [r9 + 32]",
+    "mov r8, [r9 + 40]",
+    "mov r9, [r9 + 48]",
+    "syscall",
+    "regrow_lease_entered:",
+    "ret",
+    "regrow_lease_too_late:",
+    "mov rax, {too_late}",
+    "ret",
+    ".cfi_endproc",
+    "nop",
+    "regrow_lease_return:",
+    "mov rax, {sigreturn}",
+    "syscall",
+    ".popsection",
+    clock_gettime = const SYS_clock_gettime,
+    clock = const CLOCK_BOOTTIME,
+    too_late = const TOO_LATE,
+    sigreturn = const SYS_rt_sigreturn,
+);
+
+unsafe extern "C" {
+    fn regrow_lease_call(call: &Syscall, end: u64) -> Returned;
+    fn regrow_lease_entered();
+    fn regrow_lease_too_late();
+    fn regrow_lease_return();
+}
+
+type Handler = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut ucontext_t);
+
+unsafe extern "C" fn turn_back(signal: c_int, info: *mut siginfo_t, context: *mut ucontext_t) {
+    let gap = regrow_lease_call as *const () as i64..regrow_lease_entered as *const () as i64;
+    // SAFETY: the kernel has filled both. Within the gap the stack is as it was at the call, so it can return from anywhere.
+    unsafe {
+        let next = &mut (*context).uc_mcontext.gregs[REG_RIP as usize];
+        if (*info).si_code == SI_TIMER && gap.contains(next) {
+            *next = regrow_lease_too_late as *const () as i64;
+        } else if let displaced @ 1.. = DISPLACED.load(Relaxed) {
+            // It ignores a signal from a timer.
+            std::mem::transmute::<usize, Handler>(displaced)(signal, info, context);
+        }
+    }
+}
+
+fn raw(number: i64, [a, b, c, d]: [usize; 4]) -> Returned {
+    Syscall { number, args: [a, b, c, d, 0, 0] }.execute_for_regrow()
+}
+
+/// A timer that signals the thread which made it.
+pub struct Alarm {
+    process: i32,
+    thread: Pid,
+    id: usize,
+}
+
+impl Alarm {
+    /// `None` if the user has as many timers as the system allows.
+    fn new() -> Option<Alarm> {
+        let (thread, mut id, mut event) = (rustix::thread::gettid(), 0i32, [0i32; 16]);
+        event[2..5].copy_from_slice(&[SIGNAL as i32, SIGEV_THREAD_ID, thread.as_raw_nonzero().get()]);
+        let args = [CLOCK_BOOTTIME as usize, &raw const event as usize, &raw mut id as usize, 0];
+        (raw(SYS_timer_create, args) == 0).then(|| Alarm { process: real_pid(), thread, id: id as usize })
+    }
+
+    /// Zero stops it.
+    fn set(&self, at: Duration) {
+        let setting = [0, 0, at.as_secs(), at.subsec_nanos().into()];
+        raw(SYS_timer_settime, [self.id, TIMER_ABSTIME as usize, &raw const setting as usize, 0]);
+    }
+}
+
+impl Drop for Alarm {
+    fn drop(&mut self) {
+        // A copy of the process has none of its timers.
+        if self.process == real_pid() {
+            raw(SYS_timer_delete, [self.id, 0, 0, 0]);
+        }
+    }
+}
+
+/// `None` if the call was not made, because the lease has ended.
+fn execute_before(end: Duration, call: Syscall, alarm: &mut Option<Alarm>) -> Option<Returned> {
+    if alarm.as_ref().is_none_or(|alarm| alarm.thread != rustix::thread::gettid()) {
+        *alarm = Alarm::new();
+    }
+    // The C library sets the handler and the mask as it likes, for example in `posix_spawn`.
+    let (handler, flags) = (turn_back as Handler as usize, (SA_SIGINFO | SA_RESTART) as usize | SA_RESTORER);
+    let (action, mut displaced) = ([handler, flags, regrow_lease_return as *const () as usize, 0], [0; 4]);
+    raw(SYS_rt_sigaction, [SIGNAL, &raw const action as usize, &raw mut displaced as usize, 8]);
+    if ![SIG_DFL, SIG_IGN, handler].contains(&displaced[0]) {
+        DISPLACED.store(displaced[0], Relaxed);
+    }
+    let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
+    raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
+
+    alarm.iter().for_each(|alarm| alarm.set(end));
+    // SAFETY: it makes the call, which the program asked for, and follows the calling convention.
+    let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64) };
+    let result = crate::limits::imposed(call.number, make);
+    alarm.iter().for_each(|alarm| alarm.set(Duration::ZERO));
+
+    if blocked & own != 0 {
+        raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const own as usize, 0, 8]);
+    }
+    // A file system in user space may give up a call for any signal.
+    (result != TOO_LATE && (result != failure(EINTR) || clock() < end)).then_some(result)
+}
+
+impl Session<'_> {
+    /// Live: makes a call that changes a file.
+    pub(crate) fn execute_leased(&mut self, call: Syscall) -> Returned {
+        loop {
+            self.recorder.await_lease();
+            let Some(end) = self.recorder.lease_end() else { return call.execute() };
+            if let Some(result) = execute_before(end, call, &mut self.outside.alarm) {
+                return result;
+            }
+        }
+    }
+}
+
+/// In a script, a child or a signal handler: makes `form`, which is the program's `call` or stands for it. `None` if
+/// that changes no file, and has not been made.
+pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option<Returned> {
+    // These change nothing by themselves, and others have more to do with them.
+    let is_indirect = matches!(call.number, SYS_execve | SYS_execveat | SYS_mmap | SYS_flock | SYS_fcntl);
+    while !is_indirect && crate::script::may_change(call, crate::route::place_of(call)) {
+        crate::undoing::others::await_lease(board, call);
+        if let Some(result) = execute_before(board.lease(), form, &mut None) {
+            return Some(result);
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::fd::AsRawFd;
+
+    #[test]
+    fn a_call_is_made_only_before_the_end() {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let args = [writer.as_raw_fd() as usize, c"x".as_ptr() as usize, 1, 0, 0, 0];
+        let write = |end| execute_before(end, Syscall { number: SYS_write, args }, &mut None);
+        assert_eq!([write(clock()), write(clock() + Duration::from_secs(3600))], [None, Some(1)]);
+        assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(1));
+    }
+
+    /// The kernel puts an interrupted thread back in front of its instruction, which is the very end of the gap.
+    #[test]
+    fn a_thread_in_front_of_its_call_is_turned_back() {
+        let ((reader, _writer), mut byte) = (std::io::pipe().unwrap(), 0u8);
+        let args = [reader.as_raw_fd() as usize, &raw mut byte as usize, 1, 0, 0, 0];
+        let end = clock() + Duration::from_millis(100);
+        assert_eq!(execute_before(end, Syscall { number: SYS_read, args }, &mut None), None);
+    }
+}

@@ -1,0 +1,25 @@
+# A process that was paused just before a call made it after it was replaced
+
+## How it showed
+
+A machine was paused as its rank was about to write, and woke after the successor had finished. An old value replaced the last, or a line
+was appended a second time. The job ended with 0.
+
+## Cause
+
+A process looked at its lease, and made its call some instructions later. A rank's signal handlers did not look at all.
+
+## Fix
+
+Ranks, scripts, children and handlers make each change through `crates/outside/src/lease.rs`. It sets a timer for the end of the lease, and then
+reads the clock and enters the kernel within one short stretch of code. The timer's handler turns back a thread that is still in that stretch, which
+then waits for another lease. A call that is merely slow is not disturbed.
+
+## Cost
+
+Each change makes six more system calls in a rank, and about fifteen in a script or a child. That was not measured. The timer uses signal 32, which
+the C library keeps from programs.
+
+## Test
+
+`leases::a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again`, and the unit tests of `lease.rs`.

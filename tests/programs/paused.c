@@ -1,0 +1,33 @@
+/* Writes a line to `log` once there is a file called `go`, in the way that its argument says. Before that it puts the
+ * id of the process that will write in `ready`. It ends when there is a file called `stop`. */
+#include "testing.h"
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+static void await(const char *name) {
+    while (access(name, F_OK) != 0) usleep(2000);
+}
+
+static void write_line(int flags) {
+    prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+    int log = open("log", O_CREAT | O_WRONLY | flags, 0644);
+    FILE *id = fopen("id", "w");
+    REQUIRE(id && fprintf(id, "%d", getpid()) > 0 && !fclose(id) && !rename("id", "ready"), "there is no `ready`");
+    await("go");
+    REQUIRE(write(log, "line\n", 5) == 5 && close(log) == 0, "the log cannot be written");
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "write|append|child");
+    if (strcmp(argv[1], "child")) {
+        write_line(strcmp(argv[1], "append") ? 0 : O_APPEND);
+    } else if (fork() == 0) {
+        write_line(O_APPEND);
+        _exit(0);
+    }
+    wait(NULL);
+    close(creat("done", 0644));
+    await("stop");
+    return MPI_Finalize();
+}
