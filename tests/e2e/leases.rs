@@ -3,12 +3,22 @@
 use regrow_tests::{Job, Process, Program, succeed};
 use rustix::process::Signal;
 use std::fs::read_to_string;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
 /// Longer than any lease.
 const PAUSE: Duration = Duration::from_millis(2500);
+
+const FIVE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
+
+/// The process that will make the change, and the command that lets it get as far as `point`.
+fn freezer(job: &mut Job, point: &str) -> (Process, Command) {
+    let pid = read_to_string(job.wait_for_file("ready").path("ready")).unwrap();
+    let mut command = Command::new(Program::new("freeze.c", "").path);
+    command.args([&pid, point, "line"]).current_dir(job.path(""));
+    (Process::find(pid.parse().unwrap()).unwrap(), command)
+}
 
 fn pause_daemon(job: &mut Job) -> Process {
     let status = job.status();
@@ -24,14 +34,47 @@ fn a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again() {
     for how in ["write", "append", "child"] {
         let options = "-n 1 --checkpoint-every 1h --failure-timeout 5m";
         let mut job = Job::run(options, &Program::new("paused.c", how));
-        let pid = read_to_string(job.wait_for_file("ready").path("ready")).unwrap();
-        succeed(Command::new(Program::new("freeze.c", "").path).args([&pid, "line"]).arg(job.path("go")));
+        let (process, mut freeze) = freezer(&mut job, "before");
+        succeed(&mut freeze);
         let daemon = pause_daemon(&mut job);
         sleep(PAUSE);
-        assert!(Process::find(pid.parse().unwrap()).unwrap().signal(Signal::CONT));
+        assert!(process.signal(Signal::CONT));
         sleep(Duration::from_millis(500));
         let early = read_to_string(job.path("log")).unwrap();
         daemon.signal(Signal::CONT);
         assert_eq!([early, job.stop().read("log")], ["", "line\n"], "{how}");
+    }
+}
+
+/// Wakes the rank after its successor has made the change, and its daemon once the rank has written that down.
+fn wake_late(job: &mut Job, wake: impl FnOnce()) {
+    let daemon = pause_daemon(job);
+    job.wait_for_file("done");
+    wake();
+    job.wait("the note of a late call", |job| {
+        std::fs::metadata(job.path("job/claims/late-0")).ok().filter(|it| it.len() > 0)
+    });
+    daemon.signal(Signal::CONT);
+    job.tell("stop");
+}
+
+#[test]
+fn a_write_that_lands_after_its_rank_was_replaced_halts_the_job() {
+    for how in ["write", "append"] {
+        let mut job = Job::run(FIVE, &Program::new("paused.c", how));
+        let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+        wake_late(job.wait_for_file("frozen"), || assert!(freeze.wait().unwrap().success()));
+        job.assert_halts(&["/log has finished that after it was replaced"]);
+    }
+}
+
+#[test]
+fn one_that_had_landed_before_the_pause_does_not() {
+    for how in ["write", "append"] {
+        let mut job = Job::run(FIVE, &Program::new("paused.c", how));
+        let (process, mut freeze) = freezer(&mut job, "after");
+        succeed(&mut freeze);
+        wake_late(&mut job, || assert!(process.signal(Signal::CONT)));
+        assert_eq!(job.finish_with(0).read("log"), "line\n");
     }
 }

@@ -158,7 +158,9 @@ impl Session<'_> {
                 session.claim(Stage::Doubted, claims.to_vec(), None);
             }
             session.require_all(asked);
+            session.outside.files.remade.is_due = in_doubt;
             let (result, changed) = make(session);
+            session.outside.files.remade.is_due = false;
             let outcome = postcard::to_stdvec(&result).expect("a Vec has room");
             session.claim(Stage::Ended, changed, Some((session.outside.files.claims.change, outcome)));
             result
@@ -195,7 +197,7 @@ impl Session<'_> {
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
             return LOOK_AGAIN;
         }
-        let result = self.execute_leased(pinned.as_ref().map_or(call, |pinned| pinned.call));
+        let result = self.execute_change(pinned.as_ref().map_or(call, |pinned| pinned.call), claims);
         pinned.map_or(result, |pinned| pinned.answer(result))
     }
 

@@ -45,6 +45,7 @@ impl Session<'_> {
         let _ = self.outside.files.claims.begin(board.incarnation());
         if board.incarnation() > 0 {
             self.require_no_mark();
+            self.note_late_calls(board.incarnation());
         }
     }
 
@@ -85,6 +86,7 @@ impl Session<'_> {
         }
         files.own_disk.resume(spans_hosts, host_now);
         files.run.enter_leg();
+        files.remade = Default::default();
         files.mappings.values_mut().for_each(|mapping| mapping.since = 0);
         if is_resumed {
             self.carry_locks_over();

@@ -24,6 +24,7 @@ mod claims;
 mod copy;
 mod descriptors;
 pub mod handlers;
+mod late;
 pub mod late_input;
 mod leg;
 mod lending;
@@ -86,6 +87,7 @@ pub struct Files {
     put_off: sync::PutOff,
     claims: claims::Log,
     leg: leg::Leg,
+    remade: late::Remade,
     script_files: Vec<script_locks::ScriptFile>,
     own_disk: own_disk::OwnDisk,
 }
@@ -102,6 +104,7 @@ impl Files {
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
             script_files: Vec::new(),
+            remade: late::Remade::default(),
             leg: leg::Leg::default(),
             own_disk: own_disk::OwnDisk::default(),
         }

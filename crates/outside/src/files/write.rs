@@ -433,7 +433,9 @@ impl Session<'_> {
         let mut writes =
             Vec::from_iter(missing.iter().flat_map(|(fd, missing)| missing.iter().map(move |it| (*fd, it))));
         writes.sort_by_key(|&(_, &(position, ..))| position);
+        self.outside.files.remade.is_due = true;
         writes.into_iter().for_each(|(fd, (_, start, bytes))| self.write_again(fd, *start, bytes));
+        self.outside.files.remade.is_due = false;
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
         Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.progress());
@@ -490,7 +492,12 @@ impl Session<'_> {
         at: Option<u64>,
         appends: Option<bool>,
     ) -> Returned {
-        write_with(|call| self.execute_leased(call), fd, bytes, at, appends)
+        let found = &self.outside.files.table[fd].found;
+        let start = at.unwrap_or(found.offset);
+        let is_append = appends.unwrap_or(found.flags & libc::O_APPEND != 0);
+        let range = if is_append { 0..u64::MAX } else { start..start + bytes.len() as u64 };
+        let claims = [Claim { key: found.at.key(), range, action: Action::Write }];
+        write_with(|call| self.execute_change(call, &claims), fd, bytes, at, appends)
     }
 
     fn write_again(&mut self, fd: RawFd, mut start: u64, mut rest: &[u8]) {

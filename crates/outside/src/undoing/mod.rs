@@ -63,6 +63,11 @@ impl Session<'_> {
         self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range.clone()));
     }
 
+    /// Makes a resume refuse, because of a change that no record can take back.
+    pub(crate) fn note_unseen(&mut self, what: String) {
+        self.await_lease_keeping(|keeper| keeper.before_unseen(what.clone()));
+    }
+
     /// No cut can pass meanwhile, since a rank is neither captured nor isolated in the middle of a call.
     fn await_lease_keeping(&mut self, keep: impl Fn(&mut Keeper) -> Result<()>) {
         self.recorder.await_lease();
