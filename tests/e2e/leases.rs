@@ -78,3 +78,19 @@ fn one_that_had_landed_before_the_pause_does_not() {
         assert_eq!(job.finish_with(0).read("log"), "line\n");
     }
 }
+
+#[test]
+fn a_name_that_an_outsider_has_taken_away_is_not_made_again() {
+    for point in ["before", "after"] {
+        let mut job = Job::run(FIVE, &Program::new("paused.c", "request"));
+        succeed(&mut freezer(&mut job, point).1);
+        let was_taken = std::fs::remove_dir(job.path("queue/line")).is_ok();
+        assert_eq!(was_taken, point == "after");
+        job.kill_rank(0).tell("stop");
+        if was_taken {
+            job.assert_halts(&["queue/line, and a process that is no rank has changed that"]);
+        } else {
+            job.finish();
+        }
+    }
+}

@@ -1,26 +1,35 @@
-/* Writes a line to `log` once there is a file called `go`, in the way that its argument says. Before that it puts the
+/* Writes a line to `log`, or makes a directory, once there is a file called `go`, in the way that its argument says. Before that it puts the
  * id of the process that will write in `ready`. It ends when there is a file called `stop`. */
 #include "testing.h"
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 static void await(const char *name) {
     while (access(name, F_OK) != 0) usleep(2000);
 }
 
-static void write_line(int flags) {
+static void gate(void) {
     prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
-    int log = open("log", O_CREAT | O_WRONLY | flags, 0644);
     FILE *id = fopen("id", "w");
     REQUIRE(id && fprintf(id, "%d", getpid()) > 0 && !fclose(id) && !rename("id", "ready"), "there is no `ready`");
     await("go");
+}
+
+static void write_line(int flags) {
+    int log = open("log", O_CREAT | O_WRONLY | flags, 0644);
+    gate();
     REQUIRE(write(log, "line\n", 5) == 5 && close(log) == 0, "the log cannot be written");
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|append|child");
-    if (strcmp(argv[1], "child")) {
+    start(&argc, &argv, 1, "write|append|child|request");
+    if (!strcmp(argv[1], "request")) {
+        mkdir("queue", 0755);
+        gate();
+        REQUIRE(mkdir("queue/line", 0755) == 0, "the request cannot be made");
+    } else if (strcmp(argv[1], "child")) {
         write_line(strcmp(argv[1], "append") ? 0 : O_APPEND);
     } else if (fork() == 0) {
         write_line(O_APPEND);

@@ -119,6 +119,8 @@ pub struct Log {
     pub directory: Vec<u8>,
     /// Stands for the latest change that the rank has announced, other than a write.
     pub change: Key,
+    /// Whether an earlier incarnation may have got as far as the call of the change that is in doubt.
+    pub was_begun: bool,
     incarnation: u32,
     part: u32,
     part_began: Duration,
@@ -418,7 +420,9 @@ impl Session<'_> {
         let latest = self.in_job_directory(|log| {
             log.entries(log.rank, &log.parts()?.remove(&log.rank).unwrap_or_default(), Tick::MAX)
         });
-        let (change, outcome) = latest?.into_iter().next()?.outcome?;
+        let latest = latest.and_then(|entries| entries.into_iter().next());
+        self.outside.files.claims.was_begun = latest.as_ref().is_some_and(|it| it.stage != Stage::Ended);
+        let (change, outcome) = latest?.outcome?;
         (change == self.outside.files.claims.change).then_some(outcome)
     }
 

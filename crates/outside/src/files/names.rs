@@ -1,7 +1,7 @@
 //! Calls that make, move or remove a name. Whether one was made shows in which file each name stands for.
 
 use super::change::{Intent, at};
-use super::claims::{Action, Claim, Rival, Tick, key};
+use super::claims::{Action, Claim, EVERYTHING, Rival, Tick, key};
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::read::Asked;
@@ -12,7 +12,7 @@ use crate::outage::is_outage;
 use crate::syscall::{Returned, Syscall};
 use libc::*;
 use regrow_undo::identity::FileId;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -21,6 +21,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 pub struct Name {
     /// The default, if there is no such directory.
     pub directory: Location,
+    /// When a name in it had last been changed.
+    modified: Option<(i64, u32)>,
     last: Vec<u8>,
     /// What it stands for, and what the program is told that that is.
     pub file: Option<(FileId, Inode)>,
@@ -43,6 +45,7 @@ impl Name {
         };
         Ok(Name {
             directory: Location::of(opened.as_fd())?,
+            modified: modified(opened.as_fd())?,
             last: last.to_vec(),
             file: file_called(opened.as_fd(), last)?,
         })
@@ -79,6 +82,12 @@ pub enum Effect {
 /// Only an outage is an error. Anything else will make the program's own call fail too.
 pub(super) fn unless_absent<T>(result: Result<T>) -> Result<Option<T>> {
     result.map(Some).or_else(|errno| if is_outage(errno) { Err(errno) } else { Ok(None) })
+}
+
+fn modified(directory: BorrowedFd) -> Result<Option<(i64, u32)>> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    let status = rustix::fs::statx(directory, c"", flags, StatxFlags::MTIME);
+    unless_absent(status.map(|it| (it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec)))
 }
 
 fn file_called(directory: BorrowedFd, last: &[u8]) -> Result<Option<(FileId, Inode)>> {
@@ -209,8 +218,22 @@ impl Session<'_> {
             let mut rivals =
                 session.rivals(&[name.claim(Action::Write)], since, name.directory.host.is_none(), &doing);
             rivals.retain(|rival| is_race || rival.claim.action != Action::MakeName);
-            (judge(effect, name.id(), now.map(|(id, _)| id), &rivals), rivals)
+            let now = now.map(|(id, _)| id);
+            let is_undone = now == name.id()
+                && now.is_none() == (effect == Effect::Make)
+                && session.may_be_undone(name, directory.as_fd(), since, &doing);
+            (judge(effect, name.id(), now, &rivals).filter(|_| !is_undone), rivals)
         })
+    }
+
+    /// The name is as it was. Whether the change may have been made all the same, and undone by a process that claims
+    /// nothing, such as a server that takes requests from the directory.
+    fn may_be_undone(&mut self, name: &Name, directory: BorrowedFd, since: Tick, doing: &str) -> bool {
+        let any_name = Claim { key: EVERYTHING, ..name.claim(Action::Write) };
+        let is_of_name = |rival: &Rival| matches!(rival.claim.action, Action::MakeName | Action::RemoveName);
+        self.outside.files.claims.was_begun
+            && self.persist("look at a directory", |_| modified(directory)) != name.modified
+            && !self.rivals(&[any_name], since, name.directory.host.is_none(), doing).iter().any(is_of_name)
     }
 }
 

@@ -1,0 +1,24 @@
+# A change that an outsider had undone was made again
+
+## How it showed
+
+A rank made a directory as a request, and failed before it had written that down. A server outside the job removed it. The successor made the
+request a second time, and the job ended with 0.
+
+## Cause
+
+A name that was as it had been before the call was taken as proof that the call had not been made.
+
+## Fix
+
+The announcement of a change now holds the time of its directory. A successor halts if its predecessor had begun the call, the name is as it was,
+and that time has moved with no claim to explain it. If another rank or a child has changed a name there meanwhile, the outsider still goes unnoticed.
+
+## Cost
+
+One more look at the directory, and a dozen bytes of receipt, for each change to a name. A rank that fails in the few microseconds between its claim and its
+call halts the job if a script or an outsider changes that directory during the recovery. Neither was measured.
+
+## Test
+
+`leases::a_name_that_an_outsider_has_taken_away_is_not_made_again`.
