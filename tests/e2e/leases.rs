@@ -64,7 +64,8 @@ fn a_write_that_lands_after_its_rank_was_replaced_halts_the_job() {
         let mut job = Job::run(FIVE, &Program::new("paused.c", how));
         let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
         wake_late(job.wait_for_file("frozen"), || assert!(freeze.wait().unwrap().success()));
-        job.assert_halts(&["/log has finished that after it was replaced"]);
+        let outcome = job.assert_halts(&["/log has finished that after it was replaced"]);
+        assert!(!outcome.stderr.contains("No wrong result"), "{}", outcome.stderr);
     }
 }
 

@@ -5,7 +5,7 @@ use super::crashes::{Crashes, signal_name};
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
-use regrow_protocol::machine::HAS_WAITED;
+use regrow_protocol::machine::{HAS_WAITED, MAY_BE_WRONG};
 use regrow_protocol::roster::{Placement, Proposal, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
@@ -160,10 +160,11 @@ impl Ledger {
                 ),
             ),
             Proposal::Halt { incarnation_id, ref reason } => self.halt(format!(
-                "rank {} on {} cannot go on: {}.\n{NOTHING_WRONG}",
+                "rank {} on {} cannot go on: {}.\n{}",
                 incarnation_id.rank,
                 self.roster.name(self.home(incarnation_id.rank)),
                 reason.trim_end_matches('.'),
+                if reason.contains(MAY_BE_WRONG) { "Check that file." } else { NOTHING_WRONG },
             )),
             Proposal::Archive(ref step) => self.take_step(step),
             Proposal::Order(ref order) => self.obey(order),

@@ -8,6 +8,7 @@ use super::claims::{Claim, Log, frame, frames};
 use super::show;
 use crate::Session;
 use crate::syscall::{Returned, Syscall};
+use regrow_protocol::machine::MAY_BE_WRONG;
 use regrow_shm::clock;
 use rustix::fs::OFlags;
 
@@ -85,7 +86,7 @@ impl Session<'_> {
             self.note_unseen(format!("a machine that had been replaced changed {name}"));
             self.recorder.halt(format!(
                 "a machine that was paused in the middle of changing {name} has finished that after it was \
-                 replaced, so the file may be wrong. Have the cluster fence a machine that falls silent"
+                 replaced, {MAY_BE_WRONG}. Have the cluster fence a machine that falls silent"
             ));
         }
     }

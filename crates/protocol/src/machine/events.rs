@@ -65,6 +65,9 @@ pub struct RankStatus {
     pub receipts_saved: u64,
 }
 
+/// In a reason to halt, it keeps the report from saying that nothing wrong was written.
+pub const MAY_BE_WRONG: &str = "so the file may be wrong";
+
 /// The reason to halt with, when replay does not repeat the first execution.
 pub fn diverged(how: &str) -> String {
     format!(
