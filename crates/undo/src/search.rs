@@ -6,6 +6,9 @@ use rustix::fs::{self, Dir, FileType};
 use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
 
+/// After so many entries a search gives up. A roll-back that needs what it has not found is refused.
+pub const MOST_ENTRIES: usize = 200_000;
+
 pub struct Entry {
     pub path: PathBuf,
     /// It says only which entries are worth a look. A file is known by its id.

@@ -6,12 +6,14 @@ use super::names::Fate;
 use crate::as_path;
 use crate::attributes::Attributes;
 use crate::directory::open_unnoticed;
-use crate::record::{BLOCK, Id, Original, Record, Was, key_of_file};
+use crate::record::{BLOCK, Id, Original, Record, Was, key_of_file, parent};
+use crate::search::{MOST_ENTRIES, outwards};
 use crate::shelf::read_at;
 use rustix::fs::FileType;
 use rustix::io::{Errno, Result};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::ffi::OsStrExt;
 
 pub const ALL: Range<u64> = 0..u64::MAX;
 
@@ -77,8 +79,28 @@ impl Keeper {
             FileType::RegularFile => self.keep_range(&seen, range).map(drop),
             FileType::CharacterDevice | FileType::BlockDevice => Ok(()),
             _ if !range.is_empty() => Ok(()),
-            _ => self.locate(&seen)?.map_or(Ok(()), |path| self.keep_name(&path, Fate::Changed)),
+            _ => self.locate(&seen)?.map_or(Ok(()), |path| self.keep_every_name(&seen, &path)),
         }
+    }
+
+    /// The attributes of anything but a regular file are recorded with its name, and a change shows under all its names.
+    fn keep_every_name(&mut self, seen: &Seen, path: &[u8]) -> Result<()> {
+        self.keep_name(path, Fate::Changed)?;
+        let status = seen.status()?.filter(|it| it.stx_nlink > 1 && !seen.kind.is_dir());
+        let Some(status) = status else { return Ok(()) };
+        let mut missing = status.stx_nlink;
+        for entry in outwards([as_path(parent(path)).into()], []).flatten().take(MOST_ENTRIES) {
+            let name = entry.path.as_os_str().as_bytes();
+            if entry.inode == status.stx_ino && seen.is_at(name)? {
+                self.keep_name(name, Fate::Changed)?;
+                missing -= 1;
+            }
+            if missing == 0 {
+                return Ok(());
+            }
+        }
+        let path = as_path(path).display();
+        self.note_unseen(format!("the job changed {path}, which has another name that cannot be found"))
     }
 
     /// Says which file it is, if it is a regular one that was there at the cut.

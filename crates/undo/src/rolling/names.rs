@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::Path;
 
 impl Rolling<'_> {
@@ -67,7 +67,10 @@ impl Rolling<'_> {
             Was::File(id) => self.past.stays(&self.past.files[id], path) && found.is_some(),
             Was::Directory(..) => found == Some(FileType::Directory) && !name.is_cleared,
             Was::Other(target, attributes) => {
+                // Its other names may have had another owner.
+                let is_shared = |it: fs::Metadata| it.nlink() > 1 && (it.uid(), it.gid()) != attributes.owner;
                 found == Some(attributes.kind())
+                    && !fs::symlink_metadata(as_path(path)).is_ok_and(is_shared)
                     && fs::read_link(as_path(path)).unwrap_or_default().as_os_str().as_bytes() == target
             }
         }

@@ -4,13 +4,10 @@
 use super::past::{File, Past};
 use crate::identity::Generation;
 use crate::record::Id;
-use crate::search::{Entry, outwards};
+use crate::search::{Entry, MOST_ENTRIES, outwards};
 use crate::{Error, Undo, as_path};
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStringExt;
-
-/// After so many entries it begins no further directory. What it has not found by then is refused.
-const MOST_ENTRIES: usize = 200_000;
 
 impl Past {
     pub fn search(&self, undo: &Undo, files: &mut BTreeMap<Id, File>) -> Result<(), Error> {

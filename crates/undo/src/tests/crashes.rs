@@ -117,6 +117,24 @@ proptest! {
     }
 }
 
+#[test]
+fn a_symbolic_link_with_two_names_gets_its_owner_back_under_both() {
+    let linked = [SoftLink("c", "c"), HardLink("c", "d/b")];
+    let apart = [SoftLink("c", "c"), SoftLink("c", "d/b"), Label("d/b", 2)];
+    for (before, after) in [
+        (&linked[..], &[Label("c", 1), Exchange("a", "c")][..]),
+        (&linked, &[Label("c", 1), Remove("d/b")]),
+        (&apart, &[Remove("d/b"), HardLink("c", "d/b")]),
+    ] {
+        let (mut world, _) = model(false);
+        world.run(before);
+        let listing = world.pass_cut();
+        world.run(after);
+        world.roll_back(2).unwrap();
+        assert_eq!(world.listing(), listing, "{after:?}");
+    }
+}
+
 pub const ROTATION: [Change; 9] = [
     Append("a", 20),
     Write("b", BLOCK - 5, 10),
