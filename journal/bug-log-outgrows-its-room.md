@@ -18,14 +18,17 @@ The log was mapped at its largest size, 4 GiB, unless the first launcher had a l
 - The room in the store bounds what the logs hold, in memory and spilled together, and may bring a budget down to 16 MiB. On tmpfs the spill comes out of the logs' share of memory (`job/src/tuning.rs`). Output still spills.
 - A rank maps its log as that grows, and takes at most a quarter of its `ulimit -v`. It says where it had to stop, and its daemon makes that the largest budget (`shm/src/rank_end.rs`, `node/src/log/mod.rs`).
 - Each daemon sizes a chosen log by its own limits (`node/src/log/budget.rs`), and a file that outgrows `ulimit -f` gives it an error and does not kill it.
+- That first stopped a job with full stores after 16 MiB, though its messages fitted in memory, and made one full disk bring on a checkpoint for every 16 MiB.
+  So a store that has had no room for even the smallest logs for 10 s no longer limits the budgets (`node/src/tuner/mod.rs`).
 
 A store can still be too small for even the least logs, or for those that `--log-memory` gives. `regrow doctor` says so.
 
 ## Cost
 
-With a small store, checkpoints come more often and senders wait sooner. A rank makes one `mremap` for each 32 MiB that its log first grows by. Neither was measured.
+With a small store, checkpoints come more often and senders wait sooner. A full one may stop its ranks for 10 s. A rank makes one `mremap` for each 32 MiB that its log first grows by. Neither was measured.
 
 ## Test
 
-`tuning::a_chosen_budget_fits_the_limits_of_the_daemons` and the two tests after it, `the_tails_of_all_that_the_logs_hold_fit_in_the_store` in `crates/job/src/tuning.rs`,
+`tuning::a_chosen_budget_fits_the_limits_of_the_daemons` and the three tests after it, `the_tails_of_all_that_the_logs_hold_fit_in_the_store` in `crates/job/src/tuning.rs`,
 and `a_log_spills_no_more_than_its_machine_has_room_for` in `crates/node/src/log/tests`.
+An independent review tried stores with no room at all, which showed the fault above, and limits on memory together with kills.

@@ -81,6 +81,16 @@ fn it_fits_a_limit_that_a_script_sets_and_the_log_fills_up_to_that() {
 }
 
 #[test]
+fn a_job_whose_messages_fit_in_memory_finishes_though_no_checkpoint_fits_in_a_store() {
+    let mut cluster = Cluster::init("-n 2 --machines 3 -k 2", &Program::new("flood.c", "ring 40"));
+    for name in ["m0", "m1", "m2"] {
+        cluster.boot_after(name, "mkdir -p store && mount -t tmpfs -o size=64k,mode=700 store store");
+    }
+    cluster.attach();
+    cluster.finish().assert_passed();
+}
+
+#[test]
 fn a_log_stays_within_a_small_store_in_memory() {
     let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h";
     let mut cluster = Cluster::init(options, &Program::new("flood.c", "ring 300+"));

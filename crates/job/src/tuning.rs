@@ -119,6 +119,11 @@ impl Room {
         (self.in_store() / self.ranks).clamp(SMALLEST_LOG_BUDGET, LEAST_LOG_BUDGET)
     }
 
+    /// Whether the store has no room for the tails of even the smallest logs.
+    pub fn is_store_full(&self) -> bool {
+        self.in_store() / self.ranks < SMALLEST_LOG_BUDGET / 2
+    }
+
     fn generations(&self) -> u64 {
         2u64.saturating_sub(self.checkpoints) * self.k * self.ranks * self.state
     }

@@ -26,6 +26,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const ONE_LOSS_MS: u64 = 10_000;
 /// How much slower a job runs while its logs touch memory for the first time.
 const FIRST_TOUCH: f64 = 0.15;
+/// Tails that fill a store around a failure are gone by then, if small logs can bring that about.
+const FULL_STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Tuner {
     started: Time,
@@ -39,6 +41,7 @@ pub struct Tuner {
     last_restart_ms: u64,
     next_review: Time,
     free: Option<Pending<Free>>,
+    store_full_since: Option<Time>,
 }
 
 impl Tuner {
@@ -52,6 +55,7 @@ impl Tuner {
             last_restart_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             next_review: now,
             free: None,
+            store_full_since: None,
         }
     }
 
@@ -76,7 +80,9 @@ impl Tuner {
         }
         if let Some(outcome) = self.free.as_ref().and_then(Pending::poll) {
             self.free = None;
-            outcome.into_iter().for_each(|free| budget_logs(free, machine, state));
+            outcome
+                .into_iter()
+                .for_each(|free| budget_logs(free, &mut self.store_full_since, machine, state, now));
         }
         if now < self.next_review {
             return;
@@ -120,7 +126,13 @@ impl Tuner {
     }
 }
 
-fn budget_logs(free: Free, machine: &Machine, state: &mut DaemonState) {
+fn budget_logs(
+    free: Free,
+    full_since: &mut Option<Time>,
+    machine: &Machine,
+    state: &mut DaemonState,
+    now: Time,
+) {
     let processes = || state.rank_processes.values();
     let ranks = processes().count() as u64;
     let (_, neighbours) = on_this_computer(state.me, &state.roster);
@@ -144,12 +156,17 @@ fn budget_logs(free: Free, machine: &Machine, state: &mut DaemonState) {
             0
         },
     };
+    let for_logs = room.for_logs();
+    // Where no log is small enough for the store, a small one only stops its rank. Memory and other vaults may still do.
+    *full_since = room.is_store_full().then(|| full_since.unwrap_or(now));
+    let is_hopeless = full_since.is_some_and(|since| now >= since + FULL_STORE_PATIENCE);
+    let room = Room { store: room.store.filter(|_| !is_hopeless), ..room };
     let claims = Vec::from_iter(processes().map(|it| it.log.budget.claim()));
     let least = processes().map(|it| it.log.budget.least).fold(room.least_budget(), u64::max);
     let pool = room.log_pool();
     state.tuning.log_pool_bytes = Some(pool);
     let budgets = share_pool(pool, least, &claims);
-    let spill_room = room.for_logs().saturating_sub(budgets.iter().sum()) / ranks;
+    let spill_room = for_logs.saturating_sub(budgets.iter().sum()) / ranks;
     for (rank_process, bytes) in state.rank_processes.values_mut().zip(budgets) {
         rank_process.log.set_budget(bytes);
         rank_process.log.spill_room = spill_room;
