@@ -13,6 +13,7 @@ A restarted rank holds its writes back until it needs a new receipt, since it ca
 ## Fix
 
 A rank has caught up when its receipts have ended, all its receivers have said what they have, and it has sent that again and printed all that its predecessors did (`hosted_rank/mod.rs`). Archives, stops and drains wait for that.
+Stderr is not waited for, since a rank need not repeat it. So a resume after a stop takes all of stderr that was collected for printed, as the same leg would have (`cli/src/console/carrying.rs`).
 
 A capture looks at the files whose writes are held back. If one is shorter than the rank has made it, and none is longer, the rank is past its predecessor, and makes the writes (`outside/src/files/write.rs`).
 A file can still be longer than in the archive, by what the predecessor wrote after its last line and message. The resumed rank writes the same bytes, and checks them.

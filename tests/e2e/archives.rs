@@ -71,6 +71,22 @@ fn a_stop_after_a_recovery_repeats_no_line_and_leaves_no_file_short() {
 }
 
 #[test]
+fn nor_does_it_repeat_a_line_of_stderr() {
+    let program = Program::new("counting.c", "").through("to_stderr.sh");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
+    let steps = |job: &Job| {
+        let stderr = fs::read_to_string(job.path("console.err")).unwrap_or_default();
+        Vec::from_iter(stderr.lines().filter_map(|line| line.parse::<usize>().ok()))
+    };
+    job.wait_for_warning("\n500\n").kill_rank(0).stop_with_archive();
+    let mut printed = steps(&job);
+    job.resume("--machines 5").wait("a line", |job| (!steps(job).is_empty()).then_some(()));
+    job.stop_with_archive();
+    printed.extend(steps(&job));
+    assert!(printed.iter().copied().eq(0..printed.len()), "{printed:?}");
+}
+
+#[test]
 fn the_yardstick_goes_on_after_a_signal_to_the_same_bits() {
     let halo = Program::repeated("bench/halo.c", "-s 3000 -w 200000 -p 750 -a");
     let mut job = Job::run("-n 32 --machines 8 --archive-every 300ms", &halo);

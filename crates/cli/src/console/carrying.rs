@@ -2,6 +2,9 @@
 //!
 //! What a rank printed after an archive's cut is printed again after a resume, and need not come out the
 //! same. So the next leg's journal starts with each stream as far as the cut, and no further.
+//!
+//! Nothing passes the cut of a stop. But a restarted rank is not made to catch up with its stderr, which it need not
+//! repeat, so it may be stopped behind that. All of stderr is then carried over, as if the job had run on.
 
 use super::journal::{self, Item, Reader, Writer};
 use super::streams::{Entry, Streams};
@@ -15,15 +18,16 @@ use std::time::{Duration, Instant};
 const COLLECTOR_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Output that the old journal lacks is in the archive.
-pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label]) -> io::Result<()> {
+pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label], is_from_stop: bool) -> io::Result<()> {
     let id = from.description().id;
     let mut writer = Writer::open(to, id, |_, _| {})?.ok_or(io::ErrorKind::ResourceBusy)?;
     writer.is_carrying = true;
     let (mut reader, mut streams) = (Reader::new(from.leg_path(), id), Streams::default());
     while let Some(Item { stream, entry, .. }) = reader.next()? {
         let Some(label) = labels.get(stream.rank as usize) else { continue };
-        let (at, cut) =
-            (streams.received(stream), label.printed[usize::from(stream.to == Destination::Stderr)]);
+        let is_stderr = stream.to == Destination::Stderr;
+        let cut = if is_stderr && is_from_stop { u64::MAX } else { label.printed[usize::from(is_stderr)] };
+        let at = streams.received(stream);
         streams.apply(stream, entry);
         match entry {
             Entry::Bytes(bytes) if at < cut => {

@@ -1,0 +1,3 @@
+#!/bin/sh
+# Starts the program with its stdout on stderr.
+exec "$@" >&2
