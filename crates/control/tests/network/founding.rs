@@ -82,6 +82,19 @@ fn restarted_voters_never_found_a_second_job() {
     }
 }
 
+/// A known issue. The cluster notices the second start by its different first roster.
+#[test]
+#[should_panic(expected = "disagrees about version 1")]
+fn wiped_voters_that_are_cut_off_do_not_found_a_second_job() {
+    let mut cluster = Cluster::new(1, 9, 1, 3).started();
+    cluster.isolate(&[0, 1, 2]);
+    for voter in [0, 1, 2] {
+        cluster.boot_as(voter, true);
+    }
+    cluster.run(70 * SECOND);
+    assert!((0..3).all(|voter| cluster.machines[voter].view.roster.version == 0));
+}
+
 #[test]
 fn without_a_quorum_the_start_is_given_up() {
     let mut cluster = Cluster::new(0, 6, 1, 3);
