@@ -1,11 +1,14 @@
 //! Jobs that do not succeed end with the documented code, say why, and leave nothing running.
 
-use regrow_tests::{Job, Outcome, Program};
+use regrow_tests::{Job, Outcome, Process, Program};
+use rustix::process::Signal;
 use std::time::{Duration, Instant};
 
 const SIGSEGV: i32 = 11;
 const SIGTERM: i32 = 15;
 const HALTED: i32 = 70;
+/// How long a handler of SIGTERM is held back.
+const HANDLER_WAITS: Duration = Duration::from_secs(2);
 
 fn ending(how: &str, code: i32) -> Outcome {
     let outcome = Job::run("-n 5 --machines 5", &Program::new("endings.c", how)).finish_with(code);
@@ -107,16 +110,85 @@ fn what_a_handler_exits_with_at_a_shutdown_is_not_the_jobs_code() {
     }
 }
 
+/// A job that is under way, with its rank 2 and that rank's daemon.
+fn before_a_shutdown(program: &Program) -> (Job, Process, Process) {
+    let mut job = Job::run("-n 5 --machines 5 --spares 1", program);
+    let status = job.wait_for_line("ready").status();
+    let [rank, daemon] = [status.ranks[2].pid, status.machine("m2").unwrap().pid]
+        .map(|pid| pid.and_then(Process::find).unwrap());
+    (job, rank, daemon)
+}
+
+/// The daemon gets its signal a moment after `process`. False if this computer was too slow for that to be one shutdown.
+fn shut_down_slowly(process: Process, daemon: Process) -> bool {
+    let signalled = Instant::now();
+    assert!(process.signal(Signal::TERM));
+    std::thread::sleep(Duration::from_millis(500));
+    daemon.signal(Signal::TERM);
+    while process.is_alive() && signalled.elapsed() < HANDLER_WAITS {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    signalled.elapsed() < HANDLER_WAITS
+}
+
+#[test]
+fn a_handler_does_nothing_before_the_daemon_has_had_its_signal_too() {
+    for how in ["flag 0 0", "print 1 0"] {
+        let (mut job, rank, daemon) = before_a_shutdown(&Program::new("shutdown.c", how));
+        if shut_down_slowly(rank, daemon) {
+            job.tell("stop");
+            let outcome = job.finish_with(0);
+            assert!((0..5).all(|rank| outcome.lines_of(rank) == ["done"]), "{how}: {}", outcome.stdout);
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_trap_that_would_skip_the_last_lines_of_a_script() {
+    let (mut job, rank, daemon) =
+        before_a_shutdown(&Program::new("shutdown.c", "exit 0 0").through("yielding.sh"));
+    let script = rank.parent().and_then(Process::find).unwrap();
+    job.tell("stop").wait_for_line(&format!("script {} waits", script.pid));
+    if shut_down_slowly(script, daemon) {
+        job.tell("go");
+        job.wait("the job to end", |job| job.has_ended().then_some(()));
+        // Its last lines had begun, so it may also halt.
+        if !job.regrow("status job --json").contains(r#""state":"halted""#) {
+            assert_eq!(job.finish_with(0).stdout.matches("last line").count(), 5);
+        }
+    }
+}
+
+#[test]
+fn what_a_handler_has_exited_with_is_forgotten_with_its_machine() {
+    let (mut job, rank, daemon) = before_a_shutdown(&Program::new("shutdown.c", "exit 0 3"));
+    assert!(rank.signal(Signal::TERM));
+    job.wait("its exit to be agreed", |job| {
+        job.regrow("status job --json").contains(r#""exit":0"#).then_some(())
+    });
+    assert!(daemon.signal(Signal::TERM));
+    job.tell("stop");
+    job.finish_with(3);
+}
+
 #[test]
 fn an_abort_waits_for_the_daemons_own_signal_and_its_job_can_be_resumed() {
     let mut job = Job::run("-n 5 --machines 5 --archive-every 1s", &Program::new("shutdown.c", "abort 0 0"));
     job.wait_for_line("ready").wait_for_archive();
     let signalled = Instant::now();
     job.terminate_rank(2).end_leg(0);
-    assert!(signalled.elapsed() >= Duration::from_secs(1));
+    assert!(signalled.elapsed() >= HANDLER_WAITS + Duration::from_secs(1));
     let outcome = job.resume("").tell("stop").end_leg(0);
     assert_eq!(outcome[0].matches("done").count(), 5, "{outcome:?}");
     assert_eq!(job.command("resume --check job").0, 3);
+}
+
+#[test]
+fn a_sigterm_that_is_pending_does_not_come_back_after_a_resume() {
+    let mut job = Job::run("-n 5 --machines 5", &Program::new("shutdown.c", "block 1 0"));
+    job.wait_for_line("ready").terminate_rank(2).stop_with_archive();
+    let outcome = job.resume("").tell("stop").end_leg(0);
+    assert_eq!(outcome[0].matches("done").count(), 5, "{outcome:?}");
 }
 
 #[test]

@@ -1,36 +1,48 @@
 /* Works until it is told to stop, and leaves from its handler of SIGTERM, as Intel's Fortran and PETSc make a program do.
  *
  *   shutdown exit|abort CODE LAST   the handler leaves with CODE. Otherwise rank 2 ends with LAST
+ *   shutdown print CODE LAST        it prints a line first
+ *   shutdown flag CODE LAST         it has all ranks end their work early
+ *   shutdown block CODE LAST        it runs only after the work, if SIGTERM is pending then
  */
 #include "testing.h"
 
 #include <signal.h>
 
-static int aborts, code;
+static int aborts, prints, sets_flag, code;
+static volatile sig_atomic_t flag;
 
 static void leave(int signal) {
     (void)signal;
+    if ((flag = sets_flag)) return;
+    if (prints && write(1, "rank 2 caught it\n", 17) != 17) abort();
     if (aborts) MPI_Abort(MPI_COMM_WORLD, code);
     _exit(code);
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 3, "exit|abort CODE LAST");
+    start(&argc, &argv, 3, "exit|abort|print|flag|block CODE LAST");
     aborts = !strcmp(argv[1], "abort"), code = atoi(argv[2]);
+    prints = !strcmp(argv[1], "print"), sets_flag = !strcmp(argv[1], "flag");
     sigset_t term;
     sigemptyset(&term);
+    int blocks = !strcmp(argv[1], "block");
     /* A handler that aborts runs only between two calls of MPI. */
-    if (aborts) sigaddset(&term, SIGTERM);
+    if (aborts || blocks) sigaddset(&term, SIGTERM);
     signal(SIGTERM, leave);
     sigprocmask(SIG_BLOCK, &term, NULL);
-    for (int step = 0; !is_told("stop"); step++) {
+    int is_cut_short = 0;
+    for (int step = 0; !is_cut_short && !is_told("stop"); step++) {
         pass_round(step);
         if (step == 0 && rank == 0) puts("ready"), fflush(stdout);
-        sigprocmask(SIG_UNBLOCK, &term, NULL);
+        if (!blocks) sigprocmask(SIG_UNBLOCK, &term, NULL);
         usleep(1000);
         sigprocmask(SIG_BLOCK, &term, NULL);
+        is_cut_short = flag;
+        if (sets_flag) MPI_Allreduce(MPI_IN_PLACE, &is_cut_short, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     }
-    printf("rank %d done\n", rank);
+    sigprocmask(SIG_UNBLOCK, &term, NULL);
+    printf("rank %d %s\n", rank, is_cut_short ? "cut short" : "done");
     MPI_Finalize();
     return rank == 2 ? atoi(argv[3]) : 0;
 }

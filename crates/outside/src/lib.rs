@@ -46,6 +46,7 @@ pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use script::{halt_by, note_finalized, require_same_changes, take_over_from_tee};
 pub use session::{Recorder, Session};
+pub use signals::take_termination;
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
 pub use time::{Caller, clock_resolution, now_for_any_thread};
 

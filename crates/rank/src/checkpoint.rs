@@ -10,6 +10,8 @@ use std::time::Duration;
 /// What cannot be restored, such as a pipe to a child, is often gone a moment later.
 const RETRY: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 15;
+/// How long a handler of `SIGTERM` gets to end the rank uncaptured.
+const TERMINATION: Duration = Duration::from_secs(10);
 
 pub enum Returned {
     /// In the process that was captured, or that could not be yet.
@@ -39,8 +41,15 @@ impl Checkpointer {
         }
     }
 
-    pub fn is_due(&self, daemon: &RankEnd) -> bool {
-        daemon.is_capture_wanted() && clock() >= self.not_before
+    pub fn is_due(&mut self, daemon: &RankEnd) -> bool {
+        if !daemon.is_capture_wanted() {
+            return false;
+        }
+        // An archive of a rank that is on its way out would end the job again at every resume.
+        if regrow_outside::take_termination() {
+            self.not_before = clock() + TERMINATION;
+        }
+        clock() >= self.not_before
     }
 
     /// Whether the latest attempt found nothing that cannot be restored.

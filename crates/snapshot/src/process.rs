@@ -94,7 +94,8 @@ impl Process {
 
 /// Notes each thread's pending signals in the thread, and returns those of the process.
 fn save_pending(parked: &Parked, text: &mut Table<u8>) -> Result<u64> {
-    let not_ours = !(1 << (PARK_SIGNAL - 1));
+    // `SIGTERM` is meant for this process, as its machine shuts down, and would end every successor.
+    let not_ours = !(1 << (PARK_SIGNAL - 1) | 1 << (libc::SIGTERM - 1));
     for thread in parked.threads() {
         thread.pending.store(procfs::signal_set(thread.captured_tid, "SigPnd:", text)? & not_ours, SeqCst);
     }
