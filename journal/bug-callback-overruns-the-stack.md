@@ -21,3 +21,4 @@ Up to 1 GiB of address space under `ulimit -s unlimited`, which a capture has to
 ## Test
 
 `mpi::a_callback_may_use_as_much_stack_as_the_program_even_after_a_restore`.
+An independent review tried `ulimit -v`, `ulimit -d` and `mlockall`, each with an unlimited stack. `mlockall` makes the whole stack resident.

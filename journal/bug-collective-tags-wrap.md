@@ -20,3 +20,4 @@ Persistent collectives have other tags in their envelopes.
 ## Test
 
 `comm::tags::tests::no_collective_gets_the_tag_of_a_persistent_one_when_the_counts_wrap` in `regrow-mpi`.
+An independent review started persistent collectives in different orders on different ranks.

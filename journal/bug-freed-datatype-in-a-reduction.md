@@ -21,3 +21,4 @@ None.
 
 `a_datatype_may_be_freed_while_a_reduction_uses_it` in `tests/programs/mpi/reductions.c`. It is run by `mpi::on_two_ranks_of_one_machine` and the
 tests beside it.
+An independent review freed the datatypes of nonblocking and persistent reductions, with an attribute whose callback communicates.

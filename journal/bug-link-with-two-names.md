@@ -22,3 +22,4 @@ Changing the attributes of a symbolic link or a FIFO that has several names sear
 ## Test
 
 `a_symbolic_link_with_two_names_gets_its_owner_back_under_both`, in `crates/undo`. It can fail only as root. The random test then passed 24,000 histories.
+An independent review read the fix, and ran the random test again.

@@ -22,3 +22,4 @@ None.
 
 `names_are_bytes_after_a_prefix_of_either_case` in `tests/programs/mpi/files.c`, and `a_name_may_end_as_in_c` in `use_mpi_f08.f90` there. They are run
 by `mpi::on_two_ranks_of_one_machine` and the tests beside it.
+An independent review opened a name with both a prefix in capitals and text after its NUL.

@@ -22,3 +22,4 @@ parts. This was not measured. Predefined operations are unchanged.
 
 `an_operation_of_the_program_gets_whole_operands` in `tests/programs/mpi/reductions.c`. It is run by `mpi::on_two_ranks_of_one_machine` and the tests
 beside it.
+An independent review compared eleven kinds of reduction with MPICH, in place and between groups too, and killed ranks during such reductions.

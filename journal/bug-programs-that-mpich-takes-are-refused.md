@@ -23,3 +23,4 @@ None.
 
 `a_color_may_be_negative_and_an_empty_message_needs_no_datatype` in `tests/programs/mpi/communicators.c`, and
 `mpi::fortran_may_pass_a_handle_as_any_type_and_send_a_vector_subscript`.
+An independent review gave the null datatype to eleven kinds of call, and compared seven of them with MPICH. None that MPICH takes was refused.

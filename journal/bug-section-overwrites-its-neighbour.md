@@ -22,3 +22,4 @@ A second temporary copy, and a comparison, for each section that is not contiguo
 
 `sections_longer_than_their_messages` in `tests/programs/mpi/use_mpi_f08.f90`. It is run by `mpi::on_two_ranks_of_one_machine` and the tests beside
 it.
+An independent review tried persistent, reversed and character sections, `MPI_IN_PLACE`, and split and nonblocking reads of files.

@@ -24,3 +24,4 @@ poll in every 64 or more. An exchange that uses up its array makes no more recei
 ## Test
 
 `renewed_requests_do_not_starve_another` in `tests/programs/mpi/requests.c`. It is run by `mpi::on_two_ranks_of_one_machine` and the tests beside it.
+An independent review killed ranks that streamed through all four calls beside persistent and wildcard receives and a collective, and found no orphan.

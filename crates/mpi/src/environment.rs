@@ -58,7 +58,7 @@ fn start(thread_level: i32) -> Result<()> {
     THREAD_LEVEL.store(thread_level, Relaxed);
     MAIN_THREAD.store(this_thread(), Relaxed);
     PHASE.store(Phase::Running as u8, Release);
-    regrow_rank::send_unless_finalized(for_finalize(collective::barrier_addresses)?);
+    regrow_rank::send_unless_finalized(for_finalize(collective::parting_addresses)?);
     if may_have_scripts {
         // No rank may change a file while the script of another could still run again, and read it.
         collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
@@ -103,7 +103,7 @@ pub fn finalize() -> Result<()> {
     // SAFETY: the C library's own stream.
     unsafe { libc::fflush(stdout) };
     // Programs and their scripts go on to read what other ranks wrote before this call, which MPICH makes safe.
-    for_finalize(|link| progress::block_on(collective::barrier(link)))?;
+    for_finalize(|link| progress::block_on(collective::part(link)))?;
     progress::poll_background();
     regrow_rank::finalize();
     PHASE.store(Phase::Finalized as u8, Release);

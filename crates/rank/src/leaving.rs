@@ -16,7 +16,7 @@ unsafe extern "C" {
 /// Has such a rank send an empty message to each of `addresses`.
 pub fn send_unless_finalized(addresses: Vec<Address>) {
     extern "C" fn note_code(code: i32, _: *mut c_void) {
-        HAS_SUCCEEDED.store(code == 0, Relaxed);
+        HAS_SUCCEEDED.store(code as u8 == 0, Relaxed);
     }
     with(|runtime| runtime.last_messages = addresses);
     // SAFETY: the handler lives as long as the process, since this library is never unloaded.

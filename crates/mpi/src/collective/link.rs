@@ -177,6 +177,10 @@ impl<'a> Link<'a> {
         }
     }
 
+    pub fn is_spoiled(self) -> bool {
+        self.channel.is_spoiled.get()
+    }
+
     pub fn post(self, from: usize, data: &Data) -> Incoming {
         Incoming::post(self.pattern(from), data)
     }

@@ -10,6 +10,7 @@ pub mod calls;
 mod hierarchy;
 mod link;
 pub mod neighbor;
+mod parting;
 mod plan;
 mod reduce;
 pub mod reductions;
@@ -20,8 +21,9 @@ mod spread;
 pub use all_to_all::exchange_bytes;
 pub use hierarchy::Hierarchy;
 pub use link::{Channel, Link};
+pub use parting::{part, parting_addresses};
 pub use plan::{Plan, run};
-pub use spread::{allgather_bytes, barrier, barrier_addresses, broadcast, highest, swap_between_groups};
+pub use spread::{allgather_bytes, broadcast, highest, swap_between_groups};
 
 /// How many peers a rank hears from at once, when it must hear from many.
 const WINDOW: usize = 16;

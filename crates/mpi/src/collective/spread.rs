@@ -33,12 +33,6 @@ pub async fn barrier(link: Link<'_>) {
     }
 }
 
-/// Where this member sends its messages of a barrier.
-pub fn barrier_addresses(link: Link<'_>) -> Vec<regrow_rank::Address> {
-    let targets = link.hierarchy().levels.iter().flat_map(|level| &level.targets);
-    targets.map(|&(target, _)| link.address(target)).collect()
-}
-
 /// A barrier that also tells every member the highest of their values.
 pub async fn highest(link: Link<'_>, mut value: u64) -> u64 {
     for distance in powers_of_two_below(link.size()) {
