@@ -17,13 +17,23 @@ other ranks.
 A capture looks for each open file under its other names, for up to a second, and notes where it is. If the rank's file, or one that its script may
 write, is not found, that is a flaw: the archive is given up, and a stop is refused. A resume forgets the versions of locked files.
 
+That alone refused every later archive of a model that never closes its namelist, once the user had edited it. So a capture keeps the contents of a lost
+file that is open for reading, has at most 64 MiB, and has not changed since it was opened. After a resume each rank reads a copy of its own. A write to
+that halts the job, since other ranks would not see it.
+
 ## Cost
 
-While a rank has a deleted file open that is not its own scratch file, the job gets no new archive, even if it would never use that file again. A
+While a rank has a deleted file open that is neither its own scratch file nor such an input, the job gets no new archive, even if it would never use that file again. A
 resume no longer notices that a process outside the job has changed a locked file, as it does not for other files. Each capture opens each file that
 only the script has open for writing.
+
+Checkpoints contain such inputs, and the receipt of an `open` has the file's size and time. A stop can still be followed by a halt if the program writes
+for the first time to a deleted file that it had only read, or if the script's last lines read one.
 
 ## Test
 
 In `loose_ends`: `a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_deleted`,
 `a_file_that_was_open_under_a_name_that_had_gone_is_found_after_a_resume` and `a_write_beside_a_locked_range_does_not_halt_a_resume`.
+
+An independent review edited and deleted inputs, a redirected stdin and the script, and tried a large here-document. It added
+`an_input_that_has_been_replaced_while_it_is_open_is_in_the_way_of_no_archive` and `a_resumed_rank_does_not_write_to_its_own_copy_of_an_input`.

@@ -23,3 +23,5 @@ that checkpoint still halts the job.
 ## Test
 
 `loose_ends::a_child_that_a_handler_has_reaped_is_in_the_way_of_no_later_restore`.
+
+An independent review tried a program that ignores `SIGCHLD`, with a kill, a stop and a resume.

@@ -26,3 +26,5 @@ somebody else has changed, as it does a file that somebody has rebuilt.
 
 In `scripts`: `a_script_goes_on_after_a_program_that_exits_without_its_exit_handlers`,
 `a_thread_that_is_busy_at_the_exit_does_not_lose_the_rest_of_a_restored_script` and `a_script_runs_the_program_that_a_link_leads_to_now`.
+
+An independent review had a restored program start children after `MPI_Finalize`, one of which could not be run.

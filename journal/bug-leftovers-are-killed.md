@@ -3,7 +3,7 @@
 ## How it showed
 
 With no failure, `exec > >(tee log)` in a wrapper lost the end of the log and of stdout, and `system("gzip restart &")` was cut off when the rank
-exited. `regrow stop` cut it off too, with only a warning after the resume. The job exited with 0. MPICH waits for whatever has the rank's output.
+exited. `regrow stop` cut it off too, with only a warning after the resume. The job exited with 0. MPICH waits for them, wherever their output goes.
 
 ## Cause
 
@@ -12,7 +12,7 @@ exited. `regrow stop` cut it off too, with only a warning after the resume. The 
 ## Fix
 
 After an exit the daemon goes on reading the pipes, and reports the exit only when nothing holds them or the board (`node/src/leftovers.rs`). A
-process that does not have the rank's output is given two seconds. One that has it is waited for until it has been idle for `--wait-for-machines`.
+process is waited for until it has been idle for `--wait-for-machines`, or for 10 s if it has a session of its own, as a server has.
 After an orderly exit nothing is killed, and a warning names what is left running. A live descendant is a flaw of a capture, so no archive is made
 across it. A replay that reaches the exit with a descendant unaccounted for halts.
 
@@ -20,11 +20,14 @@ So a resume no longer refuses because such a process went on working after a cut
 
 ## Cost
 
-A job that leaves a helper running ends two seconds later, or `--wait-for-machines` later if the helper has its output, and the helper outlives it. A
-helper that is busy for ever and has the output keeps the job for ever, as under MPICH. While a process that a rank has started runs in the
+A job that leaves an idle helper running ends `--wait-for-machines` later, or 12 s later for a server, and the helper outlives it. A
+helper that is busy for ever keeps the job for ever, as under MPICH. While a process that a rank has started runs in the
 background, there is no new archive and a stop is refused. A rank that leaves nothing costs three more system calls.
 
 ## Test
 
 In `loose_ends`: `a_filter_that_outlives_the_script_gets_all_of_its_output_through`, `a_job_waits_for_what_a_rank_has_left_in_the_background`,
 `a_helper_that_does_not_end_is_neither_waited_for_nor_killed` and `a_stop_does_not_cut_off_what_a_rank_has_left_in_the_background`.
+
+An independent review compared `system`, `fork`, `nohup`, Python and scripts with MPICH. A process whose output was redirected was given only two
+seconds, so the job exited with 0 before its file was whole. The second test now has that case.

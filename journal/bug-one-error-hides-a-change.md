@@ -21,3 +21,5 @@ None without errors.
 ## Test
 
 `undoing::one_error_from_a_file_server_does_not_hide_a_change_from_the_archive`.
+
+An independent review read the change, and tried no further errors.

@@ -14,8 +14,9 @@ in `MPI_Init` took no checkpoint there.
 
 ## Fix
 
-Until the first checkpoint, a script writes down each name that it changes (`outside/src/script/history.rs`). In a later incarnation, a look at such a
-name halts the job unless the change has been made again, and so does reaching `MPI_Init` without it. A `mkdir` gets its first result again, and
+Until the first checkpoint, a script writes down each name that it changes (`outside/src/script/history.rs`). In a later incarnation, a name that it
+made is hidden from looks and listings until it makes that again. A look at any other halts the job unless it has been changed as often as the first
+time, and so does reaching `MPI_Init` before that. A `mkdir` or a symbolic link gets its first result again, and
 `O_TRUNC` is dropped only if the log shows that it was done. A process that starts another before `MPI_Init` while it has a placeholder halts the job.
 A program that becomes the rank late counts as a script.
 
@@ -24,11 +25,14 @@ survive a failure as the job starts.
 
 ## Cost
 
-One or two appends in the job directory for each name that a script changes before the first checkpoint, synced in a job of several computers. It was
-not measured. More scripts halt after a failure in that time, such as one with `[ -d out ] || mkdir out`. A machine with only a copy of the job
+Up to three appends in the job directory for each name that a script changes before the first checkpoint, synced in a job of several computers. It was
+not measured. More scripts halt after a failure in that time, such as one that calls `mktemp -d`. A machine with only a copy of the job
 directory does not have the log, and changes by a Python that was the rank for a while are not in it.
 
 ## Test
 
-In `scripts`: the three tests that begin with `a_script_that_runs_again_`, `a_driver_that_is_replayed_does_not_go_on_with_a_placeholder_for_its_log`
+In `scripts`: the four tests that begin with `a_script_that_runs_again_`, `a_driver_that_is_replayed_does_not_go_on_with_a_placeholder_for_its_log`
 and `a_program_that_loads_mpi_late_keeps_what_it_had_read_before`.
+
+An independent review ran some twenty common wrappers again. `[ -d out ] || mkdir out` and `cp *.nml run/` had begun to halt, and
+`touch grid; [ -s grid ] || ...` still took a half-made file for a whole one. Hiding names and counting changes mended those.

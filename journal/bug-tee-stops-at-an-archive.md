@@ -21,3 +21,5 @@ One load from memory for each diverted call. It was not measured.
 ## Test
 
 `loose_ends::tee_goes_on_logging_after_an_archive` and `loose_ends::a_pipe_from_a_child_is_still_recorded_after_an_archive`.
+
+An independent review tried `2>&1 | tee -a` with a child's output, archives, a kill and a resume.

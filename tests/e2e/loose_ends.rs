@@ -35,10 +35,14 @@ fn a_filter_that_outlives_the_script_gets_all_of_its_output_through() {
 
 /// The rank has run this command, which finishes `packed` in the background once there is a file called `more`.
 fn packing(options: &str, redirection: &str) -> Job {
+    packing_with("sh", options, redirection)
+}
+
+fn packing_with(shell: &str, options: &str, redirection: &str) -> Job {
     let mut job = Job::init(options, &program("command"));
     let wait = r#"until [ -e more ] || [ ! -e "$PWD" ]; do sleep 1; done"#;
     let command =
-        format!("{{ echo first >packed; {wait}; echo second >>packed; echo done; }} {redirection} &");
+        format!("{shell} -c 'echo first >packed; {wait}; echo second >>packed; echo done' {redirection} &");
     std::fs::write(job.path("command"), command).unwrap();
     job.start_nodes(1).attach().wait_for_file("ready");
     job
@@ -46,22 +50,53 @@ fn packing(options: &str, redirection: &str) -> Job {
 
 #[test]
 fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
-    let mut job = packing(ONE, "");
-    job.tell("stop").wait_for_warning("the job waits for").tell("more");
-    let outcome = job.finish();
-    assert_eq!([outcome.read("packed"), outcome.stdout], ["first\nsecond\n", "done\n"]);
+    for (redirection, printed) in [("", "done\n"), (">/dev/null 2>&1", "")] {
+        let mut job = packing(ONE, redirection);
+        job.tell("stop").wait_for_warning("the job waits for").tell("more");
+        let outcome = job.finish();
+        assert_eq!([outcome.read("packed"), outcome.stdout], ["first\nsecond\n", printed]);
+    }
 }
 
 #[test]
 fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
-    for (options, redirection) in [("-n 1", ">/dev/null 2>&1"), ("-n 1 --wait-for-machines 5s", "")] {
-        let mut job = packing(options, redirection);
+    // The last has a session of its own, as a server has.
+    for (shell, wait, redirection) in [("sh", "5s", ""), ("setsid sh", "1h", ">/dev/null 2>&1")] {
+        let mut job = packing_with(shell, &format!("-n 1 --wait-for-machines {wait}"), redirection);
         job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
         job.tell("more");
         let outcome = job.finish();
         assert!(outcome.stderr.contains("is no longer waited for"), "{}", outcome.stderr);
         assert_eq!(outcome.read("packed"), "first\nsecond\n");
     }
+}
+
+/// A known issue. MPICH would wait for as long as it takes.
+#[test]
+#[should_panic(expected = "the file is not whole")]
+fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
+    let mut job = packing("-n 1 --wait-for-machines 5s", "");
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let packed = std::fs::read_to_string(job.path("packed")).unwrap();
+    job.tell("more");
+    job.finish();
+    assert!(packed == "first\nsecond\n", "the file is not whole");
+}
+
+/// A known issue. Nothing tells a helper that the job can do without from one that has work left.
+#[test]
+#[should_panic(expected = "running in the background")]
+fn a_job_can_be_stopped_beside_a_helper_that_never_ends() {
+    packing(ONE, ">/dev/null 2>&1").stop_with_archive();
+}
+
+/// A known issue. The file has no name, and other ranks may have it open.
+#[test]
+#[should_panic(expected = "which has been deleted")]
+fn a_job_can_be_stopped_after_its_log_has_been_deleted() {
+    let mut job = Job::run(ONE, &program("log"));
+    std::fs::remove_file(job.wait_for_file("ready").path("log")).unwrap();
+    job.stop_with_archive();
 }
 
 #[test]
@@ -93,6 +128,33 @@ fn a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_deleted() {
         job.assert_refuses("stop job", &format!("{name} open, which has been deleted"));
         job.stop();
     }
+}
+
+/// Both ranks have read the first line of `input` and keep it open, and the user has edited it since.
+fn stopped_after_an_edit(what: &str) -> Job {
+    let mut job = Job::init("-n 2 --checkpoint-every 1h", &program(what));
+    std::fs::write(job.path("input"), "one\ntwo\n").unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    std::fs::write(job.path("edited"), "another\n").unwrap();
+    std::fs::rename(job.path("edited"), job.path("input")).unwrap();
+    job.stop_with_archive();
+    job
+}
+
+#[test]
+fn an_input_that_has_been_replaced_while_it_is_open_is_in_the_way_of_no_archive() {
+    let mut job = stopped_after_an_edit("input");
+    job.resume("").status();
+    job.stop_with_archive();
+    job.resume("").status();
+    assert_eq!(job.stop().stdout, "two\ntwo\n");
+}
+
+#[test]
+fn a_resumed_rank_does_not_write_to_its_own_copy_of_an_input() {
+    let mut job = stopped_after_an_edit("input-written");
+    job.resume("").tell("stop");
+    job.assert_halts(&["a copy that may only be read"]);
 }
 
 #[test]
@@ -157,6 +219,21 @@ fn a_script_does_not_go_on_when_an_inner_one_is_killed() {
 #[test]
 fn a_trap_that_asks_the_program_to_end_still_runs() {
     assert_eq!(signalled_within("asked", Signal::USR1).finish().read("log"), "done\n");
+}
+
+#[test]
+fn a_script_that_may_act_beside_its_rank_does_not_run_its_exit_trap_twice() {
+    signalled_within("both", Signal::TERM).assert_halts(&["had begun to act on a signal"]);
+}
+
+#[test]
+fn a_rank_is_restored_once_its_script_has_come_back_from_a_trap() {
+    let mut job = signalled_within("noted", Signal::USR1);
+    job.wait_for_file("noted");
+    let mark = job.path("job/claims/unrecorded-trap-0");
+    job.wait("the script to wait again", |_| (!mark.exists()).then_some(()));
+    job.kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("log"), "done\n");
 }
 
 /// Only the daemon is paused, so the process meets what it would on waking: a lease that has run out.

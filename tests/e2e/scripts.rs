@@ -524,9 +524,28 @@ fn wrapped(how: &str) -> Job {
 
 #[test]
 fn a_script_that_runs_again_does_not_take_a_half_made_file_for_a_whole_one() {
-    let mut job = wrapped("halves");
-    job.wait_for_growth_from("grid", 0).kill_rank(0).tell("stop");
-    job.assert_halts(&["had changed", "/grid the first time"]);
+    for (how, words) in [("halves", "perhaps for the second time"), ("touched", "had changed")] {
+        let mut job = wrapped(how);
+        job.wait_for_growth_from("grid", 0).kill_rank(0).tell("go").tell("stop");
+        job.assert_halts(&[words, "grid"]);
+    }
+}
+
+#[test]
+fn a_script_that_runs_again_does_not_see_the_names_that_it_has_yet_to_make() {
+    let mut job = wrapped("guarded");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_recovery();
+    assert_eq!(job.stop().read("work/out"), "work/copy work/link\n");
+}
+
+/// A known issue. The second directory has another name, and the program would be told of the first.
+#[test]
+#[should_panic(expected = "the script could not run again")]
+fn a_script_that_makes_a_temporary_directory_runs_again() {
+    let mut job = wrapped("temporary");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.assert_halts(&["had changed", "/work."]);
+    panic!("the script could not run again");
 }
 
 #[test]

@@ -67,6 +67,15 @@ int main(int argc, char **argv) {
         FILE *log = fopen("log", "w+");
         gate();
         REQUIRE(fputs("last\n", log) >= 0 && fclose(log) == 0, "the log cannot be written");
+    } else if (is("input") || is("input-written")) {
+        /* Fortran opens an input for writing too. */
+        char line[5] = "";
+        int file = open("input", O_RDWR);
+        REQUIRE(read(file, line, 4) == 4, "the input cannot be read");
+        MPI_Barrier(MPI_COMM_WORLD);
+        gate();
+        REQUIRE((is("input") ? read(file, line, 4) : write(file, line, 4)) == 4, "the input is lost");
+        fputs(line, stdout);
     } else if (is("linked")) {
         int file = open("draft", O_CREAT | O_WRONLY, 0644);
         REQUIRE(link("draft", "final") == 0 && unlink("draft") == 0, "the file cannot be linked");

@@ -7,6 +7,20 @@ private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
 trapped) trap 'echo done >>log' EXIT; "$@" ;;
 nested) sh -c '"$@"; exit 0' - "$@"; echo done >>log ;;
 asked) trap 'touch stop' USR1; "$@" & wait; wait; echo done >>log ;;
+both) trap 'touch stop' USR1; trap 'echo done >>log' EXIT; "$@" & wait; wait ;;
+noted) trap ': >noted' USR1; "$@" & wait; wait; echo done >>log ;;
+guarded)
+    [ -d work ] || mkdir work
+    [ -L work/link ] || ln -s .. work/link
+    [ -f work/copy ] || cp "$0" work/copy
+    [ -d again ] || cp -r work again
+    rm -f work/out
+    names=(work/*)
+    exec 3>work/out
+    echo waiting; await go; "$@"; echo "${names[@]}" >&3
+    ;;
+temporary) export WORK=$(mktemp -d work.XXXXXX); echo waiting; await go; "$@" ;;
+touched) touch grid; [ -s grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
 halves) [ -e grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
 numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;
 emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;

@@ -1,12 +1,12 @@
 //! What a rank or its script has left running when it exits, such as `tee` or a `gzip` in the background.
 //!
-//! The exit is reported only once those have ended, so that the job's output and files are whole. As under MPICH, a
-//! process is waited for while it has the rank's stdout or stderr, and any other is left running.
+//! The exit is reported only once those have ended, so that the job's output and files are whole. MPICH waits too, even
+//! for a process whose output goes elsewhere.
 
 use crate::blocking::{self, Blocking};
-use regrow_shm::fd;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::FlockOperation;
+use rustix::process::Pid;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 /// How long any such process is given, even after a rank that has failed.
 const GRACE: Duration = Duration::from_secs(2);
 /// The least time for which they must all have been idle before they are taken for helpers that never end.
+/// It is all that is given to those with a session of their own, which are servers such as `ssh-agent`.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 const NAP: Duration = Duration::from_millis(10);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -24,7 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const BUSY: (u64, u64) = (5, 100_000);
 
 pub enum Report {
-    /// The grace has passed, and the named process still has the rank's output.
+    /// The grace has passed, and the named process is still there.
     Awaited(String),
     /// The named process is not worth waiting for.
     Left(String),
@@ -66,9 +67,8 @@ impl Traces<&File> {
             let found = self.find(blocking);
             // The relay of a child's output is a `cat`, which would tell the user nothing.
             let name = found.iter().min_by_key(|it| it.name == "cat").map_or("?", |it| &it.name).to_owned();
-            if !found.is_empty() && !found.iter().any(|it| it.has_output) {
-                return Report::Left(name);
-            }
+            let are_servers = !found.is_empty() && found.iter().all(|it| it.has_own_session);
+            let patience = if are_servers { LEAST_PATIENCE } else { patience };
             let work = found.iter().fold((0, 0), |sum, it| (sum.0 + it.work.0, sum.1 + it.work.1));
             let (began, before): (Instant, (u64, u64)) = *since.get_or_insert((Instant::now(), work));
             let seconds = patience.as_secs();
@@ -111,12 +111,10 @@ impl Traces<&File> {
         let number = |path: &Path| path.file_name()?.to_str()?.parse::<i32>().ok();
         let examine = |process: PathBuf| {
             number(&process).filter(|&pid| pid as u32 != std::process::id())?;
-            let (mut is_ours, mut has_output) = (false, false);
+            let mut is_ours = false;
             for descriptor in list(&process.join("fd")) {
                 let Ok(target) = fs::read_link(&descriptor) else { continue };
-                let is_pipe = pipes.contains(&target);
-                has_output |= is_pipe && !number(&descriptor).is_some_and(|it| fd::OUTPUTS.contains(&it));
-                is_ours |= is_pipe
+                is_ours |= pipes.contains(&target)
                     || target.to_string_lossy().starts_with("/memfd:regrow-board")
                         && fs::metadata(&descriptor).is_ok_and(|it| it.ino() == inode(self.board));
             }
@@ -130,7 +128,8 @@ impl Traces<&File> {
             };
             is_ours.then(|| Leftover {
                 name: read("comm").trim().into(),
-                has_output,
+                has_own_session: rustix::process::getsid(number(&process).and_then(Pid::from_raw))
+                    != rustix::process::getsid(None),
                 work: (sum(read("stat").rsplit(')').next().unwrap_or(""), 11, 4), sum(&read("io"), 0, 4)),
             })
         };
@@ -140,7 +139,7 @@ impl Traces<&File> {
 
 struct Leftover {
     name: String,
-    has_output: bool,
+    has_own_session: bool,
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
 }

@@ -3,6 +3,7 @@
 use super::descriptors::replace_descriptor;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::read::Asked;
+use super::scratch::Kept;
 use super::table::{Found, Kind, State, examine, inode_of};
 use super::{Files, claims, own_disk};
 use crate::Session;
@@ -24,7 +25,8 @@ impl Files {
     /// What the latest capture found open, and a restored rank would not find. It continues a sentence that starts
     /// with the rank's name.
     pub fn flaw(&self) -> Option<String> {
-        let lost = self.table.select(|file| file.state == State::Attached && file.is_lost);
+        let lost =
+            self.table.select(|file| file.state == State::Attached && file.is_lost && file.remains.is_none());
         let name = self.table[*lost.first()?].name();
         Some(format!("has {name} open, which has been deleted or replaced, and could not be opened again"))
     }
@@ -44,6 +46,7 @@ impl Session<'_> {
         self.renew_run();
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
+        let locked = self.locked_files();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);
             let file = &mut self.outside.files.table[fd];
@@ -69,6 +72,10 @@ impl Session<'_> {
                 // A directory that the rank has removed itself gets a stand-in.
                 file.is_lost = file.attributes.is_none()
                     && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
+                if !file.is_copy {
+                    let is_wanted = file.is_lost && !locked.contains(&fd);
+                    file.remains = is_wanted.then(|| Kept::of_input(fd, &file.found)).flatten();
+                }
             }
         }
     }
@@ -173,7 +180,10 @@ impl Session<'_> {
         let file = &self.outside.files.table[fd];
         let opened = match file.attributes.clone().filter(|_| file.found.kind == Kind::Removed) {
             Some(attributes) => self.make_stand_in(fd, &attributes).map_err(|errno| errno.to_string())?,
-            None => self.open_again(&file.found.clone(), patience)?,
+            None => match file.remains.as_ref().filter(|_| file.is_copy) {
+                Some(remains) => remains.copy(&file.found).map_err(|errno| errno.to_string())?,
+                None => self.open_again(&file.found.clone(), patience)?,
+            },
         };
         // A script that has opened the file again shares its offset with the rank, so that description stays.
         let identify = |fd| Some((inode_of(&examine(fd, b"").ok()?), rustix::fs::fcntl_getfl(fd).ok()?));

@@ -39,14 +39,17 @@ pub enum Deed {
     Exit,
     Signal,
     Vfork,
+    /// The script makes this too, and removes it when it waits for the rank again.
+    Trap,
 }
 
-const DEEDS: [Deed; 4] = [Deed::Call, Deed::Exit, Deed::Signal, Deed::Vfork];
+const DEEDS: [Deed; 5] = [Deed::Call, Deed::Exit, Deed::Signal, Deed::Vfork, Deed::Trap];
 
 fn mark_name(rank: u32, deed: Deed) -> Vec<u8> {
     format!(
         "{}-{rank}",
-        ["unrecorded", "unrecorded-exit", "unrecorded-signal", "unrecorded-vfork"][deed as usize]
+        ["unrecorded", "unrecorded-exit", "unrecorded-signal", "unrecorded-vfork", "unrecorded-trap"]
+            [deed as usize]
     )
     .into()
 }
@@ -56,6 +59,14 @@ pub fn mark_deed(deed: Deed) {
     let board = Board(borrow(fd::BOARD));
     if let Err(errno) = patiently(|_| mark(&Log::of_rank(&board), deed)) {
         crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"));
+    }
+}
+
+/// Removes this process's mark, if it has made one. One that stays can only halt the job.
+pub fn unmark_deed(deed: Deed) {
+    if MARKED[deed as usize].swap(0, SeqCst) != 0 {
+        let log = Log::of_rank(&Board(borrow(fd::BOARD)));
+        let _ = patiently(|_| rustix::fs::unlink(log.path(&mark_name(log.rank, deed))));
     }
 }
 
@@ -164,8 +175,9 @@ impl Session<'_> {
             MARKED[deed as usize].store(0, SeqCst);
             let mark = self.in_job_directory(|log| log.read(&mark_name(log.rank, deed), 8));
             let epoch = |bytes: Vec<u8>| bytes.try_into().map_or(u64::MAX, u64::from_le_bytes);
-            if mark.is_some_and(|(bytes, _)| matches!(deed, Deed::Exit) || epoch(bytes) >= EPOCH.load(SeqCst))
-            {
+            if mark.is_some_and(|(bytes, _)| {
+                matches!(deed, Deed::Exit | Deed::Trap) || epoch(bytes) >= EPOCH.load(SeqCst)
+            }) {
                 self.halt_for(deed);
             }
         }
@@ -191,6 +203,8 @@ impl Session<'_> {
                              look for a file instead".into(),
             Deed::Vfork => "a child of `vfork` had exited without calling `exec`, and what it stored in the rank's \
                             memory cannot be replayed. Use `fork`".into(),
+            Deed::Trap => "its script had begun to act on a signal, and had not gone back to waiting for the program, \
+                           so how far it got cannot be known".into(),
             Deed::Exit => "it failed after the program had exited from a signal handler or beside a busy thread, so \
                            how far its script got cannot be known"
                 .into(),

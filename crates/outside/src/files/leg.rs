@@ -73,6 +73,8 @@ impl Session<'_> {
             (is_same_computer || job_device == device(&file)).then(|| own_host(file.as_fd()))
         };
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
+            // Only an archive shows that no other rank has gone on to change it.
+            file.is_copy = file.remains.is_some();
             let at = &mut file.found.at;
             at.host = at.host.and_then(|host| host_now(&at.path).unwrap_or(Some(host)));
             // Whoever resumes a copy of the job directory vouches that the files were copied with it.

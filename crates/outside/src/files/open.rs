@@ -79,6 +79,7 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
         shown: (0, 0),
         digest: None,
         is_linkable: false,
+        version: Default::default(),
     })
 }
 
@@ -395,6 +396,7 @@ impl Session<'_> {
             shown: files.table.shown(inode_of(&status)),
             digest,
             is_linkable: false,
+            version: super::table::version_of(&status),
         };
         Some((found, inode_of(&status)))
     }

@@ -10,7 +10,7 @@ use super::descriptors::replace_descriptor;
 use super::location::{Location, THOROUGH, proc_path, reopen};
 use super::names::{Effect, Name};
 use super::read::Asked;
-use super::table::{File, Inode, Kind, State, examine, inode_of};
+use super::table::{File, Found, Inode, Kind, State, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, parent};
 use crate::Session;
 use crate::session::Question;
@@ -92,6 +92,38 @@ pub struct Kept {
     attributes: Attributes,
     /// Writes to a scratch file are not claimed. A rank that is recovering may still have it mapped, so this is, once.
     pub claim: Option<Claim>,
+}
+
+impl Kept {
+    /// Of an input that has lost its name while it is open. Models seldom close those, and users edit them.
+    pub(super) fn of_input(fd: RawFd, found: &Found) -> Option<Kept> {
+        let size = found.version.0;
+        let is_input =
+            found.flags & O_ACCMODE == O_RDONLY || found.flags & (O_WRONLY | O_APPEND) == 0 && size > 0;
+        if !is_input || size > MOST_KEPT || !matches!(found.kind, Kind::Regular | Kind::Input) {
+            return None;
+        }
+        let (mut contents, mut done) = (vec![0; size as usize], 0);
+        while done < contents.len() {
+            done += rustix::io::pread(borrow(fd), &mut contents[done..], done as u64)
+                .ok()
+                .filter(|&len| len > 0)?;
+        }
+        (version(borrow(fd))? == found.version).then(|| Kept {
+            contents,
+            attributes: Attributes::of(fd),
+            claim: None,
+        })
+    }
+
+    /// A file without a name that holds the same.
+    pub(super) fn copy(&self, found: &Found) -> rustix::io::Result<OwnedFd> {
+        let anew = create(&found.at.path, &self.contents)?;
+        let opened =
+            reopen(anew.as_raw_fd(), OFlags::from_bits_retain(found.flags as u32) & OFlags::ACCMODE)?;
+        self.attributes.apply(anew.as_raw_fd());
+        Ok(opened)
+    }
 }
 
 impl Files {

@@ -52,8 +52,11 @@ pub enum Kind {
 pub type Version = (u64, i64, u32);
 
 pub fn version(file: BorrowedFd) -> Option<Version> {
-    let status = examine(file, b"").ok()?;
-    Some((status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
+    examine(file, b"").ok().as_ref().map(version_of)
+}
+
+pub fn version_of(status: &Statx) -> Version {
+    (status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec)
 }
 
 /// What opening a file found. It is a receipt.
@@ -72,6 +75,8 @@ pub struct Found {
     pub digest: Option<u128>,
     /// It has no name yet, and may be given one.
     pub is_linkable: bool,
+    /// When it was opened.
+    pub version: Version,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +103,10 @@ pub struct File {
     pub captured_size: Option<u64>,
     /// The latest capture did not find it under any name.
     pub is_lost: bool,
+    /// What it held then, if it is an input that nobody had changed since it was opened.
+    pub remains: Option<super::scratch::Kept>,
+    /// The rank has been resumed with those, and has a copy of its own.
+    pub is_copy: bool,
     /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
     /// A capture can make no receipt, so only a rank that is restored from it takes this up.
     pub captured_offset: Option<u64>,
@@ -118,6 +127,8 @@ impl File {
             attributes: None,
             captured_size: None,
             is_lost: false,
+            remains: None,
+            is_copy: false,
             captured_offset: None,
             is_reopened_by_script: false,
             listing: None,

@@ -1,14 +1,15 @@
 //! The names that a script has changed before its rank's first checkpoint, in a log in the job directory.
 //!
 //! A script that runs again would find what it did the first time, and might decide otherwise: `[ -e grid ] || make_grid`.
-//! So a name that an earlier incarnation changed is *stale* until this one has made a change to it too. To look at a
-//! stale name halts the job, and so does reaching `MPI_Init` with one.
+//! So a name that an earlier incarnation changed is *stale* until this one has changed it as often. A name that the
+//! script made is hidden from it until it makes that again. Any other look at a stale name halts the job, and so does
+//! reaching `MPI_Init` with one.
 
 use super::changes::is_a_file;
 use super::{board, halt};
-use crate::files::{Log, Name, Place, flags_of, path_of, second_place, show};
+use crate::files::{Log, Name, Place, flags_of, parent, path_of, second_place, show};
 use crate::outage::patiently;
-use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use libc::*;
 use rustix::fs::{CWD, Mode, OFlags};
 use serde::{Deserialize, Serialize};
@@ -22,9 +23,18 @@ const LONGEST: u64 = 64 << 10;
 enum Step {
     Begun,
     Failed,
-    MadeDirectory,
+    /// A directory or a symbolic link.
+    Made,
     /// Or created, as `cp` does the first time.
     Emptied,
+    /// By an `open`.
+    Created,
+}
+
+impl Step {
+    fn changes(self) -> i32 {
+        i32::from(self == Step::Begun) - i32::from(self == Step::Failed)
+    }
 }
 
 /// Each entry has an incarnation and an absolute path.
@@ -80,8 +90,23 @@ impl History {
     }
 
     fn is_stale(&self, path: &[u8]) -> bool {
-        let changes = |step| i32::from(step == Step::Begun) - i32::from(step == Step::Failed);
-        matches!(self.tally(path, changes), (1.., 0))
+        let (earlier, own) = self.tally(path, Step::changes);
+        earlier > own
+    }
+
+    /// Whether the script's first change made this name, and this incarnation has not come so far.
+    fn is_hidden(&self, path: &[u8]) -> bool {
+        let mut changes = 0;
+        let is_made = self.0.iter().filter(|entry| entry.2 == path).any(|&(_, step, _)| {
+            changes += step.changes();
+            changes == 1 && matches!(step, Step::Made | Step::Created)
+        });
+        is_made && matches!(self.tally(path, Step::changes), (1.., 0))
+    }
+
+    /// Whether the script has made or written this name. If it has removed it too, it cannot do that again, and halts.
+    fn has_put(&self, path: &[u8]) -> bool {
+        self.0.iter().any(|entry| entry.2 == path && !matches!(entry.1, Step::Begun | Step::Failed))
     }
 
     /// Whether an earlier incarnation took this step more often than this one has so far.
@@ -125,18 +150,16 @@ pub fn require_same_changes() {
 pub fn follow(
     call: Syscall,
     place: Option<Place>,
-    answer: impl FnOnce() -> Option<Returned>,
+    answer: impl FnOnce(Syscall) -> Option<Returned>,
 ) -> Option<Returned> {
     if place.is_none() && call.number != SYS_getdents64 || board().has_checkpoint() {
-        return answer();
+        return answer(call);
     }
     let Some(place) = place else {
-        let directory = path_of(call.int(0));
-        History::read().refuse_stale(|path| crate::files::parent(path) == directory);
-        return answer();
+        return list(call, &History::read()).or_else(|| answer(call));
     };
     if call.path(place.argument).is_empty() || !is_a_file(call.path(place.argument)) {
-        return answer();
+        return answer(call);
     }
     let (flags, history) = (flags_of(call, place), History::read());
     let is_change = match call.number {
@@ -145,17 +168,61 @@ pub fn follow(
         | SYS_renameat2 | SYS_truncate => true,
         _ => flags.is_some_and(|flags| flags & (O_ACCMODE | O_CREAT | O_TRUNC) != 0),
     };
-    if is_change {
-        return Some(change(call, place, &history, || answer().unwrap_or_else(|| call.execute())));
+    let name = (!history.0.is_empty()).then(|| absolute(call, place));
+    let is_hidden = name.as_ref().is_some_and(|name| history.is_hidden(name));
+    let needs_name = matches!(call.number, SYS_unlink | SYS_unlinkat | SYS_rmdir | SYS_truncate)
+        || flags.is_some_and(|flags| flags & O_CREAT == 0);
+    if is_hidden && (needs_name || !is_change) {
+        return Some(failure(ENOENT));
+    } else if is_change {
+        // The file is there from the first time, when this made it.
+        let made = match flags.filter(|flags| is_hidden && flags & O_EXCL != 0) {
+            Some(flags) => call.with(place.argument + 1, (flags & !O_EXCL) as usize),
+            None => call,
+        };
+        return Some(change(call, place, &history, || answer(made).unwrap_or_else(|| made.execute())));
     }
     // `cp` only chooses how to open its target. If it leaves that alone, the name stays stale.
-    if !history.0.is_empty() && rustix::thread::name().is_ok_and(|name| name.to_bytes() != b"cp") {
+    if let Some(name) = name.filter(|_| rustix::thread::name().is_ok_and(|name| name.to_bytes() != b"cp")) {
         let target =
             open_target(place.directory, call.path(place.argument)).map(|file| path_of(file.as_raw_fd()));
-        let name = absolute(call, place);
         history.refuse_stale(|path| path == name || target.as_deref() == Ok(path));
     }
-    answer()
+    answer(call)
+}
+
+/// `getdents64`, without the names that are hidden.
+fn list(call: Syscall, history: &History) -> Option<Returned> {
+    /// Where an entry has its length and its name.
+    const ENTRY: (usize, usize) = (16, 19);
+    let directory = (!history.0.is_empty()).then(|| path_of(call.int(0)))?;
+    history.refuse_stale(|path| parent(path) == directory && !history.has_put(path));
+    let paths = history.0.iter().map(|entry| &entry.2[..]);
+    let hidden = paths.filter(|path| parent(path) == directory && history.is_hidden(path));
+    let hidden = Vec::from_iter(hidden.filter_map(|path| path.rsplit(|&byte| byte == b'/').next()));
+    loop {
+        let result = call.execute();
+        let Ok(len @ 1..) = usize::try_from(result) else { return Some(result) };
+        // SAFETY: the kernel has just filled so much of the caller's buffer.
+        let entries = unsafe { buffer(call.args[1], len) };
+        let (mut at, mut kept) = (0, 0);
+        while at < len {
+            let end =
+                at + usize::from(u16::from_ne_bytes([entries[at + ENTRY.0], entries[at + ENTRY.0 + 1]]));
+            if entries[at + ENTRY.1..end]
+                .split(|&byte| byte == 0)
+                .next()
+                .is_none_or(|it| !hidden.contains(&it))
+            {
+                entries.copy_within(at..end, kept);
+                kept += end - at;
+            }
+            at = end;
+        }
+        if kept > 0 {
+            return Some(kept as Returned);
+        }
+    }
 }
 
 fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() -> Returned) -> Returned {
@@ -163,22 +230,30 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
     let paths = Vec::from_iter([Some(place), moved_to].into_iter().flatten().map(|it| absolute(call, it)));
     let (stale, is_mkdir) =
         (paths.iter().find(|path| history.is_stale(path)), matches!(call.number, SYS_mkdir | SYS_mkdirat));
+    let is_making = is_mkdir || matches!(call.number, SYS_symlink | SYS_symlinkat);
+    let (flags, found) =
+        (flags_of(call, place), open_target(place.directory, call.path(place.argument)).map(drop));
     // `mkdir -p` tries every directory on its way.
-    if is_mkdir && stale.is_none() && open_target(place.directory, call.path(place.argument)).is_ok() {
+    if is_mkdir && stale.is_none() && found.is_ok() {
         return make();
     }
     note(Step::Begun, &paths);
     let mut result = make();
-    if is_mkdir && result == failure(EEXIST) && history.repeats(Step::MadeDirectory, &paths[0]) {
+    if is_making && result == failure(EEXIST) && history.repeats(Step::Made, &paths[0]) {
         result = 0;
     }
     if result < 0 {
         stale.inspect(|path| refuse(path));
         note(Step::Failed, &paths);
-    } else if is_mkdir {
-        note(Step::MadeDirectory, &paths);
-    } else if flags_of(call, place).is_some_and(|flags| flags & (O_TRUNC | O_EXCL) != 0) {
-        note(Step::Emptied, &paths);
+    } else if is_making {
+        note(Step::Made, &paths);
+    } else if let Some(flags) = flags {
+        if found == Err(rustix::io::Errno::NOENT) {
+            note(Step::Created, &paths);
+        }
+        if flags & (O_TRUNC | O_EXCL) != 0 {
+            note(Step::Emptied, &paths);
+        }
     }
     result
 }

@@ -86,7 +86,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
                 return Some(result);
             }
             nameless::check(call, place);
-            history::follow(call, place, || {
+            history::follow(call, place, |call| {
                 changes::check(call, place)
                     .or_else(|| crate::undoing::others::prepare(&board(), call))
                     .or_else(|| crate::files::writing_through::open(&board(), call))

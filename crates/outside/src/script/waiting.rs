@@ -3,6 +3,7 @@
 
 use super::sharing::descriptors;
 use super::{TURN, board, end_incarnation, family};
+use crate::files::handlers::{Deed, mark_deed, unmark_deed};
 use crate::files::{Place, ProcessLocks};
 use crate::syscall::{Returned, Syscall};
 use libc::*;
@@ -46,8 +47,11 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
         let _ = rustix::thread::nanosleep(&SHUTDOWN.try_into().expect("it is short"));
         let own = crate::threads::real_pid() as u32;
         let is_below = |rank| !family::link(rank, "exe").is_empty() && family::ancestors(rank).contains(&own);
-        if board().rank_process().is_some_and(is_below) || board().has_rank_left() {
+        if board().has_rank_left() {
             return;
+        } else if board().rank_process().is_some_and(is_below) {
+            // This may still be the trap for `EXIT`, which a restored script would run again.
+            return mark_deed(Deed::Trap);
         }
     }
     end_incarnation(&board())
@@ -140,6 +144,7 @@ fn leave_image() -> bool {
             CAPTURED_THREAD.store(0, Relaxed);
             let image = capture(child as i32, ProcessLocks::own(place, descriptors(own)));
             if child == above_rank && image.is_some() {
+                unmark_deed(Deed::Trap);
                 CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
             }
             image
