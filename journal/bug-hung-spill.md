@@ -19,3 +19,4 @@ Behind a disk that pauses for that long, receivers are asked for a checkpoint so
 ## Test
 
 `a_stalemate_is_broken_while_a_spill_hangs` in `crates/node/src/log/tests`.
+An independent review read the change, and ran the case that first showed the bug.

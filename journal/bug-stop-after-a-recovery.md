@@ -13,7 +13,8 @@ A restarted rank holds its writes back until it needs a new receipt, since it ca
 ## Fix
 
 A rank has caught up when its receipts have ended, all its receivers have said what they have, and it has sent that again and printed all that its predecessors did (`hosted_rank/mod.rs`). Archives, stops and drains wait for that.
-Stderr is not waited for, since a rank need not repeat it. So a resume after a stop takes all of stderr that was collected for printed, as the same leg would have (`cli/src/console/carrying.rs`).
+Stderr is not waited for, since a rank need not repeat it. Stdout is not once the rank is on new ground, or after about 30 s, since a predecessor may have flushed its buffer as it died.
+A resume after a stop therefore takes all output that was collected for printed, as the same leg would have (`cli/src/console/carrying.rs`).
 
 A capture looks at the files whose writes are held back. If one is shorter than the rank has made it, and none is longer, the rank is past its predecessor, and makes the writes (`outside/src/files/write.rs`).
 A file can still be longer than in the archive, by what the predecessor wrote after its last line and message. The resumed rank writes the same bytes, and checks them.
@@ -25,4 +26,6 @@ A job says `recovering` for longer, and counts more time as lost, though it lose
 ## Test
 
 `archives::a_stop_after_a_recovery_repeats_no_line_and_leaves_no_file_short`, and `a_rank_has_not_caught_up_nor_may_it_be_stopped_until_it_has_printed_as_far_as_its_predecessor`
-and the test after it in `crates/protocol/tests/machine/restarts.rs`.
+and the two tests after it in `crates/protocol/tests/machine/restarts.rs`.
+An independent review stopped and resumed programs that write own and shared files, at random times after their ranks or daemons were killed, and the files were right. But lines of stderr were repeated,
+and a handler of SIGTERM that flushed stdout left the job `recovering`, with no archives, until its end. The two tests after the first in `tests/e2e/archives.rs` are for those.

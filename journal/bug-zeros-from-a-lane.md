@@ -27,3 +27,4 @@ Beyond 16,384 ranks the least budget is 16 KiB for each rank of the job, where i
 
 `a_lane_ships_nothing_from_a_page_that_has_lost_its_memory`, `no_page_loses_its_memory_while_the_rank_ships` and `a_small_page_takes_no_neighbour_with_it` in `crates/shm/src/rank_end.rs`,
 and `every_byte_arrives_while_budgets_change_and_logs_spill_and_disks_stall_and_ranks_die` in `crates/node/src/log/tests`.
+An independent review read every path by which a rank reads its log, and ran the case that first showed the bug ten times.

@@ -87,6 +87,15 @@ fn nor_does_it_repeat_a_line_of_stderr() {
 }
 
 #[test]
+fn a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_line() {
+    let mut job = Job::run("-n 2 --machines 5", &Program::new("flushing.c", ""));
+    job.wait_for_warning("ready").terminate_rank(0).wait_for_line("buffered");
+    let mut printed = job.kill_rank(0).stop_with_archive();
+    printed += &job.resume("").tell("stop").end_leg(0)[0];
+    assert_eq!(printed, "buffered\nPASS flushing on 2 ranks\n");
+}
+
+#[test]
 fn the_yardstick_goes_on_after_a_signal_to_the_same_bits() {
     let halo = Program::repeated("bench/halo.c", "-s 3000 -w 200000 -p 750 -a");
     let mut job = Job::run("-n 32 --machines 8 --archive-every 300ms", &halo);

@@ -3,8 +3,8 @@
 //! What a rank printed after an archive's cut is printed again after a resume, and need not come out the
 //! same. So the next leg's journal starts with each stream as far as the cut, and no further.
 //!
-//! Nothing passes the cut of a stop. But a restarted rank is not made to catch up with its stderr, which it need not
-//! repeat, so it may be stopped behind that. All of stderr is then carried over, as if the job had run on.
+//! Nothing passes the cut of a stop. But a restarted rank may be stopped behind what its predecessor printed. So all
+//! is carried over then, as if the job had run on.
 
 use super::journal::{self, Item, Reader, Writer};
 use super::streams::{Entry, Streams};
@@ -25,9 +25,8 @@ pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label], is_from_stop: bool
     let (mut reader, mut streams) = (Reader::new(from.leg_path(), id), Streams::default());
     while let Some(Item { stream, entry, .. }) = reader.next()? {
         let Some(label) = labels.get(stream.rank as usize) else { continue };
-        let is_stderr = stream.to == Destination::Stderr;
-        let cut = if is_stderr && is_from_stop { u64::MAX } else { label.printed[usize::from(is_stderr)] };
-        let at = streams.received(stream);
+        let printed = label.printed[usize::from(stream.to == Destination::Stderr)];
+        let (at, cut) = (streams.received(stream), if is_from_stop { u64::MAX } else { printed });
         streams.apply(stream, entry);
         match entry {
             Entry::Bytes(bytes) if at < cut => {

@@ -176,9 +176,11 @@ impl SenderLog {
         self.totals.behind > 0
     }
 
-    /// Whether every receiver has said what it has, and replay has produced all that, and all that was printed.
-    pub fn is_level(&self) -> bool {
-        self.totals.behind == 0 && self.totals.unanswered == 0
+    /// Whether every receiver has said what it has, and replay has produced all that, and all that was printed if `with_stdout`.
+    pub fn is_level(&self, with_stdout: bool) -> bool {
+        let is_excused =
+            !with_stdout && self.streams.get(&Destination::Stdout).is_some_and(Outgoing::is_behind);
+        self.totals.behind == u64::from(is_excused) && self.totals.unanswered == 0
     }
 
     /// What the first stream that has not been answered is waiting for.

@@ -116,7 +116,19 @@ fn a_rank_has_not_caught_up_nor_may_it_be_stopped_until_it_has_printed_as_far_as
 }
 
 #[test]
-fn nor_until_it_has_heard_what_its_receivers_have_and_has_sent_that_again() {
+fn what_a_predecessor_flushed_as_it_died_is_not_waited_for_on_new_ground_nor_for_long() {
+    let behind = || {
+        let mut lone = restarted(config(), &[Receipt::Printed(mark(10))]);
+        assert!(!has_caught_up(&lone.rank(0, RankEvent::Report(Report::CaughtUp))));
+        lone
+    };
+    assert!(has_caught_up(&behind().rank(0, RankEvent::Report(Report::NewGround))));
+    let mut lone = behind();
+    assert!(!has_caught_up(&lone.wait(STANDSTILL)) && has_caught_up(&lone.wait(STANDSTILL)));
+}
+
+#[test]
+fn a_rank_has_not_caught_up_until_it_has_heard_what_its_receivers_have_and_has_sent_that_again() {
     let mut lone = restarted(config(), &[]);
     append(&mut lone, NEIGHBOUR, 10);
     assert!(!has_caught_up(&lone.rank(0, RankEvent::Report(Report::CaughtUp))));

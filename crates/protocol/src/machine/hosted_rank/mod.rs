@@ -13,7 +13,7 @@ use super::incoming::Incoming;
 use super::receipt_replicator::ReceiptReplicator;
 use super::recovery::Inheritance;
 use super::sender_log::{DivergedAt, SenderLog};
-use super::standstill::{self, Need, Standstill};
+use super::standstill::{self, Need, STANDSTILL, Standstill};
 use super::wait_for_probe::WaitForProbe;
 use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
 use crate::lane::Clearance;
@@ -349,7 +349,7 @@ impl HostedRank {
             return;
         }
         // Forecasts and output leave no receipt that replay would wait at, so the receipts may end long before.
-        if !self.replaying && self.log.is_level() {
+        if self.recovering && !self.replaying && self.log.is_level(self.awaits_stdout(cx.now)) {
             self.caught_up(cx);
         }
         self.receipt_replicator.flush(cx);
@@ -402,6 +402,11 @@ impl HostedRank {
         (self.held.front().filter(|&&(needed, _)| needed > saved).map(|_| Need::Loggers(saved)))
             .or(self.log.need().filter(|&need| !matches!(need, Need::Answer(rank) if !is_whole(rank))))
             .or(wait.map(|wait| Need::Message(wait.source, wait.taken)))
+    }
+
+    /// A predecessor may have flushed its buffer as it died, which this incarnation need not do for days.
+    fn awaits_stdout(&self, now: Time) -> bool {
+        !self.on_new_ground && now < self.sole_from + STANDSTILL
     }
 
     fn caught_up(&mut self, cx: &mut Context<impl World>) {
