@@ -12,15 +12,18 @@ Neither the loader nor the library checked who answered.
 
 ## Fix
 
-The daemon binds the socket in a private temporary directory, keeps a descriptor of its file, and deletes both. Ranks connect to `/proc/PID/fd/N`, which the kernel
-allows only to the same user. They also check the listener's user, since root can reach any process. An inherited socket would have needed one more descriptor
-that no script may close.
+The daemon binds the socket in a private temporary directory, keeps a descriptor of its file, and deletes both. Ranks inherit that descriptor, and connect to it through
+`/proc/self/fd`. They also check the listener's user.
+
+At first they went through the daemon's entry in `/proc`. The kernel closes that to a process in another user namespace, or with fewer capabilities. No code was then kept for a rank
+that was started by `unshare -r` or `setpriv`, and its first failure halted the job.
 
 ## Cost
 
-A daemon must be able to write in `/dev/shm`, `TMPDIR`, `/tmp` or `/var/tmp` as it starts. A rank that enters a user namespace of its own cannot reach the socket, as one in a mount
-namespace never could use it. Each question takes two more system calls.
+A daemon must be able to write in `/dev/shm`, `TMPDIR`, `/tmp` or `/var/tmp` as it starts. Descriptor 959 is now Regrow's too.
+Each question takes two more system calls.
 
 ## Test
 
-`builds::a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over` in `tests/e2e`.
+`builds::a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over` and `builds::a_rank_with_a_user_namespace_of_its_own_keeps_its_build_too` in `tests/e2e`.
+An independent review killed ranks in user and network namespaces and without capabilities, which showed the halt, and ran a job under `hidepid`.

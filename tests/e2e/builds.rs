@@ -254,3 +254,20 @@ fn a_rank_with_two_copies_of_regrows_library_halts_and_says_so() {
         Job::run(&format!("-n 1 --env LD_PRELOAD={}", copy.display()), &Program::new("orphans.c", "10"));
     job.assert_halts(&["two copies of Regrow's library"]);
 }
+
+/// Such a rank may not look into its daemon's entry in `/proc`.
+#[test]
+fn a_rank_with_a_user_namespace_of_its_own_keeps_its_build_too() {
+    for (interval, checkpoints) in [("1h", 0), ("500ms", 1)] {
+        let model = Installation::new();
+        let args = format!("--map-root-user {}", model.program("start").path.display());
+        let options = model.options(&format!("--checkpoint-every {interval}"));
+        let mut job = Job::run(&options, &Program { path: "/usr/bin/unshare".into(), args });
+        job.wait_for_checkpoints(checkpoints).wait_for_progress();
+        model.overwrite();
+        job.kill_rank(1).wait_for_recovery();
+        job.wait_for_progress();
+        let last_line = format!("{}/bin/start was build 1", model.prefix.display());
+        assert_eq!(job.stop().stdout.lines().filter(|line| *line == last_line).count(), 3);
+    }
+}

@@ -54,7 +54,7 @@ impl Client {
         let exchange = || {
             let (connection, address) = (socket()?, SocketAddrUnix::new(&self.address[..])?);
             rustix::io::retry_on_intr(|| rustix::net::connect(&connection, &address))?;
-            // Root can reach any process, and another user's may have the number of a daemon that has died.
+            // The answer decides what this process runs, so it takes none from another user.
             if rustix::net::sockopt::socket_peercred(&connection)?.uid != rustix::process::geteuid() {
                 return Err(rustix::io::Errno::PERM);
             }

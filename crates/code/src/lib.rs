@@ -32,5 +32,5 @@ pub use client::{Client, Launch};
 pub use form::{Form, is_go};
 pub use name::Name;
 pub use resolver::{Found, Loaded, Resolver, Runnable};
-pub use server::serve;
+pub use server::{address, serve};
 pub use store::{Store, allows_programs};

@@ -37,12 +37,16 @@ pub(crate) enum Request {
     Recall { path: OsString, may_pin: bool },
 }
 
-/// Serves for as long as the process lives. Returns the address, for each rank's board.
-pub fn serve(resolver: Resolver) -> io::Result<String> {
+/// For each rank's board. The loader reads `ADDRESS_LEN` bytes, and adds no zero of its own.
+///
+/// It is the rank's own descriptor, since a process in another user namespace, or with fewer capabilities, may not use the daemon's.
+pub fn address() -> String {
+    format!("{:\0<ADDRESS_LEN$}", format!("/proc/self/fd/{}", fd::CODE))
+}
+
+/// Serves for as long as the process lives. Returns what each rank inherits as [`fd::CODE`].
+pub fn serve(resolver: Resolver) -> io::Result<OwnedFd> {
     let ((listener, door), resolver) = (listen()?, Arc::new(resolver));
-    let address = format!("/proc/{}/fd/{}", std::process::id(), door.as_raw_fd());
-    // The loader reads this many bytes, and adds no zero of its own.
-    let address = format!("{address:\0<ADDRESS_LEN$}");
     let learner = resolver.clone();
     thread::Builder::new().name("code-pins".into()).spawn(move || {
         let mut pause = LEARN_EVERY.0;
@@ -53,7 +57,6 @@ pub fn serve(resolver: Resolver) -> io::Result<String> {
         }
     })?;
     thread::Builder::new().name("code".into()).spawn(move || {
-        let _door = door;
         loop {
             let Ok(connection) = rustix::net::accept_with(&listener, SocketFlags::CLOEXEC) else {
                 thread::sleep(Duration::from_millis(10));
@@ -71,7 +74,7 @@ pub fn serve(resolver: Resolver) -> io::Result<String> {
             }
         }
     })?;
-    Ok(address)
+    Ok(door)
 }
 
 /// A listener with no name, and the descriptor by which it is reached through /proc. Only this user's processes can go that way.

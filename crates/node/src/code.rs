@@ -6,6 +6,7 @@ use regrow_job::JobDir;
 use regrow_shm::{Board, Turn};
 use std::ffi::OsStr;
 use std::io::Read;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -24,8 +25,8 @@ const FALLBACK: &str = "regrow-kept-code";
 /// `regrow __start` gets the rank's variables under this prefix, so that they do not affect its own loading.
 pub const RANK_VARIABLE: &str = "REGROW_FOR_RANK_";
 
-/// Starts answering the questions of ranks, and returns the address. `store` is the machine's.
-pub fn serve(job: &JobDir, store: &Path) -> io::Result<String> {
+/// Starts answering the questions of ranks, and returns the file of the socket. `store` is the machine's.
+pub fn serve(job: &JobDir, store: &Path) -> io::Result<OwnedFd> {
     let kept = Store::new(job.code()).with_fallback(store.join(FALLBACK));
     regrow_code::serve(Resolver::new(kept, job.description().created))
 }

@@ -22,8 +22,8 @@ const LEAST_FILE_LIMIT: u64 = 1 << 28;
 pub struct Launcher {
     /// The daemon's own, even after another has been installed in its place.
     pub executable: PathBuf,
-    /// The address of [`regrow_code::serve`].
-    pub code_server: String,
+    /// From [`regrow_code::serve`].
+    pub code_server: Option<OwnedFd>,
     /// Whether this machine has dropped what it had cached of files that a resume took back.
     pub has_dropped_caches: std::sync::Mutex<bool>,
     lib: PathBuf,
@@ -87,7 +87,7 @@ impl Launcher {
         Ok(Launcher {
             has_dropped_caches: false.into(),
             executable,
-            code_server: String::new(),
+            code_server: None,
             lib,
             descriptors: Rlimit { current, ..descriptors },
         })
@@ -135,6 +135,7 @@ impl Launcher {
         ];
         if job.protection {
             inherited.push((files.board.as_fd(), fd::BOARD));
+            inherited.extend(self.code_server.as_ref().map(|socket| (socket.as_fd(), fd::CODE)));
             inherited.extend([to_stdout.as_fd(), to_stderr.as_fd()].into_iter().zip(fd::OUTPUTS));
         }
         inherited.extend(files.image.map(|image| (image.as_fd(), fd::CHECKPOINT)));

@@ -79,7 +79,7 @@ pub fn start(
     crate::heap::give_back_large_buffers();
     crate::resident::lock_code(blocking);
     let mut launcher = Launcher::new(description.protection.then_some(&description.regrow_lib))?;
-    launcher.code_server = crate::code::serve(job, &store)?;
+    launcher.code_server = Some(crate::code::serve(job, &store)?);
     let launcher = Arc::new(launcher);
     let listener = Listener::bind(address)?;
     let udp = UdpSocket::bind(address).map_err(|error| StartError::Datagrams(address, error))?;

@@ -50,6 +50,8 @@ pub mod fd {
     use super::RawFd;
     use std::ops::Range;
 
+    /// The receipts to replay.
+    pub const RECEIPTS: RawFd = 959;
     /// For the sockets of lanes. Those that are not in use are copies of the [`DOORBELL`].
     pub const LANES: Range<RawFd> = 960..998;
     /// The socket on which the daemon hands over lanes.
@@ -63,17 +65,17 @@ pub mod fd {
     pub const DOORBELL: RawFd = 1001;
     /// Where the rank puts its captures.
     pub const STAGING: RawFd = 1002;
-    /// The receipts to replay.
-    pub const RECEIPTS: RawFd = 1003;
+    /// The file of the socket at which the daemon answers questions about code. Whoever has the board needs this too.
+    pub const CODE: RawFd = 1003;
     /// The [`Board`](crate::Board).
     pub const BOARD: RawFd = 1004;
     /// The daemon's pipes for stdout and stderr, whatever a script has put in their places.
     pub const OUTPUTS: [RawFd; 2] = [1005, 1006];
     /// All of the above, which have consecutive numbers.
-    pub const ALL: [RawFd; 47] = {
+    pub const ALL: [RawFd; 48] = {
         let (mut all, mut index) = ([OUTPUTS[1]; _], 0);
         while index < all.len() {
-            (all[index], index) = (LANES.start + index as RawFd, index + 1);
+            (all[index], index) = (RECEIPTS + index as RawFd, index + 1);
         }
         assert!(all[index - 1] == OUTPUTS[1]);
         all

@@ -96,7 +96,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         }),
         SYS_close_range => threads::enter(Patience::Endless, |session| session.close_range(call)),
         SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => {
-            refuse("`dup2` onto one of Regrow's descriptors (1000 to 1009, 1020 and 1021)", Errno::BADF)
+            refuse("`dup2` onto one of Regrow's descriptors (959 to 1009, 1020 and 1021)", Errno::BADF)
         }
         SYS_dup | SYS_dup2 | SYS_dup3 => threads::enter(Patience::Endless, |session| session.duplicate(call)),
         SYS_fchdir => threads::enter(Patience::Endless, |session| {

@@ -265,7 +265,7 @@ fn finish(images: &Images, opened: Vec<Option<OwnedFd>>) -> rustix::io::Result<s
         rustix::io::fcntl_setfd(&file, FdFlags::empty())?;
         words.push(argument(file.into_raw_fd(), holders));
     }
-    for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD]) {
+    for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD, fd::CODE]) {
         rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty())?;
     }
     words.iter_mut().for_each(|word| word.push(0));

@@ -40,7 +40,7 @@ use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 
-const KEPT: RangeInclusive<RawFd> = fd::BOARD..=fd::OUTPUTS[1];
+const KEPT: RangeInclusive<RawFd> = fd::CODE..=fd::OUTPUTS[1];
 
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 /// The board's turn when this process began, or last saw a child end. So a filter on the rank's output
