@@ -108,7 +108,12 @@ def resume_refuses(job):
     unchanged(0, "--check")
     unchanged(2, "--machines", "4")
     unchanged(2, "--hosts", "missing")
+    # The job keeps a copy of its program, and either will do.
+    (kept,) = job.directory.glob("code/**/scribe")
     program.rename(job.folder / "original")
+    unchanged(0, "--check")
+    kept.unlink()
+    unchanged(2, "--check")
     unchanged(2, *SPARES.split())
     shutil.copy(job.programs / "traffic", program)
     unchanged(2, "--check")
