@@ -37,6 +37,7 @@ fn every_kind_of_change_by_a_rank_a_child_or_a_script_is_taken_back() {
     assert!(!outcome.stderr.contains("after the archive the job"), "{}", outcome.stderr);
     assert_rotation_is_right(&outcome);
     assert!(!outcome.file("job/undo/1").exists(), "a finished job keeps what it has deleted");
+    assert!(["touched", "remade"].iter().all(|name| !outcome.file(&format!("job/undo/{name}")).exists()));
 }
 
 #[test]

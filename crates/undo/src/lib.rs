@@ -67,6 +67,7 @@ pub struct Undo {
 const OLDEST: &str = "oldest";
 const NEWEST: &str = "newest";
 const HELD: &str = "held";
+const REMADE: &str = "remade";
 
 impl Undo {
     pub fn in_job(job: &Path) -> Undo {
@@ -96,6 +97,14 @@ impl Undo {
             self.set_bound(OLDEST, cut)?;
         }
         needless.into_iter().try_for_each(|cut| self.shelf(cut).remove())
+    }
+
+    /// Frees all that a job which has finished no longer needs.
+    pub fn forget_all(&self) -> Result<(), Error> {
+        self.forget_before(u64::MAX)?;
+        unless_gone(fs::remove_file(self.directory.join(stale::TOUCHED)))
+            .and_then(|()| unless_gone(fs::remove_dir_all(self.directory.join(REMADE))))
+            .map_err(Error::io("write", &self.directory))
     }
 
     fn shelf(&self, cut: u64) -> shelf::Shelf {
@@ -150,7 +159,7 @@ pub fn predecessors(directory: &[u8], now: FileId) -> impl Iterator<Item = FileI
 }
 
 fn remade_mark(directory: &Path, now: FileId) -> PathBuf {
-    directory.join(format!("remade/{:032x}", record::digest(&now)))
+    directory.join(format!("{REMADE}/{:032x}", record::digest(&now)))
 }
 
 fn as_path(bytes: &[u8]) -> &Path {

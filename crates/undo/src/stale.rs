@@ -16,7 +16,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-const TOUCHED: &str = "touched";
+pub(crate) const TOUCHED: &str = "touched";
 
 /// A little longer than FUSE and GlusterFS believe a name or a file's attributes, unless they are told otherwise.
 const FUSE_CACHE: Duration = Duration::from_millis(1200);

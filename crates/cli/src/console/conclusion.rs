@@ -66,7 +66,7 @@ impl Console {
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
-            let _ = regrow_undo::Undo::in_job(self.job.path()).forget_before(u64::MAX);
+            let _ = regrow_undo::Undo::in_job(self.job.path()).forget_all();
         }
         if is_in_doubt { INCOMPLETE } else { code }
     }
