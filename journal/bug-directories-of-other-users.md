@@ -13,7 +13,7 @@ Nothing looked at a directory's owner or mode. The name of the default store fol
 
 `job/src/ownership.rs` refuses a job directory or a store that is not this user's alone, or a link to it that is another's, before any use. The vault does the same for
 a machine's own directory. It follows no link, opens only this user's files, and neither writes nor sweeps once another directory has its path.
-A new job directory is made with mode 0700, and so are the directories of kept code. The default store has a random number of its own.
+A new job directory is made with mode 0700, and so are the directories of kept code. Whatever the umask, no other user may write in a directory within it. The default store has a random number of its own.
 
 The directories above are not checked, since a group's project directory has to work. A member of that group can still rename a running job's directory.
 
@@ -25,3 +25,4 @@ Each new checkpoint file takes two more `stat` calls, which was not measured.
 ## Test
 
 `crates/cli/tests/command/other_users.rs`, and the last two tests in `crates/vault/tests/vault/reuse.rs`.
+An independent review ran jobs without privilege, in a setgid directory and with a umask of 0, and found `logs/` and `started/` open to anyone who was let into the job directory.

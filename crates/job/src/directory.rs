@@ -6,7 +6,7 @@ use serde::Deserialize;
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ impl JobDir {
         }
         fs::set_permissions(&path, Permissions::from_mode(0o700)).map_err(Error::io("protect", &path))?;
         // Of two launchers that race for one directory, only one can make this.
-        match fs::create_dir(path.join(STARTED)) {
+        match fs::DirBuilder::new().mode(0o700).create(path.join(STARTED)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => return Err(Error::InUse(path)),
             outcome => outcome.map_err(Error::io("write in", &path))?,
         }

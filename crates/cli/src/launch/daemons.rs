@@ -14,6 +14,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process_gro
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -262,7 +263,7 @@ fn log_of(job: &JobDir, name: &str) -> PathBuf {
 }
 
 fn spawn(command: &mut Command, log: &Path) -> io::Result<Child> {
-    log.parent().map_or(Ok(()), fs::create_dir_all)?;
+    log.parent().map_or(Ok(()), |logs| fs::DirBuilder::new().recursive(true).mode(0o755).create(logs))?;
     let log = File::options().create(true).append(true).open(log)?;
     command.stdout(log.try_clone()?).stderr(log);
     // SAFETY: `setsid` is one system call, which allocates nothing and takes no lock.

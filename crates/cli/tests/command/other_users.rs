@@ -73,3 +73,13 @@ fn what_is_another_users_is_refused() {
     assert_refused(&sandbox, "init new --store empty -- true", "another user");
     assert_refused(&sandbox, "run --job new --store store -- true", "another user");
 }
+
+/// Its user may open it for others to read, and so does a copy into a directory that was made by hand.
+#[test]
+fn the_umask_lets_nobody_else_write_in_the_directories_of_a_job() {
+    let sandbox = Sandbox::new();
+    sandbox.shell(
+        "umask 0; bin/regrow run --job job -- true </dev/null 2>&1 || true; test -d job/logs
+         ! find job -maxdepth 1 -type d -perm /022 | grep .",
+    );
+}

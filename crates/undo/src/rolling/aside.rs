@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 pub const TOP: &str = "set-aside";
@@ -70,7 +70,7 @@ fn numbered(name: OsString, count: u32) -> OsString {
 }
 
 fn open(top: &Path) -> io::Result<(PathBuf, File)> {
-    fs::create_dir_all(top)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(top)?;
     let numbers = fs::read_dir(top)?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let directory = top.join((numbers.max().unwrap_or(0u64) + 1).to_string());
     fs::create_dir(&directory)?;
