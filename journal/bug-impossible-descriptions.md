@@ -20,3 +20,4 @@ None.
 ## Test
 
 `wrong_job::a_description_that_no_command_could_have_written` and `bad_input::sizes_that_no_machine_has` in `crates/cli/tests/command`.
+An independent review looked for extreme options and lists of hosts that `regrow init` takes and other commands then refuse, and found none.

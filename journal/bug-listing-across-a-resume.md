@@ -16,8 +16,10 @@ So a `seekdir` to a place that was noted before the archive is still trusted.
 
 ## Cost
 
-A program that reads only the start of a large directory now reads and records all of it. Each call takes two more small receipts. Neither was measured.
+A program that reads only the start of a large directory now reads and records all of it. Reading the first of 300,000 names 100 times took 20 s on a busy machine, where it had taken 0.3 s.
+Each call takes two more small receipts, which was not measured.
 
 ## Test
 
 `undoing::a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once` in `tests/e2e`.
+An independent review compared rewinds, seeks, duplicated descriptors, threads and a forked child with MPICH on ext4 and tmpfs, and all but the last two also across kills and stops.

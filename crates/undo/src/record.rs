@@ -64,6 +64,8 @@ pub enum Record {
     Stray(Vec<u8>, Vec<u8>),
     /// Something has been done that cannot be taken back. The text continues "after the archive".
     Unseen(String),
+    /// A name was about to be made in this directory, which had no record of its own.
+    Entered(Vec<u8>, FileId),
 }
 
 /// A digest of what a record is about, and the name of its file. There is one record at most about each thing.

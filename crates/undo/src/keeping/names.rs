@@ -226,9 +226,18 @@ impl Keeper {
                     _ => Was::Other(Vec::new(), Attributes::of(file, &status)?),
                 }
             }
-            // The call will fail, unless its directory is made first. That then has a record.
-            _ if follow(parent(path))?.is_none() && self.was_at(parent(path))?.is_none() => return Ok(()),
-            _ => Was::Nothing,
+            _ => {
+                let directory = follow(parent(path))?;
+                if self.was_at(parent(path))?.is_none() {
+                    // The call will fail, unless its directory is made first. That then has a record.
+                    let Some(directory) = directory else { return Ok(()) };
+                    if directory.kind.is_dir() {
+                        let id = self.volume(&directory)?.identify(directory.file.as_fd())?;
+                        self.note(&Record::Entered(parent(path).to_vec(), id.file))?;
+                    }
+                }
+                Was::Nothing
+            }
         };
         let Record::Name(path, was) = self.propose(Record::Name(path.to_vec(), was))? else {
             return Err(Errno::BADMSG);

@@ -64,11 +64,13 @@ impl Past {
                 ));
             }
         }
-        doubts.extend(gone.into_iter().map(|path| {
-            format!("the job changed {}, which has since been moved or deleted", as_path(path).display())
-        }));
+        doubts.extend(gone.into_iter().map(|path| moved_or_deleted(path)));
         if doubts.is_empty() || on_doubt == OnDoubt::GoOn { Ok(doubts) } else { Err(Error::Doubtful(doubts)) }
     }
+}
+
+pub fn moved_or_deleted(path: &[u8]) -> String {
+    format!("the job changed {}, which has since been moved or deleted", as_path(path).display())
 }
 
 impl Undo {

@@ -36,6 +36,8 @@ pub struct Past {
     pub names: BTreeMap<Vec<u8>, Name>,
     /// Those that were there at the cut.
     pub files: BTreeMap<Id, File>,
+    /// The directories in which names were made, as they were then.
+    pub entered: BTreeSet<(Vec<u8>, FileId)>,
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
 }
@@ -77,8 +79,8 @@ impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
         let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
         let shelves = cuts.map(|cut| undo.shelf(cut)).collect();
-        let mut past =
-            Past { shelves, names: BTreeMap::new(), files: BTreeMap::new(), unseen: BTreeSet::new() };
+        let (names, files, entered, unseen) = Default::default();
+        let mut past = Past { shelves, names, files, entered, unseen };
         (0..past.shelves.len()).try_for_each(|shelf| past.add(shelf))?;
         for (path, name) in &past.names {
             let Was::File(id) = name.was else { continue };
@@ -102,6 +104,8 @@ impl Past {
         // Under a name that was new, it is a later file.
         files.retain(|_, file| !file.names.is_empty() || !file.original.is_path_true);
         past.search(undo, &mut files)?;
+        let carried_off = past.carried_off(undo)?;
+        past.unseen.extend(carried_off.iter().map(|path| super::doubts::moved_or_deleted(path)));
         for (_, file) in files.extract_if(.., |_, file| file.names.is_empty()) {
             let links = |path: &Vec<u8>| rustix::fs::lstat(&path[..]).map_or(u64::MAX, |it| it.st_nlink);
             if file.places.first().is_none_or(|it| links(it) > file.places.len() as u64) {
@@ -163,6 +167,7 @@ impl Past {
                     self.unseen
                         .insert(format!("the job left {} on a machine's own disk", as_path(&path).display()));
                 }
+                Record::Entered(path, id) => _ = self.entered.insert((path, id)),
                 Record::Unseen(what) => _ = self.unseen.insert(what),
             }
         }

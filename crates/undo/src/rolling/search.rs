@@ -1,13 +1,15 @@
 //! Looks for the files that no record leads to: those with a hard link that the job has not used, or whose path was
 //! out of date. It goes outwards from where each was last seen, and believes nothing but a file's id.
 
-use super::past::{File, Past};
+use super::past::{File, Past, identify};
 use crate::identity::Generation;
-use crate::record::Id;
+use crate::record::{Id, parent};
 use crate::search::{Entry, MOST_ENTRIES, outwards};
 use crate::{Error, Undo, as_path};
+use rustix::fs::FileType;
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 
 impl Past {
     pub fn search(&self, undo: &Undo, files: &mut BTreeMap<Id, File>) -> Result<(), Error> {
@@ -30,9 +32,7 @@ impl Past {
             starts.extend(start);
             by_inode.entry(file.original.id.file.inode).or_default().push(file);
         }
-        // What Regrow itself has put away is no name of the program's.
-        let own = [undo.directory.clone(), undo.job.join(super::aside::TOP)];
-        let (mut directories, mut seen) = (outwards(starts, own.iter().flat_map(|it| it.canonicalize())), 0);
+        let (mut directories, mut seen) = (around(undo, starts), 0);
         while seen < MOST_ENTRIES
             && !by_inode.is_empty()
             && let Some(entries) = directories.next()
@@ -53,4 +53,40 @@ impl Past {
         }
         Ok(())
     }
+
+    /// The new names that somebody has moved away with their directory, whatever has its path now. A rank that works in
+    /// that directory would find it by its id, and them in it.
+    pub fn carried_off(&self, undo: &Undo) -> Result<Vec<Vec<u8>>, Error> {
+        let mut wanted = Vec::new();
+        for (path, id) in self.entered.iter().filter(|(path, _)| self.is_untouched(path)) {
+            // With the dot, a link that was left in its place is followed.
+            if identify(&[path, &b"/."[..]].concat())? != Some((FileType::Directory, *id)) {
+                wanted.push((&path[..], *id));
+            }
+        }
+        let start = |(path, _): &(&[u8], _)| as_path(path).ancestors().find_map(|it| it.canonicalize().ok());
+        let entries = around(undo, wanted.iter().filter_map(start).collect()).flatten();
+        let mut names = Vec::new();
+        for Entry { path: place, inode } in entries.take(MOST_ENTRIES) {
+            let place = place.into_os_string().into_vec();
+            let Some(index) = wanted.iter().position(|(_, id)| id.inode == inode) else { continue };
+            if identify(&place)? == Some((FileType::Directory, wanted[index].1)) {
+                let (directory, _) = wanted.swap_remove(index);
+                for path in self.names.keys().filter(|path| parent(path) == directory) {
+                    let there = identify(&[&place, &path[directory.len()..]].concat())?;
+                    names.extend(there.map(|_| path.clone()));
+                }
+                if wanted.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// What Regrow itself has put away is no name of the program's.
+fn around(undo: &Undo, starts: Vec<PathBuf>) -> impl Iterator<Item = Vec<Entry>> {
+    let own = [undo.directory.clone(), undo.job.join(super::aside::TOP)];
+    outwards(starts, own.into_iter().flat_map(|it| it.canonicalize()))
 }

@@ -10,9 +10,10 @@ fn an_append_or_a_new_file_needs_one_record_and_a_new_directory_one_for_all_in_i
     assert_eq!(world.records(1).len(), 1);
     world.run(&[Write("c", 0, 10)]);
     world.run(&[Write("c", 0, 10), Resize("c", 0), Remove("c")]);
-    assert_eq!(world.records(1).len(), 2);
-    world.run(&[MakeDirectory("e"), Write("e/a", 0, 10), Move("e/a", "e/b")]);
+    // The first new name in a directory also notes which directory that is.
     assert_eq!(world.records(1).len(), 3);
+    world.run(&[MakeDirectory("e"), Write("e/a", 0, 10), Move("e/a", "e/b")]);
+    assert_eq!(world.records(1).len(), 4);
 }
 
 #[test]
@@ -156,7 +157,28 @@ fn so_is_a_directory_with_only_new_files_unless_it_was_for_temporary_ones() {
             check(cwd, temporary).unwrap_err().to_string().contains("d/e/new, which has since been moved")
         );
     }
+    // A rank would find even that one again, for as long as it exists.
+    check("d", "d/e").unwrap_err();
+    fs::remove_dir_all(world.path("moved")).unwrap();
     check("d", "d/e").unwrap();
+    for (cwd, temporary) in [("d/e", "d/e"), ("d", ""), ("elsewhere", "tmp")] {
+        check(cwd, temporary).unwrap_err();
+    }
+}
+
+#[test]
+fn another_directory_in_its_place_does_not_hide_that_it_was_moved() {
+    let (mut world, _) = model(false);
+    world.run(&[Write("d/e/new", 0, 10)]);
+    fs::rename(world.path("d"), world.path("moved")).unwrap();
+    fs::create_dir_all(world.path("d/e")).unwrap();
+    fs::write(world.path("d/e/new"), "another run's").unwrap();
+    assert_refused(&mut world, "d/e/new, which has since been moved");
+
+    // One that was deleted and made again is as it was at the cut.
+    fs::remove_file(world.path("d/e/new")).unwrap();
+    fs::remove_dir_all(world.path("moved")).unwrap();
+    world.roll_back(1).unwrap();
 }
 
 fn assert_refused(world: &mut World, naming: &str) {
