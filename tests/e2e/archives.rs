@@ -207,6 +207,8 @@ fn a_job_that_was_moved_aside_is_resumed_without_harm_to_the_job_that_has_its_na
     job.stop_with_archive();
     // As if it had been started with no `--store`.
     let description = fs::read_to_string(job.path("job/job.json")).unwrap();
+    let description =
+        String::from_iter(description.lines().filter(|line| !line.starts_with("  \"checksum\"")));
     let description = description.replace("\"has_own_store\": false", "\"has_own_store\": true");
     fs::write(job.path("job/job.json"), description.replace("/store\",", "/job/store\",")).unwrap();
     fs::rename(job.path("job"), job.path("earlier")).unwrap();

@@ -71,6 +71,7 @@ impl JobDir {
         #[derive(Deserialize)]
         struct Envelope {
             format: u32,
+            checksum: Option<String>,
         }
 
         let path = std::path::absolute(path).map_err(Error::io("find", path))?;
@@ -87,13 +88,21 @@ impl JobDir {
         };
         let damaged =
             |cause: serde_json::Error| Error::Damaged { path: file.clone(), reason: cause.to_string() };
-        let Envelope { format } = serde_json::from_slice(&json).map_err(damaged)?;
+        let Envelope { format, checksum } = serde_json::from_slice(&json).map_err(damaged)?;
         if format != FORMAT {
             return Err(Error::Format { path: file, found: format });
         }
         let mut description: Description = serde_json::from_slice(&json).map_err(damaged)?;
         if let Some(field) = description.impossible_field() {
             return Err(Error::Damaged { path: file, reason: format!("its `{field}` cannot be right") });
+        }
+        // It covers the lines after its own. Whoever edits the file on purpose can delete it.
+        let covered = json.splitn(3, |&byte| byte == b'\n').last().unwrap_or_default();
+        if checksum.is_some_and(|checksum| checksum != checksum_of(covered)) {
+            return Err(Error::Damaged {
+                path: file,
+                reason: "it does not match its `checksum` line".into(),
+            });
         }
         // The job may have been moved or copied, and another may have its old name.
         if description.has_own_store && description.store.ends_with(STORE) {
@@ -261,8 +270,14 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
     let key = Key::generate();
     let json = serde_json::to_vec_pretty(description)
         .map_err(|cause| Error::io("describe the job in", path)(cause.into()))?;
+    let fields = json.strip_prefix(b"{\n").expect("each field is on a line of its own");
+    let json = [format!("{{\n  \"checksum\": \"{}\",\n", checksum_of(fields)).as_bytes(), fields].concat();
     // The description goes last, so that whoever sees it finds the key too.
     files::publish(path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", path))?;
     files::publish(path, DESCRIPTION, &json).map_err(Error::io("write in", path))?;
     Ok(key)
+}
+
+fn checksum_of(fields: &[u8]) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(fields))
 }

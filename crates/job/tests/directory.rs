@@ -207,3 +207,19 @@ fn the_newest_whole_archive_that_was_taken_off_the_list_stays_until_two_newer_on
     assert_eq!(job.with_fallback(&[newer]).unwrap(), [whole, newer]);
     assert_eq!(job.with_fallback(&[newer, newest]).unwrap(), [newer, newest]);
 }
+
+#[test]
+fn no_wrong_bit_in_its_description_makes_a_job_another() {
+    let scratch = TempDir::new().unwrap();
+    let job = JobDir::create(&scratch.path().join("job"), description()).unwrap();
+    let file = job.path().join("job.json");
+    let sound = fs::read(&file).unwrap();
+    for at in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        fs::write(&file, damaged).unwrap();
+        if let Ok(opened) = JobDir::open(job.path()) {
+            assert_eq!(opened.description(), job.description(), "byte {at}");
+        }
+    }
+}
