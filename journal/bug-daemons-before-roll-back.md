@@ -20,3 +20,4 @@ One more file in a leg's directory, and one listing of that directory as each da
 ## Test
 
 `undoing::no_daemon_starts_in_a_leg_whose_resume_did_not_put_the_files_back` in `tests/e2e`.
+An independent review read the fix and ran these tests again, but tried no new case.

@@ -20,3 +20,4 @@ and a daemon must be called at the very address that it is bound to.
 ## Test
 
 `faults::strangers::garbage_takes_no_room_in_the_queue_for_gossip` in `tests/e2e`, and `datagram::a_packet_for_another_address_is_dropped_like_a_strangers` in `crates/transport/tests`.
+An independent review ran jobs on IPv6 and IPv4-mapped addresses. A daemon binds to the very address that others call, so the two marks agree.

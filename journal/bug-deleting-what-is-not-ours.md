@@ -22,3 +22,4 @@ None. The format of `job.json` is the same.
 
 `builds::a_daemon_leaves_the_users_files_in_its_store_alone` and `archives::a_job_that_was_moved_aside_is_resumed_without_harm_to_the_job_that_has_its_name`
 in `tests/e2e`, and `a_job_that_has_been_moved_deletes_its_own_store_and_not_that_of_the_job_with_its_old_name` in `crates/job/tests/directory.rs`.
+An independent review read the fix and ran these tests again, but tried no new case.

@@ -19,3 +19,4 @@ Such a rename, which nearly always fails, takes as long as moving the target wou
 ## Test
 
 `tests::crashes::a_directory_that_was_not_there_at_the_look_may_replace_an_empty_one` in `crates/undo`.
+An independent review read the fix and ran these tests again, but tried no new case.

@@ -22,3 +22,4 @@ A resume refuses for as long as one of the two kept archives gives errors, until
 ## Test
 
 `archives::an_archive_that_cannot_be_looked_at_is_not_passed_over` in `tests/e2e`, and `crates/cli/tests/command/resume.rs`.
+An independent review read the fix and ran these tests again, but tried no new case.

@@ -22,3 +22,4 @@ The daemon reads `/proc/PID/maps` for each library that is loaded, which was not
 ## Test
 
 `a_process_is_given_the_copy_of_a_library_that_it_has_already` in `crates/code`, and `builds::a_rank_with_two_copies_of_regrows_library_halts_and_says_so` in `tests/e2e`.
+An independent review ran C and Fortran programs that name a second installation by a run path or by `LD_LIBRARY_PATH`. They halt with that message, where they had crashed or run unprotected.

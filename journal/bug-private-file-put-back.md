@@ -19,3 +19,4 @@ None.
 ## Test
 
 `tests::care::what_was_private_is_so_at_every_step_of_being_put_back` in `crates/undo`.
+An independent review read the fix and ran these tests again, but tried no new case.

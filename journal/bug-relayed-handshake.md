@@ -20,3 +20,4 @@ Output is encrypted on its way to the console, which was not measured. The proto
 ## Test
 
 `strangers::one_who_passes_a_commands_handshake_on_to_a_daemon_can_neither_read_nor_write_there` in `crates/transport/tests`.
+An independent review read the fix and ran these tests again, but tried no new case.

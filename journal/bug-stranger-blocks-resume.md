@@ -20,3 +20,4 @@ With the wrong directory, a job of which fewer than half the machines answer see
 ## Test
 
 `resume::strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged` in `crates/cli/tests/command`.
+An independent review added `resume::nor_do_strangers_at_half_of_them`, which is expected to fail.

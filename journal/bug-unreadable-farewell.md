@@ -21,3 +21,4 @@ Each file is 8 bytes longer. Where every farewell is damaged, the user has to de
 ## Test
 
 `resume::a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again` in `crates/cli/tests/command`.
+An independent review damaged and emptied each farewell and view of a finished job, and all farewells at once. It was never taken for unfinished.

@@ -41,6 +41,20 @@ fn strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged()
     }
 }
 
+/// A known issue. Their answer cannot be told from that of a later leg, which runs from another copy of the directory.
+#[test]
+#[should_panic(expected = "has a different key")]
+fn nor_do_strangers_at_half_of_them() {
+    use regrow_transport::{Credentials, Key, Listener};
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job --machines 2 -k 1 -- true").code, Some(0));
+    let job = regrow_job::JobDir::open(&sandbox.path("job")).unwrap();
+    let listener = Listener::bind(job.description().hosts[0].address).unwrap();
+    let _stranger = listener.serve(Credentials::fresh(Key::generate(), false), drop).unwrap();
+    let outcome = sandbox.run("regrow resume --check job");
+    assert_eq!(outcome.code, Some(1), "{outcome:?}");
+}
+
 #[test]
 fn a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again() {
     use regrow_control::{JobState, View};
