@@ -42,6 +42,13 @@ fn a_handler_or_a_second_thread_can_abort_while_the_rank_waits() {
 }
 
 #[test]
+fn an_abort_while_a_command_runs_loses_no_output() {
+    let outcome = Job::run("-n 2 --machines 5", &Program::new("watchdogs.c", "command")).finish_with(7);
+    assert!(outcome.stdout.starts_with("last words"), "{}", outcome.stdout);
+    assert!(outcome.stderr.contains("it hangs"), "{}", outcome.stderr);
+}
+
+#[test]
 fn the_rest_of_a_script_runs_after_such_an_abort_as_after_any_other() {
     let program = Program::new("watchdogs.c", "crash").through("slow_end.sh");
     let outcome = Job::run("-n 2 --machines 5", &program).finish_with(7);

@@ -4,6 +4,7 @@
  *   crash      so does a handler of SIGSEGV, after a send from a bad address
  *   thread     so does a second thread
  *   reading    likewise, while the first thread is blocked in reading a stream instead
+ *   command    the handler of SIGALRM aborts while the rank waits for a command instead, which has printed something
  *   time       a handler of SIGALRM asks for the time again and again, and then has rank 1 send the message
  *   finalize   the handler of SIGSEGV calls MPI_Finalize
  */
@@ -64,6 +65,7 @@ int main(int argc, char **argv) {
     FILE *silent = IS("reading") && pipe(ends) == 0 ? fdopen(ends[0], "r") : NULL;
     if (IS("thread") || IS("reading")) pthread_create(&thread, NULL, watch, NULL);
     if (silent) fgetc(silent);
+    if (IS("command") && system("echo it hangs >&2; kill -ALRM $PPID; exec sleep 600")) return 1;
     MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     signal(SIGALRM, SIG_IGN);
     return MPI_Finalize();

@@ -39,7 +39,7 @@ mod time;
 mod undoing;
 
 pub use canary::main_stack;
-pub use children::is_starting_child;
+pub use children::{is_starting_child, print_before_abort};
 pub use code::become_kept_program;
 pub use files::handlers::has_news as has_handler_news;
 pub use limits::lift_limits;

@@ -24,6 +24,7 @@ pub fn abort(code: i32) -> ! {
     }
     // SAFETY: this takes no pointer of ours, and leaves the streams usable for other threads.
     unsafe { fcloseall() };
+    regrow_outside::print_before_abort();
     note_on_board();
     try_with(Patience::Brief, |runtime| runtime.reach(Record::Abort(code)));
     // SAFETY: ending the process is always sound.

@@ -106,10 +106,10 @@ impl Session<'_> {
                 ));
             }
             session.require_inherited_files();
-            let diverted = printing::divert();
+            let mut diverted = printing::divert();
             let loan = session.await_lease_for_child();
             let before = Used::in_kernel();
-            let status = crate::limits::imposed(libc::SYS_clone, run);
+            let status = diverted.during(|| crate::limits::imposed(libc::SYS_clone, run));
             drop(loan);
             printed = Some(diverted.end());
             (status, Used::in_kernel().since(before))

@@ -16,6 +16,7 @@ mod relay;
 mod waiting;
 
 pub use inherited::use_shared_offset;
+pub use printing::print_before_abort;
 pub use waiting::wait;
 
 use crate::Session;

@@ -12,6 +12,9 @@ use crate::syscall::borrow;
 use rustix::fs::FileType;
 use rustix::io::{fcntl_dupfd_cloexec, fcntl_getfd};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::ptr::null_mut;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 /// The last two are the daemon's pipes, of which the program may keep a duplicate after it has redirected its own.
 const OUTPUTS: [RawFd; 4] = [1, 2, regrow_shm::fd::OUTPUTS[0], regrow_shm::fd::OUTPUTS[1]];
@@ -58,7 +61,27 @@ pub fn divert() -> Diverted {
     diverted
 }
 
+/// The relays of the command that the rank is waiting for. Whoever takes this pointer may use them.
+static AWAITED: AtomicPtr<Printed> = AtomicPtr::new(null_mut());
+
+/// For a signal handler or a second thread that aborts while a command runs. Its last words have gone to the relays too.
+pub fn print_before_abort() {
+    // SAFETY: `during` keeps the relays alive and leaves them alone for as long as it cannot take the pointer back.
+    let relays = unsafe { AWAITED.swap(null_mut(), Acquire).as_mut() };
+    relays.into_iter().flatten().flatten().for_each(Relay::print);
+}
+
 impl Diverted {
+    pub fn during<T>(&mut self, command: impl FnOnce() -> T) -> T {
+        AWAITED.store(&raw mut self.relays, Release);
+        let result = command();
+        // A thread that has taken the pointer is about to end the process.
+        while AWAITED.swap(null_mut(), Acquire).is_null() {
+            rustix::thread::sched_yield();
+        }
+        result
+    }
+
     pub fn end(self) -> Printed {
         for (fd, original) in &self.originals {
             replace_descriptor(original.as_raw_fd(), *fd);

@@ -52,6 +52,15 @@ impl Relay {
         rustix::io::pread(&self.memory, buffer, offset).unwrap_or(0)
     }
 
+    /// Sends all that has come straight to the rank's output, with no receipt.
+    pub fn print(&mut self) {
+        let (len, mut done) = (self.finish(), 0);
+        while let Ok(1..) | Err(Errno::INTR) = {
+            let left = len - done as usize;
+            splice(&self.memory, Some(&mut done), &self.output, None, left, SpliceFlags::empty())
+        } {}
+    }
+
     /// Sends whatever a process in the background still prints straight to the rank's output, and says whether there
     /// is such a process. Those bytes are not recorded, so a replay that should have had them is found to diverge.
     pub fn pass_on_the_rest(self) -> bool {
