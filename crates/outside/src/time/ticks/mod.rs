@@ -11,7 +11,7 @@
 mod site;
 
 use site::{Length, Site};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Readings are exact while they hold no more than one send in the time of this many holds, and ticks are as far apart.
 const THRIFT: u64 = 100;
@@ -88,7 +88,9 @@ impl Budget {
 #[derive(Default)]
 pub struct Ledger {
     sites: BTreeMap<u64, Box<Site>>,
-    /// The sum of what they are owed.
+    /// The keys of the first sites, even if those have been forgotten.
+    known: BTreeSet<u64>,
+    /// The sum of what the sites are owed.
     owed: i64,
     /// At the last reading: its site, the truth, and how far the clock was left behind that.
     site: u64,
@@ -140,7 +142,9 @@ impl Ledger {
             std::mem::replace(&mut self.site, reading.site).rotate_left(17) ^ reading.site ^ reading.variant;
         let is_crowded = self.sites.len() >= MOST_SITES && !self.sites.contains_key(&key);
         let key = if is_crowded { u64::MAX } else { key };
-        let site = self.sites.entry(key).or_insert_with(|| Box::new(Site::new(now)));
+        let site = self.sites.entry(key).or_insert_with(|| {
+            Box::new(Site::new(now, self.known.len() < MOST_SITES && self.known.insert(key)))
+        });
         // Waits are mostly noise, so it is the program's own work that tells timers apart.
         let waited = reading.waited.saturating_sub(std::mem::replace(&mut self.waited, reading.waited));
         let length = Length::of(interval.saturating_sub(waited * self.rate));

@@ -50,6 +50,8 @@ pub struct Site {
     lengths: [Account; OCTAVES * LENGTHS_PER_OCTAVE],
     usually_owed: i64,
     counted_since: u64,
+    /// Its totals are taken to have been counted for at least this long.
+    least_span: u64,
     pub read_at: u64,
     /// When it last had its turn, and the intervals that it has passed over since it was due again.
     turn_at: u64,
@@ -57,13 +59,16 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn new(now: u64) -> Site {
+    /// One that first appears well into the job may stand for a timer that has run slowly until now, and is about to end.
+    /// So nothing is assumed of its future. One that comes back after it was forgotten is spared the cost of that.
+    pub fn new(now: u64, is_first: bool) -> Site {
         Site {
             whole: Account::default(),
             bands: Default::default(),
             lengths: from_fn(|_| Account::default()),
             usually_owed: 0,
             counted_since: now,
+            least_span: if is_first && now > SPAN / 20 { SPAN } else { SPAN / 20 },
             read_at: now,
             turn_at: 0,
             passed: 0,
@@ -150,7 +155,7 @@ impl Site {
             false => (own, resolution / 2),
         };
         // A stall among a site's first intervals may never come again.
-        let counted_for = (self.read_at - self.counted_since).max(SPAN / 20);
+        let counted_for = (self.read_at - self.counted_since).max(self.least_span);
         let in_span = share as f64 * SPAN as f64 / counted_for as f64;
         self.owed_to(length) > (most as i64).min(in_span as i64) && self.may_stand_for_band(length)
     }

@@ -164,6 +164,28 @@ fn such_kernels_are_only_sampled_if_nothing_but_their_lengths_tells_them_apart()
     }
 }
 
+/// A known issue. The aim is 5% for these too.
+#[test]
+#[should_panic(expected = "is off by more than 5%")]
+fn ten_equal_kernels_whose_kind_is_only_in_a_global_variable_have_the_right_totals() {
+    let (error, _) = run_kernels(&[200; 10], 125 * US, false);
+    assert!(error < 0.05, "a total is off by more than 5%: {error}");
+}
+
+/// Its sites are split when they have been watched, so most of its work falls to sites that are new.
+#[test]
+fn so_have_the_kernels_of_a_loop_that_crawls_until_its_last_second() {
+    for pause in [290_000, 300_000, 305_000] {
+        let step = |rng: &mut Rng, number: u64| {
+            let mut step = kernels(&[300, 1500])(rng, number);
+            step[1].length = if number < 64 { pause * US } else { 2000 * US };
+            step
+        };
+        let (error, _) = run_showing("a loop that crawls", 1125 * US, false, true, step);
+        assert!(error < 0.05, "{pause}: {error}");
+    }
+}
+
 fn run_kernels(lengths: &[u64], hold: u64, is_told: bool) -> (f64, f64) {
     run(&format!("kernels of {lengths:?} us"), hold, is_told, kernels(lengths))
 }
