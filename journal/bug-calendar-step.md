@@ -27,3 +27,4 @@ None.
 
 `a_step_of_the_calendar_neither_shortens_a_wait_nor_prolongs_it`, in `crates/outside`. Its thread misreads the calendar by an hour,
 which is the same as a step between the reading and the wait. No clock is set.
+An independent review read the fix, and ran timed waits under load.

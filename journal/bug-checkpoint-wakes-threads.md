@@ -18,13 +18,13 @@ timers do, so a watchdog does not fire because the job was stopped for a day. A 
 during a capture.
 
 These waits used to block in the C library's own code, where `pthread_cancel` can unwind them. So the way in from a stub now has unwinding
-information.
+information. The stubs, and the first and last instructions of that way, have none, so a thread that is cancelled just as it enters or leaves a wait still skips its destructors.
 
 A signal of the program's that comes within about a microsecond of parking's may fail to end a wait, as if it had come just before the
 call. That cannot happen to `sigsuspend`, or to a poll with a signal mask, which is how a program rules that race out.
 
 A transfer on a socket with `SO_RCVTIMEO` or `SO_SNDTIMEO` goes on likewise, and so does a `write`, a `send` or a `recv` with `MSG_WAITALL` that has moved some
-of its bytes (`outside/src/time/transfers.rs`). A `writev` or a `sendmsg` can still come back short, and `connect` with a timeout can still give `EINTR`.
+of its bytes (`outside/src/time/transfers.rs`). So do `writev` and `sendmsg`, piece by piece. A `connect` with a timeout is made again, and may last up to one timeout longer.
 
 ## Cost
 
@@ -33,3 +33,5 @@ One more system call for each wait with a timeout, and two for one with a signal
 ## Test
 
 `clocks::checkpoints_and_restores_end_no_wait_of_another_thread` and `clocks::checkpoints_end_no_transfer_of_another_thread`.
+An independent review sent signals and cancelled threads in thirteen kinds of wait, with ten checkpoints a second.
+`clocks::a_thread_can_be_cancelled_at_any_instruction_of_a_wait` is expected to fail, and shows what it found.

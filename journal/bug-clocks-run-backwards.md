@@ -22,3 +22,4 @@ One more receipt after each such reading, and the time that the clock was behind
 ## Test
 
 `clocks::processor_time_goes_on_after_a_restore_in_every_thread` and `clocks::a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next`.
+An independent review read the changed tests, and ran these on two cores.

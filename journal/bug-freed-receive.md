@@ -24,3 +24,4 @@ Two more words in each request, and one comparison in each replayed wait. Neithe
 ## Test
 
 `a_receive_that_is_never_waited_for_is_filled_as_early_as_it_was_the_first_time`, in `crates/protocol/tests/engine`.
+An independent review tried freed receives, small and large, whose arrival was learnt by a test, a probe, a matched probe, `MPI_Waitany`, `MPI_Request_get_status` or on another communicator, with two kills.

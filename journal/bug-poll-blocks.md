@@ -25,3 +25,4 @@ Such a poll makes a receipt when it succeeds, and no longer a correction each ti
 ## Test
 
 `a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart`, in `crates/protocol/tests/engine`.
+An independent review added `a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart`, which is expected to fail.

@@ -167,3 +167,12 @@ fn checkpoints_end_no_transfer_of_another_thread() {
     job.wait_for_checkpoints(2);
     job.stop().assert_passed();
 }
+
+/// A known issue. The stubs, and the first and last instructions of the way in from them, have no unwinding information.
+#[test]
+#[should_panic(expected = "its destructors would not run")]
+fn a_thread_can_be_cancelled_at_any_instruction_of_a_wait() {
+    let job = Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("cancelled.c", ""));
+    let stdout = job.finish().stdout;
+    assert!(stdout.starts_with("0 dead ends"), "its destructors would not run: {stdout}");
+}

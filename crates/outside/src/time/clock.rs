@@ -341,6 +341,19 @@ mod tests {
         assert!(clock.latest.permit <= 2 * LEAST_PERMIT, "{}", clock.latest.permit);
     }
 
+    /// A known issue. The successor has only the permit of the fast phase, and its readings now come a second apart.
+    #[test]
+    #[should_panic(expected = "it stands still")]
+    fn a_clock_goes_on_in_a_successor_whose_predecessor_died_just_as_readings_became_rare() {
+        let mut clock = ticking();
+        clock.note_replay();
+        let is_still = |step: u64| {
+            clock.count(step, 0);
+            clock.may_have_been_silent(step * (GLANCE_BITS + 1) + 1)
+        };
+        assert!(!(10_001..10_100).all(is_still), "it stands still for a hundred seconds");
+    }
+
     /// Such a glance has the number of an ordinary call, so the next successor needs its receipt.
     #[test]
     fn a_successor_is_not_silent_at_a_glance_that_has_overflowed() {

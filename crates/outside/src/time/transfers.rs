@@ -20,11 +20,13 @@ pub fn transfer_through_checkpoints(call: Syscall) -> Option<Returned> {
             HAS_TIMEOUTS.store(true, Relaxed);
             return None;
         }
+        SYS_connect => return connect(call),
         SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_accept | SYS_accept4 => true,
         SYS_write | SYS_writev | SYS_sendto | SYS_sendmsg => false,
         _ => return None,
     };
     let waits_for_all = matches!(call.number, SYS_write | SYS_sendto) && call.args[2] > PIPE_BUF
+        || matches!(call.number, SYS_writev | SYS_sendmsg)
         || call.number == SYS_recvfrom
             && call.int(3) & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL
             && is_stream(call);
@@ -36,9 +38,12 @@ pub fn transfer_through_checkpoints(call: Syscall) -> Option<Returned> {
     let result = loop {
         let begun = Attempt::begin();
         match attempt(begun, rest) {
-            Some(moved @ 1..) if waits_for_all && (moved as usize) < rest.args[2] && begun.has_parked() => {
-                done += moved;
-                rest = rest.with(1, rest.args[1] + moved as usize).with(2, rest.args[2] - moved as usize);
+            Some(moved @ 1..)
+                if waits_for_all
+                    && (begun.has_parked() || done > 0 && moved as usize == rest.args[2])
+                    && let Some(next) = next_piece(call, (done + moved) as usize) =>
+            {
+                (done, rest) = (done + moved, next);
             }
             Some(result) => break result,
             None => {}
@@ -51,6 +56,41 @@ pub fn transfer_through_checkpoints(call: Syscall) -> Option<Returned> {
         }
     };
     Some(if done > 0 { done + result.max(0) } else { result })
+}
+
+/// The call that moves what follows the first `done` bytes, as far as that is in one piece. `None` if nothing follows.
+fn next_piece(call: Syscall, mut done: usize) -> Option<Syscall> {
+    let (plain, pieces, count) = match call.number {
+        SYS_writev => (Syscall { number: SYS_write, ..call }, call.args[1], call.args[2]),
+        SYS_sendmsg => {
+            let message = call.input::<msghdr>(1)?;
+            let args = [call.args[0], 0, 0, call.args[2] & !(MSG_FASTOPEN as usize), 0, 0];
+            (Syscall { number: SYS_sendto, args }, message.msg_iov as usize, message.msg_iovlen)
+        }
+        _ => (call, &raw const call.args[1] as usize, 1),
+    };
+    for index in 0..count {
+        let [start, len] = call.with(1, pieces + index * size_of::<iovec>()).input::<[usize; 2]>(1)?;
+        if done < len {
+            return Some(plain.with(1, start + done).with(2, len - done));
+        }
+        done -= len;
+    }
+    None
+}
+
+/// To ask again waits for the same connection. The timeout then begins afresh, so the next checkpoint after its end ends it.
+fn connect(call: Syscall) -> Option<Returned> {
+    let end = running_time().saturating_add(timeout(call, false)?);
+    let timed_out = failure(if option::<c_int>(call, SO_DOMAIN) == AF_UNIX { EAGAIN } else { EINPROGRESS });
+    attempt(Attempt::begin(), call).or_else(|| {
+        loop {
+            match attempt(Attempt::begin(), call) {
+                None if running_time() < end => {}
+                result => break Some(result.filter(|&it| it != failure(EALREADY)).unwrap_or(timed_out)),
+            }
+        }
+    })
 }
 
 fn option<T: Default>(call: Syscall, name: c_int) -> T {

@@ -145,6 +145,16 @@ fn a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart
     assert_eq!(second.ask(probe(from(1))), Ok(Answer::Missed));
 }
 
+/// A known issue. The poll is forecast to succeed, and a source that is itself in replay cannot say that it did not.
+#[test]
+#[should_panic(expected = "the poll blocks")]
+fn a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart() {
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Named { count: 100 });
+    first.forecast(ORIGIN, Outcomes::Choices { count: 100 });
+    assert_eq!(first.successor().ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
+}
+
 #[test]
 fn a_rank_that_is_resumed_is_on_new_ground_unless_it_was_behind_a_predecessor_at_the_cut() {
     let mut first = Solo::plain();
