@@ -21,13 +21,22 @@ If the launcher ends first it says so, and if it dies it stops renewing a file's
 
 Every job has a copy, even an empty one. An error in opening it is waited out if it is a file server's, and otherwise the rank does not start.
 
-A statically linked program that the script or the rank starts has no call diverted. It finds the copy empty if it is too early.
+A static program, or one with an emptied environment, has no call diverted, and found the copy empty. It is now given a real pipe, which a process
+of its own feeds. That moves the copy's offset only once the program has read a byte, so one that never reads neither waits nor takes anything from later readers.
+If it was only a launcher, the program that it starts goes back to the copy.
+
+A terminal is late too. The launcher reads it only once a reader has said that it waits, and only in the foreground, so a pager or the shell keeps what is typed.
+
+A `poll` or `select` of stdin alone runs out of time until all has come, and its outcome is a receipt. The first fix had called the copy ready, so a program that looks
+for a command in each step waited in its read for ever.
 
 ## Cost
 
 One more file in each job directory. With a late stdin, each read and `fstat` in rank 0's processes first looks at what its descriptor is, and the launcher touches
-a file every 10 s. Neither was measured. A program that reads an idle pipe now waits, as under other MPI libraries.
+a file every 10 s. Neither was measured. A program that reads an idle pipe or a terminal now waits, as under other MPI libraries.
+An unwatched program costs two more forks. With protection off, the daemon looks at a file twenty times a second until stdin has come.
 
 ## Test
 
-`late_input::` in `tests/e2e`.
+`late_input::` in `tests/e2e`. The one for a lost stdin with protection off is expected to fail.
+An independent review tried unwatched programs, terminals, polls, a kill during the script, and a stop and a resume of a job that had moved.

@@ -48,3 +48,55 @@ fn a_stored_stdin_that_cannot_be_opened_is_not_taken_for_an_empty_one() {
     job.start_nodes(3).attach();
     job.assert_halts(&["its stdin"]);
 }
+
+#[test]
+fn it_is_waited_for_by_a_program_that_cannot_be_watched_and_only_if_that_reads_it() {
+    let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "unwatched"));
+    job.wait_for_file("began");
+    // Time for a reader that does not wait to find it empty.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    pipe.write_all("1 2 3\n".repeat(100_000).as_bytes()).unwrap();
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 600000\n");
+}
+
+#[test]
+fn a_terminal_is_read_if_rank_0_wants_it_and_is_otherwise_left_alone() {
+    use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+    for (reader, sum, left) in [("itself", 6, 0), ("never", 0, 6)] {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let mut keyboard = std::fs::File::from(openpt(flags).unwrap());
+        unlockpt(&keyboard).unwrap();
+        let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
+        keyboard.write_all(b"1 2 3\n\x04").unwrap();
+        let program = Program::new("late_input.c", reader);
+        let job = Job::run_with_stdin(THREE, &program, terminal.try_clone().unwrap().into());
+        assert_eq!(job.finish().stdout, format!("started\nsum {sum}\n"));
+        assert_eq!(rustix::io::ioctl_fionread(&terminal), Ok(left));
+    }
+}
+
+#[test]
+fn a_poll_does_not_find_it_ready_until_it_has_come_and_nor_does_the_replay_of_that_poll() {
+    let options = format!("{THREE} --checkpoint-every 1h");
+    let (mut job, mut pipe) = Job::run_with_pipe(&options, &Program::new("late_input.c", "polls"));
+    job.wait_for_line("started");
+    pipe.write_all(b"1 2 3\n").unwrap();
+    drop(pipe);
+    job.wait_for_line("ready").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().stdout, "started\nready\nsum 6\n");
+}
+
+/// A known issue. Only a real pipe makes its reader wait, and nothing says whether a pipe has a reader that waits.
+#[test]
+#[should_panic(expected = "rank 0 waits for ever")]
+fn one_that_is_lost_halts_the_rank_that_reads_it_with_protection_off() {
+    let (mut job, pipe) =
+        Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "itself"));
+    job.wait_for_line("started");
+    // This is what `regrow init` leaves.
+    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(job.has_ended(), "rank 0 waits for ever");
+    drop(pipe);
+}

@@ -1,16 +1,30 @@
 /* Rank 0 looks at its stdin as a language's runtime does, says so, and adds up the numbers on it, as the argument says. */
 #include "testing.h"
+#include <poll.h>
+#include <sys/select.h>
 #include <sys/stat.h>
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
         lseek(0, 0, SEEK_CUR);
+        if (!strcmp(argv[1], "polls")) {
+            fd_set set;
+            FD_ZERO(&set);
+            FD_SET(0, &set);
+            REQUIRE(select(1, &set, NULL, NULL, &(struct timeval){0, 1000}) == 0 && !FD_ISSET(0, &set), "its stdin is ready");
+            REQUIRE(poll(&(struct pollfd){0, POLLIN}, 1, 0) == 0, "its stdin is ready");
+        }
         puts("started"), fflush(stdout);
+        while (!strcmp(argv[1], "polls") && poll(&(struct pollfd){0, POLLIN}, 1, 100) == 0) {}
+        if (!strcmp(argv[1], "polls")) puts("ready"), fflush(stdout);
+        while (!strcmp(argv[1], "polls") && access("stop", F_OK)) usleep(5000);
         int number, sum = 0;
-        FILE *input = !strcmp(argv[1], "child") ? popen("cat", "r") : stdin;
+        /* Like a static program, one with an empty environment does not load Regrow's library. */
+        const char *unwatched = "env -i /bin/true; env -i /bin/sh -c 'echo reading >began; exec /bin/cat'";
+        FILE *input = !strcmp(argv[1], "child") ? popen("cat", "r") : !strcmp(argv[1], "unwatched") ? popen(unwatched, "r") : stdin;
         while (strcmp(argv[1], "never") && fscanf(input, "%d", &number) == 1) sum += number;
         if (input != stdin) pclose(input);
         printf("sum %d\n", sum);

@@ -62,10 +62,15 @@ impl Job {
 
     /// `... | regrow run OPTIONS -- PROGRAM`, and the other end of that pipe.
     pub fn run_with_pipe(options: &str, program: &Program) -> (Job, std::io::PipeWriter) {
-        let (mut job, (reader, writer)) = (Job::new(&staged_build(), options), std::io::pipe().unwrap());
+        let (reader, writer) = std::io::pipe().unwrap();
+        (Job::run_with_stdin(options, program, reader.into()), writer)
+    }
+
+    pub fn run_with_stdin(options: &str, program: &Program, stdin: std::process::Stdio) -> Job {
+        let mut job = Job::new(&staged_build(), options);
         let mut run = job.describe("run --job job", options, program);
-        job.console = Some(job.workspace.spawn("console", run.stdin(reader)));
-        (job, writer)
+        job.console = Some(job.workspace.spawn("console", run.stdin(stdin)));
+        job
     }
 
     /// `regrow init`. The test starts the nodes, and attaches.

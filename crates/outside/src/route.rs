@@ -182,6 +182,9 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         children::note_leaving(call);
     }
     files::late_input::before_call(call);
+    if let Some(result) = files::late_input::answer_poll(call) {
+        return Routed::Answered(result);
+    }
     let result = match kind {
         Kind::Memory | Kind::Sleep => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),
@@ -314,7 +317,8 @@ fn connect(call: Syscall) -> Option<Returned> {
         in_doubt
     })?;
     // This may wait for long, and for another thread.
-    let made = (!in_doubt).then(|| call.execute());
+    let made =
+        (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
     threads::enter(Patience::Endless, |session| {
         let result = session.remember(question, |_| made.unwrap_or(0));
         if result == 0 || [EINPROGRESS, EINTR].map(crate::syscall::failure).contains(&result) {

@@ -3,12 +3,12 @@
 use crate::words::{Result, refusal, say};
 use bytesize::ByteSize;
 use regrow_job::JobDir;
-use regrow_shm::late_input::{DATA, END, RENEW_EVERY};
+use regrow_shm::late_input::{DATA, END, RENEW_EVERY, WANTED};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
 use rustix::io::Errno;
 use std::fs::File;
-use std::io::{self, Write, stdin};
+use std::io::{self, IsTerminal, Write, stdin};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -19,15 +19,16 @@ const PATIENCE: Duration = Duration::from_millis(200);
 
 pub enum Input {
     Whole(Vec<u8>),
-    /// A pipe on which nothing has come yet.
+    /// A terminal, or a pipe on which nothing has come yet.
     Late,
 }
 
-/// All of a file, or of a pipe that is not silent. A terminal gives nothing.
+/// All of a file, or of a pipe that is not silent.
 pub fn read() -> Result<Input> {
     match rustix::fs::fstat(stdin()).map(|status| FileType::from_raw_mode(status.st_mode)) {
+        Ok(_) if stdin().is_terminal() => Ok(Input::Late),
         Ok(FileType::Fifo | FileType::Socket) if !is_ready(PATIENCE) => Ok(Input::Late),
-        Ok(FileType::RegularFile | FileType::Fifo | FileType::Socket) => read_to_end(|| ())
+        Ok(FileType::RegularFile | FileType::Fifo | FileType::Socket) => read_to_end(|| (), || true)
             .map(Input::Whole)
             .map_err(|cause| refusal!("cannot store stdin, because {cause}.")),
         Ok(_) | Err(Errno::BADF) => Ok(Input::Whole(Vec::new())),
@@ -39,15 +40,26 @@ fn is_ready(within: Duration) -> bool {
     poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], within.try_into().ok().as_ref()) == Ok(1)
 }
 
+/// A job in the background would be stopped for reading its terminal.
+fn may_read_terminal() -> bool {
+    rustix::termios::tcgetpgrp(stdin()).map_or(true, |group| group == rustix::process::getpgrp())
+}
+
 /// Calls `renew` now and then. The error follows "because".
-fn read_to_end(mut renew: impl FnMut()) -> std::result::Result<Vec<u8>, String> {
+fn read_to_end(
+    mut renew: impl FnMut(),
+    mut may_read: impl FnMut() -> bool,
+) -> std::result::Result<Vec<u8>, String> {
     let (mut input, mut piece, mut renewed) = (Vec::new(), vec![0; 1 << 16], Instant::now());
     while input.len() <= MOST {
         if renewed.elapsed() >= RENEW_EVERY {
             renew();
             renewed = Instant::now();
         }
-        match is_ready(RENEW_EVERY).then(|| rustix::io::read(stdin(), &mut piece[..])) {
+        // The answer may change during the wait.
+        match (may_read() && is_ready(RENEW_EVERY) && may_read())
+            .then(|| rustix::io::read(stdin(), &mut piece[..]))
+        {
             Some(Ok(0)) => return Ok(input),
             Some(Ok(len)) => input.extend(&piece[..len]),
             None | Some(Err(Errno::INTR | Errno::AGAIN)) => {}
@@ -73,7 +85,9 @@ impl Input {
     /// For a command that cannot stay.
     pub fn give_up_rest(self, job: &JobDir) -> Result<()> {
         if let Input::Late = self {
-            say("nothing came on stdin, so rank 0 cannot read it. Give it a file instead, or /dev/null");
+            if !stdin().is_terminal() {
+                say("nothing came on stdin, so rank 0 cannot read it. Give it a file instead, or /dev/null");
+            }
             job.keep_late_input(END, b"nothing had come when `regrow init` ended")?;
         }
         Ok(())
@@ -92,7 +106,31 @@ impl Input {
                 data.write_all(bytes)?;
                 data.sync_all()
             };
-            let stored = read_to_end(|| _ = open(END).and_then(|end| end.set_modified(SystemTime::now())))
+            // What is typed may be meant for a pager, or for the shell afterwards.
+            let (is_terminal, mut is_wanted) = (stdin().is_terminal(), false);
+            let may_read = || {
+                if is_terminal && !is_wanted && job.path().join(WANTED).exists() {
+                    is_wanted = true;
+                    if job.description().protection {
+                        say("rank 0 may read its stdin. It gets what you type when you end that with Ctrl-D");
+                    }
+                }
+                let may_read = !is_terminal || is_wanted && may_read_terminal();
+                if !may_read {
+                    std::thread::sleep(PATIENCE);
+                }
+                may_read
+            };
+            let renew = || _ = open(END).and_then(|end| end.set_modified(SystemTime::now()));
+            let stored = read_to_end(renew, may_read)
+                // A terminal that has been hung up reads as if it had ended, and is then no terminal.
+                .and_then(|bytes| {
+                    if is_terminal == stdin().is_terminal() {
+                        Ok(bytes)
+                    } else {
+                        Err("its terminal was hung up".into())
+                    }
+                })
                 .and_then(|bytes| match store(&bytes) {
                     Ok(()) => Ok(bytes.len()),
                     Err(cause) => Err(format!("it cannot be written in the job directory: {cause}")),

@@ -23,7 +23,7 @@ pub use readings::Clocks;
 pub use resolution::clock_resolution;
 pub use timeline::{freeze, now_for_any_thread, thaw};
 pub use transfers::transfer_through_checkpoints;
-pub use waits::wait_through_checkpoints;
+pub use waits::{length_of_wait, wait_through_checkpoints};
 
 use crate::Session;
 use crate::session::Question;

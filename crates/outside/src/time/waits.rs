@@ -66,15 +66,10 @@ pub fn wait_through_checkpoints(call: Syscall) -> Option<Returned> {
     } else {
         call
     };
-    let whole = match timeout {
-        Timeout::Unchanged => None,
-        Timeout::Milliseconds(at) => u64::try_from(call.int(at)).ok().map(Duration::from_millis),
-        Timeout::Timespec(at) | Timeout::TimespecInPlace(at) => duration(call.input(at)),
-        Timeout::TimevalInPlace(at) => call.input::<[u64; 2]>(at).map(|[seconds, microseconds]| {
-            Duration::from_secs(seconds).saturating_add(Duration::from_micros(microseconds))
-        }),
-        Timeout::ProcessorTime => return Some(sleep_for_processor_time(call)),
-    };
+    if let Timeout::ProcessorTime = timeout {
+        return Some(sleep_for_processor_time(call));
+    }
+    let whole = length_of_wait(call);
     let began = whole.map(|_| running_time());
     let mut result = attempt(Attempt::begin(), call);
     while result.is_none() {
@@ -93,6 +88,18 @@ pub fn wait_through_checkpoints(call: Syscall) -> Option<Returned> {
         result = attempt(Attempt::begin(), again);
     }
     result
+}
+
+/// `None` if the call has no timeout that is a length of time.
+pub fn length_of_wait(call: Syscall) -> Option<Duration> {
+    match timeout(call)? {
+        Timeout::Unchanged | Timeout::ProcessorTime => None,
+        Timeout::Milliseconds(at) => u64::try_from(call.int(at)).ok().map(Duration::from_millis),
+        Timeout::Timespec(at) | Timeout::TimespecInPlace(at) => duration(call.input(at)),
+        Timeout::TimevalInPlace(at) => call.input::<[u64; 2]>(at).map(|[seconds, microseconds]| {
+            Duration::from_secs(seconds).saturating_add(Duration::from_micros(microseconds))
+        }),
+    }
 }
 
 fn duration(time: Option<Timespec>) -> Option<Duration> {
