@@ -37,3 +37,5 @@ In `crates/cli/tests/command/console.rs`: `output_that_ends_too_soon_is_no_succe
 `a_damaged_journal_is_reported_and_kept` and
 `a_console_that_cannot_get_the_lock_prints_what_the_ranks_have_left`. The unit tests of `console/journal.rs`.
 `output::when_the_journal_is_removed` and `output::when_a_second_console_has_a_copy_of_the_directory`.
+An independent review tried a paused console, two that race on copies, a journal that is emptied, replaced or deleted between legs, a directory that is moved or removed,
+and stops and crashes with no console or with ranks that have exited. The code was 0 only with every line printed once.

@@ -23,3 +23,4 @@ write claims into the new directory.
 ## Test
 
 `what_a_job_that_was_moved_away_writes_is_nothing_to_the_next` in `crates/job/tests/directory.rs`, and `endings::a_job_leaves_when_another_takes_its_directory`.
+An independent review moved and removed the directory under a running console, and the job still ended with all its output.

@@ -19,3 +19,4 @@ None.
 ## Test
 
 `what_fails_again_within_one_recovery_counts_again` in `crates/cli/src/words/chronicle/summary.rs`.
+An independent review read the change, and found no fault in it.

@@ -22,3 +22,4 @@ One more archive in a job's first leg, and changes to files are recorded from th
 
 `batch::the_script_does_not_start_again_over_an_attempt_that_has_no_archive`, and `the_first_comes_after_a_minute_however_long_the_interval` in
 `crates/protocol/tests/machine/archiving.rs`.
+An independent review read the change, and found no fault in it.

@@ -18,6 +18,9 @@ Each of these tried once, and took any error for a lasting one, or for a missing
 They wait out an outage, as a rank's reads and writes do: the daemon's answers about kept code, a restore's looks at its files, the working directory,
 writing, publishing and loading an archive, and the daemons' farewells. A console waits for `--wait-for-machines`, or for a signal, to complete the journal and note the end.
 
+The error may come back just after a look has found none. So it is the start of the process itself that is tried again, and the console's last reading too.
+An error in listing the output that ranks have left is no longer taken for an empty directory, nor one in reading the program for a static program.
+
 ## Cost
 
 Where only one machine's mount is broken, a rank that is placed there may wait five minutes before it is tried elsewhere. An archive on a broken disk
@@ -27,3 +30,11 @@ is given up after five minutes, and not at once.
 
 In `faults::outages`: `a_restore_waits_for_the_program_and_its_kept_copy`, `a_stop_waits_for_the_job_directory` and `so_does_the_note_that_the_job_has_ended`.
 `an_outage_is_not_taken_for_a_file_that_has_gone` in `crates/outside/src/files/location.rs`.
+An independent review made errors come and go many times a second, during a loss with and without a checkpoint, a stop and the end. That halted a rank with no checkpoint,
+and gave a good job the code 1, which `a_start_waits_for_the_working_directory`, `a_program_that_cannot_be_read_just_now_is_not_taken_for_a_static_one`
+and `an_outage_at_the_last_reading_is_waited_out` now cover.
+
+## Still open
+
+If errors come and go while a rank with no checkpoint is started again, its program may end before it has been loaded, most likely because the dynamic loader meets one.
+The job then halts, and says that replay has diverged. That struck 2 of 9 such runs.

@@ -22,3 +22,4 @@ A step that is never granted is waited for until the time limit.
 ## Test
 
 `ssh::a_slow_login_only_delays_the_start`.
+An independent review read the change, and found no fault in it.

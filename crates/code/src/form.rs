@@ -92,10 +92,17 @@ pub(crate) enum Interpreter {
 }
 
 /// `None` for all else, such as a static program.
-pub(crate) fn interpreter(file: &File) -> Option<Interpreter> {
+pub(crate) fn interpreter(file: &File) -> io::Result<Option<Interpreter>> {
+    let mut failure = None;
+    let found =
+        interpreter_in(|bytes, at| file.read_at(bytes, at).map_err(|cause| failure = Some(cause)).ok());
+    failure.filter(regrow_undo::outage::may_pass).map_or(Ok(found), Err)
+}
+
+fn interpreter_in(mut read: impl FnMut(&mut [u8], u64) -> Option<usize>) -> Option<Interpreter> {
     let path = |bytes: &[u8]| PathBuf::from(OsStr::from_bytes(bytes));
     let mut bytes = vec![0; HEAD as usize];
-    let len = file.read_at(&mut bytes, 0).ok()?;
+    let len = read(&mut bytes, 0)?;
     if let Some(text) = bytes[..len].strip_prefix(b"#!") {
         let is_blank = |byte: &u8| b" \t".contains(byte);
         let line = text.split(|&byte| byte == b'\n').next()?.trim_ascii_start();
@@ -111,7 +118,7 @@ pub(crate) fn interpreter(file: &File) -> Option<Interpreter> {
         let within = address.checked_sub(it.p_vaddr.get(LE))?;
         (within < it.p_filesz.get(LE)).then(|| it.p_offset.get(LE) + within)
     })?;
-    let len = file.read_at(&mut bytes[..libc::PATH_MAX as usize], offset).ok()?;
+    let len = read(&mut bytes[..libc::PATH_MAX as usize], offset)?;
     let loader = path(bytes[..len].split(|&byte| byte == 0).next()?);
     loader.ends_with("ld-linux-x86-64.so.2").then_some(Interpreter::Loader(loader))
 }

@@ -3,6 +3,7 @@
 use crate::form::{Interpreter, interpreter};
 use crate::store::Mark;
 use crate::{Form, Name, Store};
+use regrow_undo::outage::may_pass;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
@@ -92,10 +93,10 @@ impl Resolver {
         };
         // What lies under /proc is another file in each process.
         if path.starts_with("/proc") || asker.may_have_made && (is_new || leads_elsewhere()) {
-            return examine(&self.store, path, form);
+            return examine(&self.store, path, form, false);
         }
         if let Some(stand_in) = self.stand_in(asker, path) {
-            return self.store.known(path, form).map_or_else(|| examine(stand_in, path, form), Ok);
+            return self.store.known(path, form).map_or_else(|| examine(stand_in, path, form, true), Ok);
         }
         if let Some(name) = self.store.pinned(path, form)? {
             return Ok(Found::Kept(name));
@@ -104,7 +105,7 @@ impl Resolver {
         } else if asker.is_repeating && present.is_some() && self.was_only_absent(path)? {
             return Ok(Found::Absent);
         }
-        let found = examine(&self.store, path, form)?;
+        let found = examine(&self.store, path, form, false)?;
         // The job goes on without a pin that cannot be written, since receipts show whether a rank has its build.
         match &found {
             // A running program may generate a library, load it, and generate it again.
@@ -151,7 +152,7 @@ impl Resolver {
         let (mut next, mut words) = (path.to_owned(), Vec::new());
         for _ in 0..=MOST_NESTED {
             let Some(kept) = self.kept(asker, &next, Form::Program)? else { break };
-            match interpreter(&File::open(&kept)?) {
+            match interpreter(&File::open(&kept)?)? {
                 Some(Interpreter::Script(program, option)) => {
                     let script = words.is_empty().then(|| next.clone());
                     words.splice(..0, [Some(program.clone()), option, script].into_iter().flatten());
@@ -213,18 +214,26 @@ impl Asker {
     }
 }
 
-/// What is at `path` now. A file is kept.
-fn examine(store: &Store, path: &Path, form: Form) -> io::Result<Found> {
-    let Ok(status) = fs::metadata(path) else { return Ok(Found::Absent) };
-    if status.is_dir() {
-        return Ok(Found::Directory);
-    }
-    let Some(file) = status.is_file().then(|| File::open(path).ok()).flatten() else {
-        return Ok(Found::Other);
+/// What is at `path` now. A file is kept. An error is taken for the answer, since a search path may lead through a dead
+/// mount, but not `in_outage` of the job directory.
+fn examine(store: &Store, path: &Path, form: Form, in_outage: bool) -> io::Result<Found> {
+    let unless_outage = |cause, found| if in_outage && may_pass(&cause) { Err(cause) } else { Ok(found) };
+    let status = match fs::metadata(path) {
+        Ok(status) if status.is_dir() => return Ok(Found::Directory),
+        Ok(status) if !status.is_file() => return Ok(Found::Other),
+        Ok(status) => status,
+        Err(cause) => return unless_outage(cause, Found::Absent),
     };
-    let form = match interpreter(&file) {
+    let file = match File::open(path) {
+        Ok(file) => file,
+        Err(cause) => return unless_outage(cause, Found::Other),
+    };
+    let form = match interpreter(&file)? {
         _ if form != Form::Program => form,
-        _ if !runs_as_any_copy_would(path, &status) => return Ok(Found::Other),
+        _ if let Err(errno) = rustix::fs::access(path, Access::EXEC_OK) => {
+            return unless_outage(errno.into(), Found::Other);
+        }
+        _ if !has_no_privilege(path, &status) => return Ok(Found::Other),
         Some(Interpreter::Loader(_)) => Form::Program,
         Some(Interpreter::Script(..)) => Form::Plain,
         None => return Ok(Found::Other),
@@ -232,10 +241,9 @@ fn examine(store: &Store, path: &Path, form: Form) -> io::Result<Found> {
     store.keep(&file, form).map(Found::Kept)
 }
 
-/// Whether it may be run, and gets no privilege from its file.
-fn runs_as_any_copy_would(path: &Path, status: &Metadata) -> bool {
-    rustix::fs::access(path, Access::EXEC_OK).is_ok()
-        && status.mode() & (libc::S_ISUID | libc::S_ISGID) == 0
+/// Whether a copy would run as the file does.
+fn has_no_privilege(path: &Path, status: &Metadata) -> bool {
+    status.mode() & (libc::S_ISUID | libc::S_ISGID) == 0
         && rustix::fs::getxattr(path, "security.capability", &mut [0u8; 0]).is_err()
 }
 
@@ -248,4 +256,17 @@ fn also_named(kept: PathBuf, path: &Path) -> PathBuf {
     }
     // A copy of the job directory may have a file in place of the link, which nobody has checked.
     if fs::read_link(&link).is_ok_and(|target| target == own) { link } else { kept }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_that_cannot_be_read_just_now_is_not_taken_for_a_static_one() {
+        let store = tempfile::tempdir().unwrap();
+        // Reading the start of this gives EIO.
+        let found = examine(&Store::new(store.path().into()), "/proc/self/mem".as_ref(), Form::Program, true);
+        assert!(found.is_err_and(|cause| may_pass(&cause)));
+    }
 }

@@ -47,7 +47,7 @@ impl JobDir {
     }
 
     /// Every piece that has been left, in order of rank, destination and position.
-    pub fn left_output(&self) -> Vec<LeftOutput> {
+    pub fn left_output(&self) -> io::Result<Vec<LeftOutput>> {
         let directory = self.leg_path().join(DIRECTORY);
         let parse = |name: String| {
             let [rank, stream, start, end, checksum] = name.split('.').collect::<Vec<_>>()[..] else {
@@ -62,9 +62,14 @@ impl JobDir {
             let (rank, checksum) = (rank.parse().ok()?, checksum.parse().ok()?);
             Some(LeftOutput { rank, destination, positions, path: directory.join(&name), checksum })
         };
-        let mut pieces: Vec<_> = files::published(&directory).filter_map(parse).collect();
+        let entries = match fs::read_dir(&directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries?.collect::<io::Result<_>>()?,
+        };
+        let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+        let mut pieces: Vec<_> = names.filter_map(parse).collect();
         pieces.sort_by_key(|piece| (piece.rank, piece.destination, piece.positions.start));
-        pieces
+        Ok(pieces)
     }
 
     /// `None` if the piece is damaged, or another job's.

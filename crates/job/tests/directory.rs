@@ -118,7 +118,7 @@ fn left_output_comes_back_in_order_of_position() {
     for (position, bytes) in [(100, "later"), (98, "early"), (100, "later")] {
         job.leave_output(3, Destination::Stdout, position, bytes.as_bytes()).unwrap();
     }
-    let pieces = job.left_output();
+    let pieces = job.left_output().unwrap();
     assert_eq!(pieces.iter().map(|piece| piece.positions.clone()).collect::<Vec<_>>(), [98..103, 100..105]);
     assert_eq!(fs::read(&pieces[0].path).unwrap(), b"early");
 }
@@ -134,7 +134,7 @@ fn what_a_job_that_was_moved_away_writes_is_nothing_to_the_next() {
     assert!(new.last_farewell().is_none() && new.committed_end().is_none());
     assert!(old.is_superseded().unwrap() && !new.is_superseded().unwrap());
     old.leave_output(0, Destination::Stdout, 100, b"old").unwrap();
-    assert!(new.left_output().iter().all(|piece| new.read_left_output(piece).unwrap().is_none()));
+    assert!(new.left_output().unwrap().iter().all(|piece| new.read_left_output(piece).unwrap().is_none()));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use crate::process::{Launcher, give_up};
 use regrow_code::{Client, Form, Name, Resolver, Store};
 use regrow_job::JobDir;
 use regrow_shm::{Board, Turn};
+use regrow_undo::outage::outlast;
 use std::ffi::OsStr;
 use std::io::Read;
 use std::os::fd::OwnedFd;
@@ -76,7 +77,7 @@ pub fn locate(path: &[u8]) -> Result<Vec<u8>, String> {
         None => path.into(),
     };
     // The restore cannot try again, so an outage is waited out here. Any other error is its own to report.
-    let _ = regrow_undo::outage::outlast(|| fs::metadata(OsStr::from_bytes(&path)));
+    let _ = outlast(|| fs::metadata(OsStr::from_bytes(&path)));
     Ok(path)
 }
 
@@ -110,7 +111,7 @@ pub fn start() -> ! {
     };
     let run = || -> io::Result<std::convert::Infallible> {
         let runnable = client.run(program.as_bytes()).map_err(io::Error::other)?;
-        let launch = runnable.as_ref().map(|it| it.prepare()).transpose()?;
+        let launch = runnable.as_ref().map(|it| outlast(|| Ok(it.prepare()?))).transpose()?;
         if launch.as_ref().is_none_or(|it| is_go(it.path.as_ref())) {
             run_unwatched_only_once(program.as_ref());
         }
@@ -125,7 +126,8 @@ pub fn start() -> ! {
                 value,
             ))
         });
-        Err(command.args(words).env_clear().envs(variables).exec())
+        command.args(words).env_clear().envs(variables);
+        outlast(|| Err(command.exec()))
     };
     let Err(cause) = run();
     give_up(format!("cannot start {}: {cause}", Path::new(&program).display()))

@@ -47,6 +47,15 @@ fn a_restore_waits_for_the_program_and_its_kept_copy() {
 }
 
 #[test]
+fn a_start_waits_for_the_working_directory() {
+    let mut cluster = Cluster::init("-n 1 --machines 1", &Program::new("chatter.c", "10"));
+    cluster.fail_opens("m0", "the working directory").boot("m0").attach();
+    cluster.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(cluster.has_outlasted_errors("m0"));
+    cluster.finish_with(0);
+}
+
+#[test]
 fn a_stop_waits_for_the_job_directory() {
     let mut cluster = Cluster::run_orphans("-n 3 --machines 3 -k 2");
     let (code, stderr) = cluster.fail_opens("m1", "job/archives/").command("stop job");

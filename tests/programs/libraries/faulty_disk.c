@@ -4,6 +4,7 @@
  * locked, and leaves Write.reached as a sign. While there is a file named slow, every call takes seconds.
  * JobDirectory is any call on a path in the job directory that contains what its file holds.
  * If there is a file named errors, the next twelve opens of paths that contain what it holds fail, as in an outage.
+ * If it holds "the working directory", the calls of chdir that start a rank fail instead.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -34,12 +35,14 @@ static int open_control(const char *name, const char *suffix, int flags) {
     return open(path, flags | O_CLOEXEC, 0600);
 }
 
-/* A test that waits for a call to hang means one that the job needs, and not one of the checks in the background. */
-static int is_scrubbing(void) {
+static int is_thread(const char *name) {
     char thread[16] = "";
     prctl(PR_GET_NAME, thread);
-    return strstr(thread, "scrub") != NULL;
+    return strstr(thread, name) != NULL;
 }
+
+/* A test that waits for a call to hang means one that the job needs, and not one of the checks in the background. */
+static int is_scrubbing(void) { return is_thread("scrub"); }
 
 static void pass_gate(const char *call, const char *path) {
     char part[NAME_MAX] = "";
@@ -120,6 +123,11 @@ int open64(const char *path, int flags, ...) {
     delay_in_job(path);
     if (must_fail(path)) return errno = EIO, -1;
     return REAL(open64)(path, flags, mode);
+}
+
+int chdir(const char *path) {
+    if (is_thread("parent") && must_fail("the working directory")) return errno = EIO, -1;
+    return REAL(chdir)(path);
 }
 
 /* A daemon's stderr is its log, in the job directory. */

@@ -50,7 +50,7 @@ impl Collector {
     /// A piece beyond a gap is taken only if the job `is_over`. Its digest cannot be known, and
     /// a sender would take a wrong one for a replay that has diverged.
     pub fn gather_left_output(&mut self, is_over: bool) -> io::Result<()> {
-        for piece in self.job.left_output() {
+        for piece in self.job.left_output()? {
             let stream = StreamId { rank: piece.rank, to: piece.destination };
             let (Range { start, end }, received) = (piece.positions.clone(), self.streams.received(stream));
             if end <= received || start > received && !is_over {

@@ -52,6 +52,9 @@ impl Console {
             .extend(is_in_doubt.then(|| {
                 "the job has ended with code 0, but some of its output may be missing here.".into()
             }));
+        if is_patient {
+            self.printer.outlast_outages(self.job.description().wait_for_machines);
+        }
         self.printer.finish(
             last_words,
             is_stopped,

@@ -10,6 +10,7 @@ use crate::words::{self, count};
 use regrow_job::JobDir;
 use regrow_protocol::roster::Finish;
 use regrow_protocol::{Destination, ORIGIN, Rank};
+use regrow_undo::outage::may_pass;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How often to look for what another console has collected.
 const FOLLOW_EVERY: Duration = Duration::from_millis(100);
@@ -42,6 +43,8 @@ struct Shared {
     last_words: Option<Vec<String>>,
     /// The next leg will complete the lines that are unfinished, and print them whole.
     is_stopped: bool,
+    /// Until when an outage of the file server is waited out, once the journal is complete.
+    deadline: Option<Instant>,
     /// Why some of the program's stdout could not be printed.
     failure: Option<io::ErrorKind>,
     /// Where the streams of the ranks that have exited end.
@@ -88,6 +91,11 @@ impl Printer {
         self.wake();
     }
 
+    /// Call before `finish`.
+    pub fn outlast_outages(&self, patience: Duration) {
+        lock(&self.shared).deadline = Some(Instant::now() + patience);
+    }
+
     pub fn has_finished(&self) -> bool {
         self.thread.is_finished()
     }
@@ -122,6 +130,7 @@ struct Terminal {
 
 impl Terminal {
     fn follow(mut self, mut journal: Reader) {
+        let mut has_told_of_wait = false;
         loop {
             // Taken before reading, so that the reading finds all that was collected before them.
             let (notices, last_words) = {
@@ -140,6 +149,17 @@ impl Terminal {
                     // After a stop, the next leg prints whatever the journal lacks.
                     let printed =
                         printed.and_then(|_| if is_stopped { Ok(()) } else { self.print_left_output() });
+                    let is_patient = lock(&self.shared).deadline.is_some_and(|it| Instant::now() < it);
+                    if let Err(cause) = &printed
+                        && may_pass(cause)
+                        && is_patient
+                    {
+                        if !std::mem::replace(&mut has_told_of_wait, true) {
+                            self.say(format_args!("waiting to read the rest of the job's output: {cause}"));
+                        }
+                        thread::park_timeout(FOLLOW_EVERY);
+                        continue;
+                    }
                     for to in OUTPUTS.into_iter().filter(|_| !is_stopped) {
                         let (lines, out) = self.select(to);
                         lines.finish(out);
@@ -189,7 +209,7 @@ impl Terminal {
 
     /// The console that should have put it in the journal may be paused, or unable to write.
     fn print_left_output(&mut self) -> io::Result<()> {
-        for piece in self.job.left_output() {
+        for piece in self.job.left_output()? {
             let stream = StreamId { rank: piece.rank, to: piece.destination };
             let reached = self.reached(stream);
             if piece.positions.contains(&reached)

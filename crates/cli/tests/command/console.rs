@@ -8,6 +8,7 @@ use regrow_protocol::roster::{End, Finish, Machine, Placement, Roster};
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN};
 use regrow_transport::{Connection, Credentials, Listener, Serving};
 use serde_json::Value;
+use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -215,7 +216,7 @@ fn output_that_ends_too_soon_is_no_success() {
     let (sandbox, job) = init();
     job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
     job.leave_output(0, Destination::Stdout, ORIGIN + 4, b"two\n").unwrap();
-    std::fs::write(&job.left_output()[1].path, "twp\n").unwrap();
+    std::fs::write(&job.left_output().unwrap()[1].path, "twp\n").unwrap();
     say_farewell_after(&job, 0, "one\ntwo\nthree\n");
     assert_lacks(&sandbox.run("regrow attach job"), "one\n", 10);
 }
@@ -249,6 +250,26 @@ fn a_damaged_journal_is_reported_and_kept() {
     std::fs::write(&path, &journal).unwrap();
     assert_lacks(&sandbox.run("regrow attach job"), "one\nsix\n", 4);
     assert_eq!(std::fs::read(&path).unwrap(), journal);
+}
+
+#[test]
+fn an_outage_at_the_last_reading_is_waited_out() {
+    let (sandbox, job) = init();
+    let lock = std::fs::File::create(sandbox.path("job/console.lock")).unwrap();
+    lock.lock().unwrap();
+    job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
+    say_farewell_after(&job, 0, "one\n");
+    let (piece, aside) = (job.left_output().unwrap().remove(0).path, sandbox.path("aside"));
+    std::fs::rename(&piece, &aside).unwrap();
+    // Reading the start of this gives EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &piece).unwrap();
+    let mut attach = sandbox.command("regrow attach job");
+    let mut console = attach.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut stderr = BufReader::new(console.stderr.take().unwrap()).lines();
+    assert!(stderr.any(|line| line.unwrap().contains("Input/output error")));
+    std::fs::rename(&aside, &piece).unwrap();
+    let outcome = Outcome::from(console.wait_with_output().unwrap());
+    assert_eq!((outcome.code, &*outcome.stdout), (Some(0), "one\n"), "{outcome:?}");
 }
 
 #[test]

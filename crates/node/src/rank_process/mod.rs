@@ -126,7 +126,6 @@ impl RankProcess {
     ) -> io::Result<RankProcess> {
         let job = spawn_config.job.description();
         let (budget, page_size, pages) = Budget::of(job);
-        let outputs = [io::pipe()?, io::pipe()?];
         let setup = Setup {
             rank: incarnation_id.rank,
             incarnation: incarnation_id.incarnation,
@@ -173,9 +172,6 @@ impl RankProcess {
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
                 drop_stale_caches(&job, &launcher, blocking)?;
-                if checkpoint.is_none() {
-                    await_working_directory(&job, blocking);
-                }
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input =
                     if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
@@ -187,14 +183,11 @@ impl RankProcess {
                     image: image.as_ref(),
                     input: input.as_ref(),
                 };
-                let process = launcher.spawn(
-                    job.description(),
-                    &inherited,
-                    outputs,
-                    &registry,
-                    tokens::of_rank(incarnation_id.rank),
-                    blocking,
-                )?;
+                // The working directory may be on a file server.
+                let process = outlast(|| {
+                    let (outputs, token) = ([io::pipe()?, io::pipe()?], tokens::of_rank(incarnation_id.rank));
+                    launcher.spawn(job.description(), &inherited, outputs, &registry, token, blocking)
+                })?;
                 board.set_first_process(process.pid().unwrap_or(0));
                 Ok(process)
             }
@@ -372,12 +365,6 @@ fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io:
         *is_done = true;
     }
     Ok(())
-}
-
-/// Waits out an outage. The start itself reports any other error.
-#[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn await_working_directory(job: &Job, _: &Blocking) {
-    let _ = outlast(|| File::open(&job.description().cwd));
 }
 
 pub fn private_memory(name: &str) -> io::Result<File> {
