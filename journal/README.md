@@ -168,3 +168,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Own system calls](bug-own-system-calls.md) | still open: only the C library's `syscall` instructions are diverted |
 | [A finished job left the list of what its resumes had put back](bug-undo-leftovers.md) | `undo/touched` and `undo/remade` were never freed |
 | [A loop that speeds up](bug-loop-speeds-up.md) | a timer was 10% short if most of its work came in the last second |
+| [A restore spoiled pending signals, and switched an interval timer off](bug-pending-signals.md) | only the set of signals was saved, and an expired timer reads as switched off |

@@ -29,6 +29,7 @@ mod park;
 mod platform;
 mod process;
 mod procfs;
+mod queued;
 mod restore;
 mod scratch;
 mod staging;

@@ -120,6 +120,11 @@ impl<'own> Parked<'own> {
         linked()
     }
 
+    /// The one that has parked the others.
+    pub fn own(&self) -> &Thread {
+        &self.own.thread
+    }
+
     pub fn main_thread(&self) -> Option<&Thread> {
         let pid = sys::pid();
         self.threads().find(|thread| thread.captured_tid == pid)

@@ -10,6 +10,7 @@ use rustix::process::umask;
 
 use crate::park::{PARK_SIGNAL, Parked};
 use crate::procfs;
+use crate::queued::{Queue, Queued};
 use crate::scratch::Table;
 use crate::sys::{self, SignalAction, signals_in, syscall};
 use crate::timers::Timers;
@@ -18,12 +19,18 @@ pub struct Process {
     actions: [SignalAction; 64],
     /// Signals that are waiting for any thread. They come back once each, without their `siginfo`.
     pending: u64,
+    /// These come back as they were, and are left out of the sets of pending signals. `None` if they are too many.
+    queued: Option<Queue>,
     timers: Timers,
     limits: [Limit; Limit::KINDS],
     umask: Mode,
     is_dumpable: bool,
     may_use_amx: bool,
 }
+
+/// The real-time signals that are the program's, and the two before them, which are glibc's.
+const REAL_TIME: u64 = u64::MAX << 33;
+const OF_GLIBC: u64 = 3 << 31;
 
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
 const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
@@ -40,6 +47,9 @@ impl Process {
                 break timers;
             }
         };
+        let with_values = (REAL_TIME | timers.signals()) & !OF_GLIBC;
+        let own = parked.own().pending.fetch_and(!with_values, SeqCst);
+        let queued = Queued::save((own | pending) & with_values, text)?;
         let mask = umask(Mode::empty());
         umask(mask);
         let mut features = 0u64;
@@ -50,7 +60,8 @@ impl Process {
             is_dumpable: unsafe { syscall!(SYS_prctl, libc::PR_GET_DUMPABLE) } != Ok(0),
             may_use_amx: features >> XFEATURE_XTILEDATA & 1 == 1,
             actions: array::from_fn(|index| SignalAction::of(index as i32 + 1)),
-            pending,
+            pending: pending & !with_values,
+            queued,
             timers,
             limits: array::from_fn(Limit::get),
             umask: mask,
@@ -59,6 +70,10 @@ impl Process {
 
     pub fn timers(&self) -> &Timers {
         &self.timers
+    }
+
+    pub fn has_too_many_signals(&self) -> bool {
+        self.queued.is_none()
     }
 
     pub fn restore(&self, parked: &Parked) -> Result<()> {
@@ -86,6 +101,7 @@ impl Process {
                 unsafe { syscall!(SYS_tgkill, sys::pid(), thread.tid.load(SeqCst), signal)? };
             }
         }
+        self.queued.iter().flatten().try_for_each(Queued::send)?;
         self.timers.restore(parked)?;
         // Limits come last, since the program may have lowered them below what restoring needs.
         self.limits.iter().enumerate().try_for_each(|(kind, limit)| limit.set_as_far_as_allowed(kind))

@@ -1,7 +1,7 @@
 //! Memory for a capture's own use: it grows without `malloc`, and is no part of the image.
 
 use std::marker::PhantomData;
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::slice;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -118,5 +118,12 @@ impl<T> Deref for Table<T> {
     fn deref(&self) -> &[T] {
         // SAFETY: `extend` has written the first `len` items.
         unsafe { slice::from_raw_parts(self.window.start().cast(), self.len) }
+    }
+}
+
+impl<T> DerefMut for Table<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as above, and `&mut self` shows that nothing else borrows them.
+        unsafe { slice::from_raw_parts_mut(self.window.start().cast(), self.len) }
     }
 }

@@ -46,6 +46,10 @@ impl Timers {
             // SAFETY: the kernel fills `setting`.
             unsafe { syscall!(SYS_getitimer, which, setting.as_mut_ptr())? };
         }
+        // One that has expired is set again only when its signal is taken. To restore it as it is would switch it off.
+        if let [seconds, microseconds, 0, 0] = timers.intervals[libc::ITIMER_REAL as usize] {
+            timers.intervals[libc::ITIMER_REAL as usize] = [seconds, microseconds, seconds, microseconds];
+        }
         let listing = procfs::read(c"/proc/self/timers", text)?;
         let all = |key| procfs::values(listing, key);
         for (((id, signal), notify), clock) in
@@ -58,6 +62,12 @@ impl Timers {
         }
         timers.posix.sort_unstable_by_key(|timer| timer.id);
         Ok(timers)
+    }
+
+    /// The set of signals that the POSIX timers send.
+    pub fn signals(&self) -> u64 {
+        let signals = self.posix.iter().map(|timer| timer.event.signal);
+        signals.filter(|signal| (1..=64).contains(signal)).fold(0, |set, signal| set | 1 << (signal - 1))
     }
 
     pub fn restore(&self, parked: &Parked) -> Result<()> {

@@ -53,6 +53,23 @@ fn mutexes_of_every_kind_can_be_held_and_awaited_across_a_restore() {
 }
 
 #[test]
+fn pending_signals_come_back_in_order_with_their_values() {
+    Subject::new("pending.c").with("queued").assert_survives(2);
+}
+
+#[test]
+fn an_interval_timer_whose_signal_is_pending_goes_on() {
+    Subject::new("pending.c").with("alarm").assert_survives(1);
+}
+
+// A known issue. Only a thread itself can see the value of its signal, and this one is parked during the capture.
+#[test]
+#[should_panic(expected = "not true: info.si_code == code")]
+fn a_signal_that_waits_for_another_thread_comes_back_with_its_value() {
+    Subject::new("pending.c").with("parked").assert_survives(1);
+}
+
+#[test]
 fn signals_timers_limits_and_rounding_come_back() {
     Subject::new("process.c").assert_survives(3);
 }

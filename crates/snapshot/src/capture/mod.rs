@@ -190,6 +190,9 @@ fn write_image(
         let name = format_args!("a timer on one thread's CPU clock, or more than 64 timers");
         writer.refuse(name).doing("list the timers")?;
     }
+    if process.has_too_many_signals() {
+        writer.refuse(format_args!("more than 64 pending signals")).doing("list the signals")?;
+    }
     descriptors::save(&mut writer, options, files, text).doing("save the open files")?;
     memory::save(&mut writer, options.copied_memory, files, identities, text)
         .doing("copy memory into staging")?;
