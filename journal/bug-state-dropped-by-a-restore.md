@@ -16,7 +16,8 @@ Every call that checks a mutex's owner corrects it, whichever thread holds it (`
 priority-inheriting one that it waits for. Former ids are translated in clocks and timers (`outside/src/identity.rs`). A capture reads `/proc/self/smaps` for the flags, and keeps the other settings.
 Cores are restored only where the program chose them, since ranks may be packed differently after a loss.
 
-Still open: pending real-time signals come back once, without their values. A mutex is not corrected if another restored thread happens to get its owner's former id.
+Another thread may get an owner's former id. A thread that releases the lock must be its owner, so it is corrected then.
+Still open: until that release, the owner cannot lock it again, and the other thread is taken for its owner. Telling the two apart would need a note of the holder at every lock.
 The permission to use AMX is restored, but that could not be tried on such a processor.
 
 ## Cost
@@ -28,3 +29,5 @@ One that sets them later by its own system calls is missed. Condition waits pass
 
 `mutexes_of_every_kind_can_be_held_and_awaited_across_a_restore`, `a_stack_that_is_split_and_other_memory_that_grows_go_on_growing` and `advice_locked_memory_priority_and_chosen_cores_come_back`
 in `crates/snapshot/tests/snapshot.rs`, and `recovery::timers_clocks_and_files_that_name_a_thread_work_after_a_restore`.
+`an_owner_whose_former_tid_is_in_use_can_release_its_mutex` is in `owners.rs`, beside a test of what is open.
+An independent review held and awaited C++ and OpenMP locks across three kills and a resume, with bound threads, and cancelled a waiting thread that had a destructor to run.

@@ -50,10 +50,15 @@ pub fn present_tid(tid: i32) -> Option<i32> {
     heirs.filter(|&heir| exists(heir)).max_by_key(|&heir| heir == sys::tid()).filter(|_| !exists(tid))
 }
 
-fn adopt(owner: &AtomicI32) {
+/// A caller that `is_releasing` the lock must be its owner, even if its former tid has gone to another thread.
+fn adopt(owner: &AtomicI32, is_releasing: bool) {
     let tid = owner.load(Relaxed) & TID_BITS;
+    let was_callers = |former: &Former| {
+        former.tid.load(Relaxed) == tid && former.thread.load(Relaxed) == sys::thread_pointer()
+    };
     if tid != 0
-        && let Some(present) = present_tid(tid)
+        && let Some(present) =
+            (is_releasing && retired().any(was_callers)).then(sys::tid).or_else(|| present_tid(tid))
     {
         replace(owner, tid, present);
     }
@@ -70,19 +75,20 @@ const OWNER: usize = 2;
 const KIND: usize = 4;
 
 /// If a thread locked `mutex` before a restore, makes glibc and the kernel see that it still holds it.
+/// `was_refused` says that the caller has just tried to release it, and was not taken for its owner.
 ///
 /// # Safety
 /// `mutex` points to an initialised `pthread_mutex_t`.
-pub unsafe fn adopt_mutex(mutex: *mut c_void) {
+pub unsafe fn adopt_mutex(mutex: *mut c_void, was_refused: bool) {
     const ROBUST_OR_INHERITING: i32 = 16 | 32;
     // SAFETY: as promised.
     let fields = unsafe { &*mutex.cast::<[AtomicI32; 5]>() };
     let kind = fields[KIND].load(Relaxed);
     if kind & ROBUST_OR_INHERITING != 0 {
-        adopt(&fields[WORD]);
-        adopt(&fields[OWNER]);
+        adopt(&fields[WORD], was_refused);
+        adopt(&fields[OWNER], was_refused);
     } else if matches!(kind & 3, libc::PTHREAD_MUTEX_RECURSIVE | libc::PTHREAD_MUTEX_ERRORCHECK) {
-        adopt(&fields[OWNER]);
+        adopt(&fields[OWNER], was_refused);
     }
 }
 
@@ -120,19 +126,19 @@ pub(crate) fn adopt_awaited(frame: &libc::ucontext_t) {
     // system call, its first argument is a futex word.
     unsafe {
         if is_locking && *next == SYSCALL[0] && *next.add(1) == SYSCALL[1] {
-            adopt(&*(register(libc::REG_RDI) as *const AtomicI32));
+            adopt(&*(register(libc::REG_RDI) as *const AtomicI32), false);
         }
     }
 }
 
-/// As [`adopt_mutex`], for a lock held for writing.
+/// As [`adopt_mutex`], before the release of a lock that may be held for writing. glibc never refuses that.
 ///
 /// # Safety
 /// `lock` points to an initialised `pthread_rwlock_t`.
-pub unsafe fn adopt_rwlock(lock: *mut c_void) {
+pub unsafe fn adopt_rwlock(lock: *mut c_void, _was_refused: bool) {
     const CURRENT_WRITER: usize = 6;
     // SAFETY: the position of this field is part of glibc's ABI.
-    adopt(unsafe { &*lock.cast::<AtomicI32>().add(CURRENT_WRITER) });
+    adopt(unsafe { &*lock.cast::<AtomicI32>().add(CURRENT_WRITER) }, true);
 }
 
 /// What pthread calls, and those of C11, return to a thread that is not the owner.
@@ -205,17 +211,61 @@ macro_rules! interpose_locks {
                 // in it unwinds through this frame, which has nothing to drop.
                 unsafe {
                     let hidden = hidden();
-                    let call = || {
-                        $crate::owners::$adopt($lock);
+                    let call = |was_refused| {
+                        $crate::owners::$adopt($lock, was_refused);
                         ::std::mem::transmute::<usize, Call>(hidden)($($argument),*)
                     };
                     // "Not the owner" may mean that a restore came between those two lines.
-                    match call() {
-                        $crate::owners::$not_owner => call(),
+                    match call(false) {
+                        $crate::owners::$not_owner => call(true),
                         result => result,
                     }
                 }
             }
         };
     };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Calls `check` with a recursive mutex that the caller locked under a tid which another thread has now.
+    fn with_reused_tid(check: impl FnOnce(*mut libc::pthread_mutex_t) + Send) {
+        let reused = sys::tid();
+        let owner = move || {
+            let mut fields = [0i32; 10];
+            (fields[WORD], fields[1], fields[OWNER]) = (1, 1, reused);
+            fields[KIND] = libc::PTHREAD_MUTEX_RECURSIVE;
+            // SAFETY: those are the fields of a mutex that is held once.
+            let mut mutex = unsafe { std::mem::transmute::<[i32; 10], libc::pthread_mutex_t>(fields) };
+            note_former_tid(reused);
+            check(&raw mut mutex);
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(owner).join().unwrap_or_else(|it| std::panic::resume_unwind(it))
+        });
+    }
+
+    #[test]
+    fn an_owner_whose_former_tid_is_in_use_can_release_its_mutex() {
+        // SAFETY: the mutex is initialised. These are the steps of the interposer.
+        with_reused_tid(|mutex| unsafe {
+            adopt_mutex(mutex.cast(), false);
+            assert_eq!(libc::pthread_mutex_unlock(mutex), NOT_OWNER);
+            adopt_mutex(mutex.cast(), true);
+            assert_eq!(libc::pthread_mutex_unlock(mutex), 0);
+        });
+    }
+
+    // A known issue. Nothing tells whether the tid in the mutex means its former or its present bearer.
+    #[test]
+    #[should_panic(expected = "its owner cannot lock it again")]
+    fn an_owner_whose_former_tid_is_in_use_can_lock_its_recursive_mutex_again() {
+        // SAFETY: as above.
+        with_reused_tid(|mutex| unsafe {
+            adopt_mutex(mutex.cast(), false);
+            assert_eq!(libc::pthread_mutex_trylock(mutex), 0, "its owner cannot lock it again");
+        });
+    }
 }
