@@ -14,7 +14,7 @@ limit came back only afterwards.
 
 A process notes both when it starts, and its image holds them (`snapshot/src/layout.rs`). A restorer that was started with others sets them, and starts itself again.
 If the hard limit does not allow that, the restore is refused with a message that says so, and another machine is tried.
-The script around a rank is still brought back with the layout of the rank.
+The processes of a script are brought back with the largest stack that any of them was started with. With the rank's, one that needed more crashed each time.
 
 ## Cost
 
@@ -22,4 +22,5 @@ Such a restore makes one more `exec`, which was not measured. The image's format
 
 ## Test
 
-`the_stack_has_the_room_that_it_was_started_with_and_not_the_restorer_s` in `crates/snapshot/tests/snapshot.rs`.
+`the_stack_has_the_room_that_it_was_started_with_and_not_the_restorer_s` in `crates/snapshot/tests/snapshot.rs`, and `scripts::a_restored_script_has_room_for_a_larger_stack_than_the_program_s`.
+An independent review used 200 MiB of a split stack after three kills and a resume, under `ulimit -v` and `-f`.

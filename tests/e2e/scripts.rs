@@ -56,6 +56,15 @@ fn a_script_goes_on_where_it_was_after_a_restore() {
 }
 
 #[test]
+fn a_restored_script_has_room_for_a_larger_stack_than_the_program_s() {
+    let (driver, program) = (Program::new("deep_driver.c", ""), Program::new("limits.c", "hold"));
+    let driver = Program { args: format!("{} {}", program.path.display(), program.args), ..driver };
+    let mut job = Job::run("-n 1 --checkpoint-every 500ms", &driver.through("large_stack.sh"));
+    job.wait_for_line("under way").wait_for_checkpoints(2).kill_rank(0).wait_for_recovery();
+    job.stop();
+}
+
+#[test]
 fn a_script_that_cannot_be_captured_is_reported_and_halts_the_job() {
     let mut job = through("beside.sh", "-n 1 --checkpoint-every 1s");
     job.wait_for_warning("no checkpoint can bring back").wait_for_checkpoints(1).kill_rank(0);

@@ -30,6 +30,9 @@ pub fn finish() -> ! {
         eprintln!("regrow: only a rank finishes its script");
         std::process::exit(2);
     };
+    // SAFETY: the rank left the images there, and nothing else owns them.
+    let images = Vec::from_iter(images.into_iter().map(|image| unsafe { File::from_raw_fd(image) }));
+    regrow_snapshot::make_room_for(&images);
     for (output, stream) in fd::OUTPUTS.into_iter().zip([1, 2]) {
         // SAFETY: this replaces what the rank printed to, which nothing here owns.
         unsafe { libc::dup2(output, stream) };
@@ -41,8 +44,6 @@ pub fn finish() -> ! {
         // SAFETY: this process has one thread.
         let child = unsafe { libc::fork() };
         if child == 0 {
-            // SAFETY: the rank left the image there, and nothing else owns it.
-            let image = unsafe { File::from_raw_fd(image) };
             let error = regrow_snapshot::restore_sharing(image, 0, &crate::code::locate, &given);
             board.complain(&format!("the script that started it cannot be brought back: {error}"));
             std::process::exit(regrow_snapshot::RESTORE_FAILED);

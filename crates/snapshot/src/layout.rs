@@ -23,7 +23,7 @@ const STARTED_AGAIN: &str = "REGROW_RESTORER_STARTED_AGAIN";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
-    stack_limit: u64,
+    pub stack_limit: u64,
     personality: u32,
 }
 

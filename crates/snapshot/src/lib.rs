@@ -43,6 +43,6 @@ pub use capture::{Captured, Options, capture, is_copying, note_call};
 pub use error::{CaptureError, RestoreError};
 pub use launcher::launcher_gave;
 pub use platform::platform;
-pub use restore::{Locate, RESTORE_FAILED, restore, restore_sharing};
+pub use restore::{Locate, RESTORE_FAILED, make_room_for, restore, restore_sharing};
 pub use staging::Staging;
 pub use waits::{Attempt, running_time};

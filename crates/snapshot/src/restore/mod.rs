@@ -25,6 +25,7 @@ use self::script::Script;
 use crate::error::Doing;
 use crate::image::{Header, Image};
 use crate::launcher::{self, Streams};
+use crate::layout::Layout;
 use crate::platform::Host;
 use crate::process::Limit;
 use crate::sys::{self, SignalsBlocked, syscall};
@@ -45,9 +46,20 @@ pub type Locate<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 /// The caller's command line is run once more if it was started with another limit on its stack than that process,
 /// and must then make the same call.
 pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
-    let laid_out = Header::read(&image, offset)
-        .and_then(|(header, manifest)| Image::parse(&manifest, header.manifest.at)?.process.layout.adopt());
+    let laid_out = layout_of(&image, offset).and_then(Layout::adopt);
     laid_out.err().unwrap_or_else(|| restore_sharing(image, offset, locate, &[]))
+}
+
+/// For a caller whose children are to become these images. Its command line is run once more if one of them was started
+/// with a larger stack, and the hard limit allows that.
+pub fn make_room_for(images: &[File]) {
+    let layouts = images.iter().filter_map(|image| layout_of(image, 0).ok()).chain([Layout::own()]);
+    let _ = layouts.max_by_key(|layout| layout.stack_limit).map(Layout::adopt);
+}
+
+fn layout_of(image: &File, offset: u64) -> Result<Layout, RestoreError> {
+    let (header, manifest) = Header::read(image, offset)?;
+    Ok(Image::parse(&manifest, header.manifest.at)?.process.layout)
 }
 
 /// The same, where each of `given` is a descriptor of the image's, and one of the caller's that takes its place.
