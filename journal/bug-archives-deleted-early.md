@@ -21,3 +21,4 @@ One more look at the job directory for each deletion, which was not measured.
 
 `a_leg_that_was_cut_off_cannot_delete_the_archive_that_the_next_goes_on_from` and `the_newest_whole_archive_that_was_taken_off_the_list_stays_until_two_newer_ones_are_valid`
 in `crates/job/tests/directory.rs`.
+An independent review resumed one job eight times, after power cuts, stops and a damaged archive, and found two valid archives and nothing else each time.

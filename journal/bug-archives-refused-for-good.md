@@ -20,3 +20,4 @@ An archive that a resume has passed over as damaged is deleted at once, and not 
 ## Test
 
 `an_archive_that_an_earlier_leg_never_finished_gives_its_room_back` in `crates/job/tests/directory.rs`, and `archives::what_a_rank_held_before_it_exited_does_not_refuse_a_stop`.
+An independent review resumed one job eight times with an archive every second, and ran the second test on a disk that others were using.

@@ -22,3 +22,4 @@ On two cores of a heavily loaded computer, a rank of 512 MiB took 1.4 to 3.1 s f
 ## Test
 
 `faults::disks::damage_to_a_checkpoint_that_has_been_fetched_does_not_reach_the_rank` and `..._an_archive`, and `no_reader_of_a_fetched_image_gets_a_byte_that_has_gone_wrong_since` in `crates/node`.
+An independent review saw the last of these fail without the checksum, and restored ranks under `ulimit -v` and `-f`.

@@ -4,6 +4,7 @@
  *   starting     no rank has called MPI_Init
  *   collective   all ranks but the last are inside a reduction
  *   transfer     rank 0 is partway through sending 48 MiB to the last rank
+ *   spilled      rank 0 has sent 48 MiB that the last rank does not take yet. It takes a checkpoint once there is a file named `capture`
  *   capturing    rank 0 has 128 MiB of memory, all of which it keeps changing, while messages go round
  *   finished     the lower half of the ranks have exited. The others take no checkpoint, so a restart needs their messages again
  *   finalized    every rank has returned from MPI_Finalize
@@ -11,6 +12,7 @@
  */
 #include "testing.h"
 
+#include <sys/random.h>
 #include <sys/syscall.h>
 #include <x86intrin.h>
 
@@ -26,9 +28,9 @@ static void wait_to_go(void) {
 }
 
 /* Bare system calls give Regrow no chance to take a checkpoint. */
-static void wait_to_go_unseen(void) {
+static void wait_unseen(const char *file) {
     for (long result = -1; result; usleep(10000))
-        __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_access), "D"("go"), "S"(F_OK) : "rcx", "r11", "memory");
+        __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_access), "D"(file), "S"(F_OK) : "rcx", "r11", "memory");
 }
 
 static void collective(void) {
@@ -56,6 +58,17 @@ static void transfer(void) {
         REQUIRE(is_filled(payload, LARGE, 7), "the message was damaged");
     }
     free(payload);
+}
+
+static void spilled(void) {
+    static char payload[LARGE];
+    if (rank == 0) MPI_Send(payload, LARGE, MPI_BYTE, size - 1, 1, MPI_COMM_WORLD);
+    say("ready");
+    wait_unseen(rank == 0 ? "capture" : "go");
+    if (rank == size - 1) MPI_Recv(payload, LARGE, MPI_BYTE, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    /* So much that has to be recorded brings a checkpoint on. */
+    for (int at = 0; rank == 0 && at < LARGE; at += 1 << 16) getrandom(payload + at, 1 << 16, 0);
+    MPI_Barrier(MPI_COMM_WORLD);
 }
 
 static void capturing(void) {
@@ -100,11 +113,12 @@ int main(int argc, char **argv) {
     if (!strcmp(moment, "starting")) say("ready");
     if (!strcmp(moment, "collective")) collective();
     if (!strcmp(moment, "transfer")) transfer();
+    if (!strcmp(moment, "spilled")) spilled();
     if (!strcmp(moment, "capturing")) capturing();
     if (!strcmp(moment, "finished")) finished();
     if (!strcmp(moment, "diverging")) diverging();
     MPI_Finalize();
-    if (!strcmp(moment, "finished") && rank >= size / 2) wait_to_go_unseen();
+    if (!strcmp(moment, "finished") && rank >= size / 2) wait_unseen("go");
     if (!strcmp(moment, "finalized")) {
         say("ready");
         wait_to_go();

@@ -121,9 +121,8 @@ impl Job {
         self.0.description()
     }
 
-    /// How long one call to the store may take.
     pub fn patience(&self) -> Duration {
-        crate::watchdog::patience(self.description().failure_timeout)
+        crate::checkpoint::patience(self.description())
     }
 
     pub fn path(&self) -> &Path {

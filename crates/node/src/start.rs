@@ -99,7 +99,7 @@ pub fn start(
     let claimed = store.parent().map_or(Ok(()), regrow_job::claim_store);
     claimed.map_err(|cause| StartError::Store(io::Error::other(cause)))?;
     let (notify_of_vault, directory) = (notify.clone(), store.clone());
-    let patience = crate::watchdog::patience(job.description().failure_timeout);
+    let patience = crate::checkpoint::patience(job.description());
     let vault = Vault::open(&store, credentials.clone(), move |event| {
         notify_of_vault(Notice::of_vault(event, me, &directory, patience))
     })

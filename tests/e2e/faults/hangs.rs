@@ -22,6 +22,28 @@ fn a_machine_serves_on_while_it_cannot_read_a_spilled_log() {
     go_on_to_the_end(cluster);
 }
 
+const SPILLING: &str = "-n 2 --checkpoint-every 1h --log-memory 16MiB --log-spill 64MiB";
+
+#[test]
+fn a_rank_moves_if_its_own_checkpoint_cannot_read_what_it_has_spilled() {
+    let mut cluster = at("spilled", &format!("{SPILLING} --machines 5"));
+    cluster.expect_to_lose(&["m0"]).hang_disk("m0", &[DiskCall::Read]).tell("capture");
+    cluster.wait_to_see("a restart", |status| status.ranks[0].incarnation > 0);
+    assert!(cluster.regrow("events job").contains("cannot be read back"));
+    go_on_to_the_end(cluster);
+}
+
+#[test]
+fn it_waits_for_its_store_if_there_is_no_other_machine() {
+    let mut cluster = at("spilled", &format!("{SPILLING} --machines 1"));
+    cluster.hang_disk("m0", &[DiskCall::Read]).tell("capture");
+    cluster.wait_for_hang(&["m0"], DiskCall::Read);
+    // That is longer than the patience of a machine that has others to turn to.
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    cluster.mend_disk("m0");
+    go_on_to_the_end(cluster);
+}
+
 #[test]
 fn a_machine_serves_on_while_it_cannot_start_a_rank() {
     let mut cluster = at("collective", "-n 14 --machines 7");

@@ -5,13 +5,14 @@ use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use crate::log::LargeFile;
 use crate::member::Member;
+use crate::rank_process::{GIVEN_UP_AFTER, private_memory};
 use regrow_job::{Index, JobDir};
 use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, ORIGIN, Rank};
 use regrow_undo::Undo;
 use regrow_undo::outage::{may_pass, outlast, wait_out};
-use regrow_vault::{Checksums, Source, with_patience};
+use regrow_vault::{Checksums, Progress, Source, with_patience};
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::fd::AsFd;
@@ -85,30 +86,15 @@ impl Desk {
         Undo::in_job(self.job.path()).forget_before(oldest).map_err(io::Error::other)
     }
 
-    pub fn load(&self, incarnation_id: IncarnationId, blocking: &Blocking) {
+    pub fn load(&self, incarnation_id: IncarnationId, _: &Blocking) {
         let archive = self.job.origin().expect("only a resumed job loads");
-        let patience = crate::watchdog::patience(self.job.description().failure_timeout);
-        let load_into = |file: File| {
-            let landing = Landing { file: LargeFile::new(file), checksums: Checksums::default(), patience };
-            let mut sink = BufWriter::with_capacity(1 << 20, landing);
-            let read = archive.read_part(incarnation_id.rank, &mut sink);
-            let read = read.and_then(|label| sink.flush().map(|()| label));
-            // Dropping the buffer would wait for the store once more.
-            let (Landing { file, checksums, .. }, _) = sink.into_parts();
-            let number = read?.number;
-            let checkpoint = Fetched::open(file, &checksums, patience, blocking)?;
-            io::Result::Ok(Done::Loaded { incarnation_id, number, checkpoint })
-        };
-        // It is copied, because the archive may be deleted while the rank still needs its tail.
-        let store = self.store.clone();
-        let on_disk = with_patience(patience, move |_| tempfile::tempfile_in(store)).flatten();
-        let loaded = on_disk.and_then(load_into).or_else(|cause| match cause.kind() {
-            ErrorKind::InvalidData => Err(cause),
-            _ => outlast(|| crate::rank_process::private_memory("regrow-checkpoint").and_then(load_into)),
-        });
+        let patience = crate::checkpoint::patience(self.job.description());
+        let source = archive.clone();
+        let read = move |sink: &mut Sink| Ok(source.read_part(incarnation_id.rank, sink)?.number);
+        let loaded = copy(read, self.store.clone(), patience, GIVEN_UP_AFTER);
         let path = archive.path();
         match loaded {
-            Ok(done) => (self.notify)(done),
+            Ok((number, checkpoint)) => (self.notify)(Done::Loaded { incarnation_id, number, checkpoint }),
             Err(finding) if finding.kind() == ErrorKind::InvalidData => {
                 if let Err(cause) = archive.mark_damaged(&finding.to_string()) {
                     tracing::warn!("cannot mark {} as damaged: {cause}", path.display());
@@ -187,15 +173,46 @@ impl Desk {
     }
 }
 
+/// Copies a checkpoint out of an archive, which may be deleted while the rank still needs its tail. `read` gives its
+/// number. The store may take `patience` over one call, and the job directory may give nothing for `limit`.
+fn copy(
+    read: impl Fn(&mut Sink) -> io::Result<u64> + Send + 'static,
+    store: PathBuf,
+    patience: Duration,
+    limit: Duration,
+) -> io::Result<(u64, Fetched)> {
+    let work = move |progress: &Progress| {
+        let load_into = |file: File| {
+            let landing =
+                Landing { file: LargeFile::new(file), checksums: Checksums::default(), patience, progress };
+            let mut sink = BufWriter::with_capacity(1 << 20, landing);
+            let number = read(&mut sink).and_then(|number| sink.flush().map(|()| number));
+            // Dropping the buffer would wait for the store once more.
+            let (Landing { file, checksums, .. }, _) = sink.into_parts();
+            Ok((number?, Fetched::open(file, &checksums, patience, &Blocking::outside_the_loop())?))
+        };
+        let on_disk = with_patience(patience, move |_| tempfile::tempfile_in(store)).flatten();
+        on_disk.and_then(load_into).or_else(|cause| match cause.kind() {
+            ErrorKind::InvalidData => Err(cause),
+            _ => outlast(|| private_memory("regrow-checkpoint").and_then(load_into)),
+        })
+    };
+    with_patience(limit.max(patience * 2), work).flatten()
+}
+
+type Sink<'a> = BufWriter<Landing<'a>>;
+
 /// A file that may be on the store, with the checksums of what has been written to it.
-struct Landing {
+struct Landing<'a> {
     file: Arc<LargeFile>,
     checksums: Checksums,
     patience: Duration,
+    progress: &'a Progress,
 }
 
-impl Write for Landing {
+impl Write for Landing<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.progress.note()?;
         let (file, copy, at) = (self.file.clone(), bytes.to_vec(), self.checksums.covered());
         with_patience(self.patience, move |_| file.file().write_all_at(&copy, at))??;
         self.checksums.update(bytes);
@@ -211,4 +228,18 @@ fn printed(manifest: &Manifest) -> [u64; 2] {
     let end =
         |stream| manifest.tails.iter().find(|tail| tail.stream == stream).map_or(ORIGIN, |tail| tail.end);
     [Destination::Stdout, Destination::Stderr].map(end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_in_a_job_directory_that_hangs_is_given_up() {
+        let (_mend, hang) = std::sync::mpsc::channel();
+        let read = move |_: &mut Sink| hang.recv().map_err(io::Error::other);
+        let limit = Duration::from_millis(100);
+        let error = copy(read, std::env::temp_dir(), limit, limit).err().unwrap();
+        assert!(error.to_string().contains("has not answered"), "{error}");
+    }
 }

@@ -7,6 +7,7 @@ mod pacing;
 mod slow_start;
 
 pub use listening::News;
+pub use slow_start::GIVEN_UP_AFTER;
 
 use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
 use crate::checkpoint::{Fetched, Pinned};

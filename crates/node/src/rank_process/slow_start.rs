@@ -6,7 +6,7 @@ use std::time::Duration;
 
 const REPORTED_AFTER: Duration = Duration::from_secs(60);
 /// A restore may wait five minutes for a file server, and as long again for a lock.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(15 * 60);
+pub const GIVEN_UP_AFTER: Duration = Duration::from_secs(15 * 60);
 
 pub struct SlowStart {
     began: Time,
