@@ -165,9 +165,10 @@ fn read(bytes: &Extents, at: u64, buffer: &mut [u8], patience: Duration, _: &Blo
     if !is_in_memory {
         let part = bytes.part(range);
         #[expect(clippy::disallowed_methods, reason = "it has a thread of its own")]
-        let read = with_patience(patience, move |_| {
+        let read = with_patience(patience, move |progress| {
             let mut bytes = vec![0; part.size() as usize];
-            part.read_into(at, &mut bytes, &Blocking::outside_the_loop()).map(|()| bytes)
+            part.read_by_pages(at, &mut bytes, || progress.note(), &Blocking::outside_the_loop())
+                .map(|()| bytes)
         });
         buffer.copy_from_slice(&read??);
     }
@@ -231,8 +232,7 @@ impl Fetched {
             image.set_len(len)?;
             for at in (0..len).step_by(CHUNK as usize) {
                 let chunk = &mut buffer[..CHUNK.min(len - at) as usize];
-                bytes.read_into(offset + at, chunk, &Blocking::outside_the_loop())?;
-                progress.note()?;
+                bytes.read_by_pages(offset + at, chunk, || progress.note(), &Blocking::outside_the_loop())?;
                 if chunk.iter().any(|&byte| byte != 0) {
                     image.write_all_at(chunk, at)?;
                 }

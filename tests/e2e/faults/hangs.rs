@@ -122,3 +122,15 @@ fn archives_and_checkpoints_go_on_while_a_store_hangs() {
     cluster.wait_for_checkpoints(before + 2);
     cluster.end_orphans();
 }
+
+#[test]
+fn a_store_that_is_slow_but_answers_does_not_spoil_an_archive() {
+    let mut cluster = Cluster::init("-n 5 --machines 5 --archive-every 1s", &Program::new("orphans.c", "0"));
+    cluster.hang_in_job_directory("m1", ".0/1").boot_all().wait_for_hang(&["m1"], DiskCall::JobDirectory);
+    cluster.slow_disk("m1").open_gates("m1");
+    // The reads for one buffer now take longer together than any one of them may.
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    cluster.mend_disk("m1").wait_for_archive();
+    assert!(!cluster.regrow("events job").contains("has not answered"));
+    cluster.end_orphans();
+}

@@ -62,6 +62,11 @@ impl Cluster {
 
     pub fn mend_disk(&mut self, name: &str) -> &mut Cluster {
         let _ = fs::remove_file(self.control(name, "slow"));
+        self.open_gates(name)
+    }
+
+    /// No call hangs any more, but a slow disk stays so.
+    pub fn open_gates(&mut self, name: &str) -> &mut Cluster {
         for (_, gate) in self.gates.extract_if(.., |(owner, _)| owner == name) {
             gate.unlock().unwrap();
         }

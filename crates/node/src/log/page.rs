@@ -247,9 +247,25 @@ impl Extents {
             .then_some(mark)
     }
 
-    pub fn read_into(&self, position: u64, mut buffer: &mut [u8], blocking: &Blocking) -> io::Result<()> {
+    pub fn read_into(&self, position: u64, buffer: &mut [u8], blocking: &Blocking) -> io::Result<()> {
+        self.read_by_pages(position, buffer, || Ok(()), blocking)
+    }
+
+    /// Calls `after_each` page, since that is one call to the disk.
+    pub fn read_by_pages(
+        &self,
+        position: u64,
+        mut buffer: &mut [u8],
+        after_each: impl Fn() -> io::Result<()>,
+        blocking: &Blocking,
+    ) -> io::Result<()> {
         self.parts(position..position + buffer.len() as u64).try_for_each(|(page, offset, len)| {
-            page.read_into(offset, buffer.split_off_mut(..len as usize).expect("the parts add up"), blocking)
+            page.read_into(
+                offset,
+                buffer.split_off_mut(..len as usize).expect("the parts add up"),
+                blocking,
+            )?;
+            after_each()
         })
     }
 
