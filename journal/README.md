@@ -160,7 +160,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A finished job whose farewell could not be read was run again](bug-unreadable-farewell.md) | an error or a wrong bit changed how a job seemed to have ended |
 | [A directory that replaced another in a race stayed after a resume](bug-directory-supplied-late.md) | its contents were taken to have been there at the archive |
 | [Two reasons excused any failure in MPICH's test suite](bug-exceptions-excuse-any-output.md) | their patterns were empty |
-| [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
 | [Paused just before a call](bug-paused-before-a-call.md) | a process looked at its lease, and made its call some instructions later |
 | [A call frozen in the kernel](bug-call-frozen-in-the-kernel.md) | it landed after the successor had made it again, and nothing noticed |
 | [An outsider undid a change](bug-outsider-undoes-a-change.md) | a name that was as before was taken as proof that the call had not been made |
