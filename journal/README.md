@@ -162,6 +162,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Two reasons excused any failure in MPICH's test suite](bug-exceptions-excuse-any-output.md) | their patterns were empty |
 | [Paused just before a call](bug-paused-before-a-call.md) | a process looked at its lease, and made its call some instructions later |
 | [A call frozen in the kernel](bug-call-frozen-in-the-kernel.md) | it landed after the successor had made it again, and nothing noticed |
+| [`ulimit -f 0` killed a script](bug-board-under-a-size-limit.md) | it wrote to the board under its own limit |
 | [An outsider undid a change](bug-outsider-undoes-a-change.md) | a name that was as before was taken as proof that the call had not been made |
 | [A link with two names](bug-link-with-two-names.md) | a resume left a later owner on one name of a symbolic link |
 | [Own system calls](bug-own-system-calls.md) | still open: only the C library's `syscall` instructions are diverted |

@@ -29,3 +29,5 @@ A restarted rank reads one more small file as it begins. If it has made a change
 ## Test
 
 `leases::a_write_that_lands_after_its_rank_was_replaced_halts_the_job` and `leases::one_that_had_landed_before_the_pause_does_not`.
+
+An independent review added `leases::so_does_a_scripts_call_that_empties_a_file`, which is expected to fail.

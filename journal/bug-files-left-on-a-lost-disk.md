@@ -14,10 +14,17 @@ Only an `open` of the very path by the rank itself halted the job.
 A successor on another computer halts the job if the rank had written a file to the lost one's own disk, and had not deleted it. Python's caches do
 not count. Files that are out of reach at a resume still get a warning and the check in `open`, since a halt there would leave no way to go on.
 
+A file that a command has deleted, or moved to a shared file system, does not count either. The rank looks for up to 256 of its files after each child, and
+records those that have gone. It keeps them if a child has ever made a name on that computer's own disk, since they may live on under another.
+
 ## Cost
 
 A job that keeps any file on a machine's own disk no longer survives the loss of that machine. It was already warned of this at the first such file.
+The receipt of a child's end lists those files.
 
 ## Test
 
 `limits::so_does_one_that_was_left_on_it`.
+
+An independent review found that `system("rm FILE")` left a halt behind for the rest of the job: `limits::one_that_a_command_has_deleted_does_not`, and
+`limits::so_does_one_that_a_command_has_given_another_name_there`.

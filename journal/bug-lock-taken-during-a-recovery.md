@@ -27,3 +27,5 @@ that lock.
 
 `locks::a_failure_with_a_lock_halts_the_job_if_a_child_that_cannot_be_watched_may_have_taken_it` and
 `scripts::a_lock_that_the_script_alone_has_halts_the_job_at_a_failure`.
+
+An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` is expected to fail.

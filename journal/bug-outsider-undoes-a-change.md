@@ -14,11 +14,18 @@ A name that was as it had been before the call was taken as proof that the call 
 The announcement of a change now holds the time of its directory. A successor halts if its predecessor had begun the call, the name is as it was,
 and that time has moved with no claim to explain it. If another rank or a child has changed a name there meanwhile, the outsider still goes unnoticed.
 
+That alone halted one in thirty jobs that did nothing but change names, if a file was made beside theirs just after a kill: the rank had died between its
+claim and its call. So a rank puts a token in `uncalled-RANK` among the claims, and clears it by a store through a mapping just before the call.
+A successor on the same computer that finds the token knows that the call was not made.
+
 ## Cost
 
-One more look at the directory, and a dozen bytes of receipt, for each change to a name. A rank that fails in the few microseconds between its claim and its
-call halts the job if a script or an outsider changes that directory during the recovery. Neither was measured.
+One more look at the directory, and a dozen bytes of receipt, for each change to a name. The token takes five more system calls, and is kept only
+where the job directory is on the computer's own disk. Elsewhere, a rank that fails between its claim and its call halts the job if a script or an outsider
+changes that directory during the recovery. None of this was measured.
 
 ## Test
 
 `leases::a_name_that_an_outsider_has_taken_away_is_not_made_again`.
+
+An independent review found the needless halt, which `leases::a_rank_that_is_killed_between_its_claim_and_its_call_survives_an_outsiders_new_file` shows.

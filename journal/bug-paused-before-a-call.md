@@ -23,3 +23,5 @@ instead of 3.2, on a busy computer. The timer uses signal 32, which the C librar
 ## Test
 
 `leases::a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again`, and the unit tests of `lease.rs`.
+
+An independent review cancelled threads between changes to a file, across a failure.

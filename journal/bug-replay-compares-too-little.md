@@ -29,3 +29,6 @@ checkpoint, where it used to connect again.
 
 In `unrecorded`: `a_replay_that_would_have_made_another_change_or_run_another_command_halts_the_job`, `a_server_is_not_asked_twice` and
 `a_server_that_was_not_there_is_not_there_in_replay`.
+
+An independent review tried name lookups, and commands with process ids, times and temporary names, which all survive a failure. One with the id of the
+process group or the session halts, since those are not recorded. `what_a_child_of_fork_runs_is_compared_in_replay` and `a_datagram_is_not_sent_again_in_replay` are expected to fail.

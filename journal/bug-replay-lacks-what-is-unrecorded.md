@@ -12,11 +12,11 @@ None of these is recorded, and nothing noticed that replay lacked them.
 ## Fix
 
 The handlers of `SIGUSR1` and `SIGUSR2` are wrapped. A signal from another process leaves a mark in the job directory, as a file call in a handler
-does, and so does a child of `vfork` that exits without having tried `exec`. A successor halts unless its checkpoint is later than the mark. Replay
+does, and so does a child of `vfork` that exits without having tried `exec` or `chdir`. A successor halts unless its checkpoint is later than the mark. Replay
 also halts when it opens a file of the system that has been modified since the checkpoint.
 
 The signals that end a process are not marked, because a machine that shuts down sends them. `/etc` is not checked, because each machine writes its
-own. A child of `vfork` that stores and then calls `exec` is still not noticed.
+own. A child of `vfork` that stores and then calls one of those is still not noticed.
 
 ## Cost
 
@@ -27,3 +27,6 @@ before it opens it.
 
 In `unrecorded`: `a_signal_that_had_been_handled_is_not_forgotten`, `nor_is_a_store_by_a_child_of_vfork` and
 `replay_does_not_read_a_file_of_the_system_that_has_changed`.
+
+An independent review tried name lookups, `syslog`, OpenMP's start and Python's `subprocess`. The last halted if its directory was missing:
+`a_child_of_vfork_that_could_not_enter_its_directory_is_replayed`. `a_hangup_that_had_been_handled_is_not_forgotten` is expected to fail.

@@ -24,3 +24,5 @@ a script that runs again waits 2.5 s for its predecessor's lease. Each of their 
 ## Test
 
 `loose_ends::a_script_changes_no_file_without_a_lease` and `loose_ends::a_child_changes_no_file_without_a_lease`.
+
+An independent review had scripts and children write after the program's end, and after the job's. It found that [a limit on the size of files](bug-board-under-a-size-limit.md) killed them.

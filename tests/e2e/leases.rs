@@ -69,6 +69,26 @@ fn a_write_that_lands_after_its_rank_was_replaced_halts_the_job() {
     }
 }
 
+/// A known issue. Only a rank writes down that its call has outlasted its lease.
+#[test]
+#[should_panic(expected = "the late call went unnoticed")]
+fn so_does_a_scripts_call_that_empties_a_file() {
+    let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
+    let pid = job.wait_for_file("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some()).ranks[0]
+        .pid
+        .unwrap();
+    let mut freeze = Command::new(Program::new("freeze.c", "").path);
+    freeze.arg(pid.to_string()).args(["inside", "log"]).current_dir(job.path("")).stdin(Stdio::piped());
+    let mut freeze = freeze.spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    job.wait_for_file("ready");
+    assert!(freeze.wait().unwrap().success());
+    job.wait("the late call", |job| read_to_string(job.path("log")).ok()?.is_empty().then_some(()));
+    daemon.signal(Signal::CONT);
+    let end = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert_eq!(end.state, "halted", "the late call went unnoticed");
+}
+
 #[test]
 fn one_that_had_landed_before_the_pause_does_not() {
     for how in ["write", "append"] {
@@ -93,5 +113,22 @@ fn a_name_that_an_outsider_has_taken_away_is_not_made_again() {
         } else {
             job.finish();
         }
+    }
+}
+
+#[test]
+fn a_rank_that_is_killed_between_its_claim_and_its_call_survives_an_outsiders_new_file() {
+    for loses_machine in [false, true] {
+        let mut job = Job::run(FIVE, &Program::new("paused.c", "request"));
+        succeed(&mut freezer(&mut job, "early").1);
+        // The directory's time must move, however coarse it is.
+        sleep(Duration::from_millis(20));
+        job.tell("queue/other");
+        if loses_machine {
+            job.kill_machines(&["m0"])
+        } else {
+            job.kill_rank(0)
+        };
+        assert!(job.stop().file("queue/line").is_dir());
     }
 }

@@ -31,12 +31,24 @@ fn moved_while_doing(what: &str) -> Job {
 
 #[test]
 fn a_file_that_was_open_on_the_lost_machines_own_disk_halts_the_job() {
-    moved_while_doing("hold").assert_halts(&["/held", "own disk"]);
+    moved_while_doing("hold").assert_halts(&["/held to the own disk of a lost machine"]);
 }
 
 #[test]
 fn so_does_one_that_was_left_on_it() {
     moved_while_doing("leave").assert_halts(&["/left to the own disk of a lost machine"]);
+}
+
+#[test]
+fn so_does_one_that_a_command_has_given_another_name_there() {
+    moved_while_doing("pack").assert_halts(&["/left to the own disk of a lost machine"]);
+}
+
+#[test]
+fn one_that_a_command_has_deleted_does_not() {
+    let mut job = moved_while_doing("clear");
+    job.wait_for_recovery();
+    job.stop();
 }
 
 #[test]

@@ -33,6 +33,13 @@ fn a_filter_that_outlives_the_script_gets_all_of_its_output_through() {
     assert_eq!([outcome.read("log"), outcome.stdout], ["last\n"; 2]);
 }
 
+#[test]
+fn a_script_that_forbids_any_write_to_a_file_may_still_make_a_directory() {
+    let mut job = Job::run(ONE, &program("limited").through("wrappers.sh"));
+    job.wait_for_file("ready");
+    assert!(job.stop().file("made/too").is_dir());
+}
+
 /// The rank has run this command, which finishes `packed` in the background once there is a file called `more`.
 fn packing(options: &str, redirection: &str) -> Job {
     packing_with("sh", options, redirection)

@@ -1,6 +1,6 @@
 //! What no receipt holds must not give a wrong file: signal handlers, threads that race, and writes of other bytes.
 
-use regrow_tests::{Cluster, Job, Process, Program};
+use regrow_tests::{Cluster, Job, Outcome, Process, Program};
 use std::fs;
 
 const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
@@ -154,6 +154,13 @@ fn nor_is_a_store_by_a_child_of_vfork() {
 }
 
 #[test]
+fn a_child_of_vfork_that_could_not_enter_its_directory_is_replayed() {
+    let mut job = loose_end("launch");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().stdout, "255\n");
+}
+
+#[test]
 fn replay_does_not_read_a_file_of_the_system_that_has_changed() {
     let mut cluster =
         Cluster::init("-n 1 --checkpoint-every 1h", &Program::new("loose_ends.c", "system-file"));
@@ -165,4 +172,68 @@ fn replay_does_not_read_a_file_of_the_system_that_has_changed() {
     fs::write(cluster.path("share/table"), "2").unwrap();
     cluster.kill_rank(0).tell("stop");
     assert!(cluster.finish_with(70).stderr.contains("/usr/local/share/table has changed"));
+}
+
+/// Whether the job has halted, which would be honest, or ends with what `is_right` accepts.
+fn assert_halts_or(mut job: Job, wrong: &str, is_right: impl FnOnce(&Outcome) -> bool) {
+    let status = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(status.state == "halted" || is_right(&job.finish_with(0)), "{wrong}");
+}
+
+/// A known issue. The words are chosen in the child, which replay does not have.
+#[test]
+#[should_panic(expected = "replay went on with another command")]
+fn what_a_child_of_fork_runs_is_compared_in_replay() {
+    let mut job = loose_end("random-fork");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_halts_or(job, "replay went on with another command", |outcome| outcome.stdout == "there\n");
+}
+
+/// A known issue. Nothing records a datagram.
+#[test]
+#[should_panic(expected = "the datagram was sent twice")]
+fn a_datagram_is_not_sent_again_in_replay() {
+    let mut job = loose_end("datagram");
+    let server = std::os::unix::net::UnixDatagram::bind(job.path("server")).unwrap();
+    server.set_nonblocking(true).unwrap();
+    job.tell("go").wait_for_file("ready").kill_rank(0);
+    let count = || std::iter::from_fn(|| server.recv(&mut [0]).ok()).count();
+    assert_halts_or(job, "the datagram was sent twice", |_| count() == 1);
+}
+
+/// A known issue. Only `SIGUSR1` and `SIGUSR2` leave a mark, since a machine that shuts down sends others.
+#[test]
+#[should_panic(expected = "the signal was forgotten")]
+fn a_hangup_that_had_been_handled_is_not_forgotten() {
+    let mut job = loose_end("hangup");
+    let pid = job.wait_for_file("ready").status().ranks[0].pid.unwrap();
+    Process::find(pid).unwrap().signal(rustix::process::Signal::HUP);
+    job.wait("the signal to be taken", |_| {
+        fs::read_to_string(format!("/proc/{pid}/status"))
+            .ok()?
+            .contains("ShdPnd:\t0000000000000000")
+            .then_some(())
+    });
+    job.kill_rank(0);
+    assert_halts_or(job, "the signal was forgotten", |outcome| outcome.stdout == "1\n");
+}
+
+/// A known issue. The kernel frees the locks of a process that dies, and keeps no history of them.
+#[test]
+#[should_panic(expected = "an update under the lock was lost")]
+fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
+    let mut job = loose_end("counter");
+    let pid = job.wait_for_file("ready").status().ranks[0].pid.unwrap();
+    let rank = Process::find(pid).unwrap();
+    // No successor can take the lock first while the daemon is paused.
+    let daemon = job.status().machines[0].pid.and_then(Process::find).unwrap();
+    daemon.signal(rustix::process::Signal::STOP);
+    job.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+    rank.signal(rustix::process::Signal::KILL);
+    let lock = fs::File::open(job.path("lock")).unwrap();
+    job.wait("the lock", |_| lock.try_lock().ok());
+    fs::write(job.path("count"), "o").unwrap();
+    drop(lock);
+    daemon.signal(rustix::process::Signal::CONT);
+    assert_halts_or(job, "an update under the lock was lost", |outcome| outcome.read("count").len() == 2);
 }

@@ -1,8 +1,9 @@
-/* Stops a process at the system call that writes TEXT or makes a directory of that name, as a machine may be paused anywhere.
+/* Stops a process at the system call that writes TEXT, or makes a directory or empties a file of that name, as a machine may be paused anywhere.
  *
- * usage: freeze PID before|inside|after TEXT
+ * usage: freeze PID early|before|inside|after TEXT
  * It makes the file `go` once it is watching. `before` is in front of the instruction, and `after` is behind it. In both
- * cases it returns when the process is stopped. `inside` makes `frozen`, and lets the call go on when its stdin ends. */
+ * cases it returns when the process is stopped. `inside` makes `frozen`, and lets the call go on when its stdin ends.
+ * `early` is like `after`, but for the call that sets the timer of the lease, which follows the claim. */
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
@@ -23,7 +24,9 @@ int main(int argc, char **argv) {
         int pending = WSTOPSIG(status) & 0x80 || status >> 16 ? 0 : WSTOPSIG(status);
         if (ptrace(PTRACE_SYSCALL, pid, 0, pending) || waitpid(pid, &status, __WALL) < 0 || !WIFSTOPPED(status)) return 1;
         ptrace(PTRACE_GETREGS, pid, 0, &regs);
-        if (regs.orig_rax != SYS_write && regs.orig_rax != SYS_pwrite64 && regs.orig_rax != SYS_mkdirat) continue;
+        if (regs.orig_rax == SYS_timer_settime && !strcmp(argv[2], "early")) break;
+        int empties = regs.orig_rax == SYS_openat && regs.rdx & O_TRUNC;
+        if (!empties && regs.orig_rax != SYS_write && regs.orig_rax != SYS_pwrite64 && regs.orig_rax != SYS_mkdirat) continue;
         long head = ptrace(PTRACE_PEEKDATA, pid, regs.rsi, 0);
         if (memcmp(&head, argv[3], strlen(argv[3])) == 0) break;
     }

@@ -33,6 +33,11 @@ static void begin(const char *what) {
         REQUIRE(chdir("..") == 0 && rmdir("inside") == 0, "the directory cannot be removed");
     }
     if (!strcmp(what, "leave")) return (void)fclose(fopen("left", "w"));
+    if (!strcmp(what, "clear") || !strcmp(what, "pack")) {
+        fclose(fopen("left", "w"));
+        REQUIRE(system(*what == 'c' ? "rm left" : "mv left packed") == 0, "the command has failed");
+        return;
+    }
     int nests = !strcmp(what, "nest");
     if (nests) REQUIRE(mkdir("a", 0777) == 0 && mkdir("a/b", 0777) == 0, "the directories cannot be made");
     held = open(nests ? "a/b/held" : "held", O_CREAT | O_RDWR, 0666);
@@ -49,7 +54,7 @@ static void begin(const char *what) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|read|map|lock|guard|socket");
+    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|clear|pack|read|map|lock|guard|socket");
     if (rank == 1) begin(argv[1]);
     if (rank == 1 && !strcmp(argv[1], "lose")) {
         /* It tells nobody of this write, so nothing has made it last. */

@@ -125,7 +125,31 @@ int main(int argc, char **argv) {
         if (is("random-length")) ftruncate(open("draft", O_WRONLY), number);
         if (is("random-popen")) pclose(popen(text, "r"));
         if (is("random-spawn")) posix_spawnp(&child, "true", NULL, NULL, words, environ), wait(NULL);
+        if (is("random-fork") && fork() == 0) _exit(execlp("touch", "touch", text + 5, NULL));
+        if (is("random-fork")) wait(NULL);
         gate();
+        if (is("random-fork")) puts(access(text + 5, F_OK) ? "missing" : "there");
+    } else if (is("frozen")) {
+        put("log", "a", "last\n");
+        gate();
+    } else if (is("datagram")) {
+        struct sockaddr_un server = {AF_UNIX, "server"};
+        int link = socket(AF_UNIX, SOCK_DGRAM, 0);
+        await("go");
+        sendto(link, "x", 1, 0, (struct sockaddr *)&server, sizeof server);
+        close(link);
+        gate();
+    } else if (is("hangup")) {
+        signal(SIGHUP, tell);
+        gate();
+        printf("%d\n", was_told);
+    } else if (is("counter")) {
+        char text[16] = "";
+        REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
+        put("count", "a", "");
+        REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
+        gate();
+        put("count", "w", strcat(text, "r"));
     } else if (is("client")) {
         struct sockaddr_un server = {AF_UNIX, "server"};
         int link = socket(AF_UNIX, SOCK_STREAM, 0);
@@ -143,6 +167,13 @@ int main(int argc, char **argv) {
         wait(NULL);
         gate();
         printf("%d\n", was_told);
+    } else if (is("launch")) {
+        /* This is what Python's `subprocess` does when it is given a directory that is not there. */
+        int status;
+        if (vfork() == 0) _exit(chdir("missing") ? 255 : execlp("true", "true", NULL));
+        wait(&status);
+        gate();
+        printf("%d\n", WEXITSTATUS(status));
     } else if (is("system-file")) {
         await("go");
         fclose(fopen("/usr/local/share/table", "r"));

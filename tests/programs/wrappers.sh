@@ -28,6 +28,12 @@ quick | busy) "$@"; sleep 1; echo done >>log ;;
 relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $? >>log; done; exec "$@" ;;
 # To run `sleep` it would have to ask the daemon, which the test pauses.
 late) touch waiting; until [ -e go ] || [ ! -e "$PWD" ]; do :; done; echo late >>log; exec "$@" ;;
+limited) ulimit -f 0; mkdir made; "$@"; mkdir made/too ;;
+# The system call lets any process trace this one.
+frozen)
+    exec perl -e 'syscall 157, 0x59616d61, -1; open W, ">waiting"; close W; select undef, undef, undef, 0.01 until -e "go" || !-e "job";
+        open L, ">log"; close L; exec @ARGV' "$@"
+    ;;
 watched)
     if "$@"; then
         await asking; sleep 1; echo part >part

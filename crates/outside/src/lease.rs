@@ -6,6 +6,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::Session;
+use crate::files::threshold::Threshold;
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::real_pid;
 use libc::*;
@@ -25,7 +26,8 @@ const TOO_LATE: Returned = -513;
 /// The C library's own handler, if it has set one.
 static DISPLACED: AtomicUsize = AtomicUsize::new(0);
 
-// The first function takes a `Syscall`, and the end of the lease in nanoseconds. It keeps the time in the red zone.
+// The first function takes a `Syscall`, the end of the lease in nanoseconds, and a word to clear before the call.
+// It keeps the time in the red zone.
 global_asm!(
     ".pushsection .text.regrow_lease, \"ax\", @progbits",
     ".irp name, call, entered, too_late, return",
@@ -44,6 +46,7 @@ global_asm!(
     "add rax, [rsp - 8]",
     "cmp rax, r8",
     "jae regrow_lease_too_late",
+    "mov qword ptr [rdx], 0",
     "mov rax, [r9]",
     "mov rdi, [r9 + 8]",
     "mov rsi, [r9 + 16]",
@@ -70,7 +73,7 @@ global_asm!(
 );
 
 unsafe extern "C" {
-    fn regrow_lease_call(call: &Syscall, end: u64) -> Returned;
+    fn regrow_lease_call(call: &Syscall, end: u64, word: *mut u64) -> Returned;
     fn regrow_lease_entered();
     fn regrow_lease_too_late();
     fn regrow_lease_return();
@@ -129,7 +132,12 @@ impl Drop for Alarm {
 }
 
 /// `None` if the call was not made, because the lease has ended.
-fn execute_before(end: Duration, call: Syscall, alarm: &mut Option<Alarm>) -> Option<Returned> {
+fn execute_before(
+    end: Duration,
+    call: Syscall,
+    alarm: &mut Option<Alarm>,
+    threshold: Option<&Threshold>,
+) -> Option<Returned> {
     if alarm.as_ref().is_none_or(|alarm| alarm.thread != rustix::thread::gettid()) {
         *alarm = Alarm::new();
     }
@@ -144,8 +152,10 @@ fn execute_before(end: Duration, call: Syscall, alarm: &mut Option<Alarm>) -> Op
     raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
 
     alarm.iter().for_each(|alarm| alarm.set(end));
-    // SAFETY: it makes the call, which the program asked for, and follows the calling convention.
-    let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64) };
+    let mut unused = 0;
+    let word = threshold.map_or(&raw mut unused, Threshold::word);
+    // SAFETY: it makes the call, which the program asked for, and follows the calling convention. The word is writable.
+    let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64, word) };
     let result = crate::limits::imposed(call.number, make);
     alarm.iter().for_each(|alarm| alarm.set(Duration::ZERO));
 
@@ -159,10 +169,11 @@ fn execute_before(end: Duration, call: Syscall, alarm: &mut Option<Alarm>) -> Op
 impl Session<'_> {
     /// Live: makes a call that changes a file.
     pub(crate) fn execute_leased(&mut self, call: Syscall) -> Returned {
+        let threshold = self.outside.threshold.take();
         loop {
             self.recorder.await_lease();
             let Some(end) = self.recorder.lease_end() else { return call.execute() };
-            if let Some(result) = execute_before(end, call, &mut self.outside.alarm) {
+            if let Some(result) = execute_before(end, call, &mut self.outside.alarm, threshold.as_ref()) {
                 return result;
             }
         }
@@ -176,7 +187,7 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     let is_indirect = matches!(call.number, SYS_execve | SYS_execveat | SYS_mmap | SYS_flock | SYS_fcntl);
     while !is_indirect && crate::script::may_change(call, crate::route::place_of(call)) {
         crate::undoing::others::await_lease(board, call);
-        if let Some(result) = execute_before(board.lease(), form, &mut None) {
+        if let Some(result) = execute_before(board.lease(), form, &mut None, None) {
             return Some(result);
         }
     }
@@ -192,7 +203,7 @@ mod tests {
     fn a_call_is_made_only_before_the_end() {
         let (reader, writer) = std::io::pipe().unwrap();
         let args = [writer.as_raw_fd() as usize, c"x".as_ptr() as usize, 1, 0, 0, 0];
-        let write = |end| execute_before(end, Syscall { number: SYS_write, args }, &mut None);
+        let write = |end| execute_before(end, Syscall { number: SYS_write, args }, &mut None, None);
         assert_eq!([write(clock()), write(clock() + Duration::from_secs(3600))], [None, Some(1)]);
         assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(1));
     }
@@ -203,6 +214,6 @@ mod tests {
         let ((reader, _writer), mut byte) = (std::io::pipe().unwrap(), 0u8);
         let args = [reader.as_raw_fd() as usize, &raw mut byte as usize, 1, 0, 0, 0];
         let end = clock() + Duration::from_millis(100);
-        assert_eq!(execute_before(end, Syscall { number: SYS_read, args }, &mut None), None);
+        assert_eq!(execute_before(end, Syscall { number: SYS_read, args }, &mut None, None), None);
     }
 }

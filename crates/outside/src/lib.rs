@@ -84,6 +84,8 @@ pub struct Outside {
     detached: Option<String>,
     keeper: Option<regrow_undo::Keeper>,
     alarm: Option<lease::Alarm>,
+    /// For the next call that is made under the lease.
+    threshold: Option<files::threshold::Threshold>,
     /// The files that the rank writes in place of `tee`.
     logs: Vec<RawFd>,
     /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on
@@ -107,6 +109,7 @@ impl Outside {
             detached: None,
             keeper: None,
             alarm: None,
+            threshold: None,
             logs: Vec::new(),
             has_had_helpers: false,
             has_writable_mapping: false,

@@ -178,7 +178,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if matches!(kind, Kind::Memory) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0 {
         files::before_remapping(call);
     }
-    if matches!(kind, Kind::Leave) {
+    if matches!(kind, Kind::Leave) || call.number == SYS_chdir {
         children::note_leaving(call);
     }
     files::late_input::before_call(call);

@@ -12,6 +12,7 @@
 //! mapping it, a word at a time.
 
 use crate::fd;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::ffi::CStr;
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::path::Path;
@@ -307,7 +308,7 @@ impl<F: AsFd> Board<F> {
         // One write of the whole room, so that two complaints cannot mix.
         let mut padded = text.as_bytes().to_vec();
         padded.resize(LONGEST_COMPLAINT, 0);
-        let _ = rustix::io::pwrite(&self.0, &padded, COMPLAINT);
+        self.write_despite_limit(&padded, COMPLAINT);
     }
 
     fn path(&self, at: u64) -> Vec<u8> {
@@ -334,6 +335,17 @@ impl<F: AsFd> Board<F> {
     }
 
     fn set_word(&self, at: u64, word: u32) {
-        let _ = rustix::io::pwrite(&self.0, &word.to_ne_bytes(), at);
+        self.write_despite_limit(&word.to_ne_bytes(), at);
+    }
+
+    /// A script or a child may run under a `ulimit -f` that is shorter than the board, and would die of `SIGXFSZ`.
+    fn write_despite_limit(&self, bytes: &[u8], at: u64) {
+        let limit = getrlimit(Resource::Fsize);
+        let is_lifted = limit.current.is_some_and(|most| most < at + bytes.len() as u64)
+            && setrlimit(Resource::Fsize, Rlimit { current: limit.maximum, ..limit }).is_ok();
+        let _ = rustix::io::pwrite(&self.0, bytes, at);
+        if is_lifted {
+            let _ = setrlimit(Resource::Fsize, limit);
+        }
     }
 }

@@ -42,7 +42,8 @@ const EXIT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 static IS_STARTING: AtomicBool = AtomicBool::new(false);
 /// Whether the child that is being started has exited while it still shared the rank's memory.
 static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
-/// Whether it has called `exec`, or is no child of `vfork` itself. `posix_spawn` stores only its report of a failure.
+/// Whether it has called `exec` or `chdir`, or is no child of `vfork` itself. A launcher gives up when one of those
+/// fails, as Python's does, and `posix_spawn` stores only its report of a failure.
 static HAS_TRIED_EXEC: AtomicBool = AtomicBool::new(false);
 /// How many children have not been waited for. Any thread may ask, without a lock.
 static UNREAPED: AtomicUsize = AtomicUsize::new(0);
@@ -138,7 +139,7 @@ pub fn is_starting_child() -> bool {
     IS_STARTING.load(Relaxed)
 }
 
-/// Some process is about to exit or to call `exec`, which may be a child of `vfork`.
+/// Some process is about to exit, or to call `exec` or `chdir`, which may be a child of `vfork`.
 pub fn note_leaving(call: Syscall) {
     if is_starting_child() && !threads::is_rank() {
         let flag = if call.number == SYS_exit_group { &HAS_GIVEN_UP } else { &HAS_TRIED_EXEC };

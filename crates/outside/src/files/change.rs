@@ -192,11 +192,13 @@ impl Session<'_> {
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call);
+        let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
         self.claim(Stage::Begun, claims.to_vec(), None);
         let pinned = names.first().and_then(|_| Pinned::of(call));
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
             return LOOK_AGAIN;
         }
+        self.outside.threshold = threshold;
         let result = self.execute_change(pinned.as_ref().map_or(call, |pinned| pinned.call), claims);
         pinned.map_or(result, |pinned| pinned.answer(result))
     }

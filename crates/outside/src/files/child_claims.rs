@@ -89,10 +89,22 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
     } else if matches!(call.number, SYS_io_setup | SYS_io_uring_setup) {
         claim_everything()
     } else if let Some(place) = crate::route::place_of(call) {
-        claim_for_thread(&claims_by_path(call, place)?)
+        let (claims, made) = (claims_by_path(call, place)?, second_place(call).unwrap_or(place));
+        if claims.iter().any(|claim| claim.action == Action::MakeName)
+            && Name::of(made.directory, call.path(made.argument))?.directory.host.is_some()
+        {
+            note_own_disk()?;
+        }
+        claim_for_thread(&claims)
     } else {
         claim_by_descriptor(call)
     }
+}
+
+/// This process may make a name on its machine's own disk.
+fn note_own_disk() -> Result<()> {
+    let log = Log::of_children(Board(borrow(fd::LENT_BOARD)).claims());
+    log.open(&super::own_disk::made_by_child(), rustix::fs::OFlags::empty()).map(drop)
 }
 
 fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
@@ -212,6 +224,7 @@ fn appended(call: Syscall) -> Option<Action> {
 }
 
 pub fn claim_everything() -> Result<()> {
+    note_own_disk()?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
 }
 

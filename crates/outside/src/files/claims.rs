@@ -121,11 +121,11 @@ pub struct Log {
     pub change: Key,
     /// Whether an earlier incarnation may have got as far as the call of the change that is in doubt.
     pub was_begun: bool,
-    incarnation: u32,
+    pub(super) incarnation: u32,
     part: u32,
     part_began: Duration,
     /// Whether the directory is on a file server, which has only what is synced.
-    is_remote: bool,
+    pub(super) is_remote: bool,
     /// Entries are in the order of their ticks.
     latest: Tick,
     /// Whether each [`Kept`] file is at its descriptor. `None` while those are not this log's to use.
@@ -170,7 +170,7 @@ impl Log {
     }
 
     /// What any rank has just made here has the mode that its program's umask left, until somebody mends that.
-    fn open_despite_umask(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+    pub(super) fn open_despite_umask(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
         let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
         let open = || rustix::fs::open(&path[..], flags | OFlags::CLOEXEC, mode);
         // Each of the two directories and the file may appear just after it was looked for.

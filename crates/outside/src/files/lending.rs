@@ -117,8 +117,8 @@ impl Session<'_> {
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         self.outside.has_had_helpers = true;
         let mut is_live = false;
-        let (used, locks, has_descendants): (Vec<(RawFd, Extent)>, Vec<_>, bool) =
-            self.remember(question, |session| {
+        let (used, locks, has_descendants, cleared): (Vec<(RawFd, Extent)>, Vec<_>, bool, Vec<_>) = self
+            .remember(question, |session| {
                 let lent = lent.unwrap_or_else(|| session.halt_for_child());
                 is_live = true;
                 let has_descendants = crate::undoing::others::has_descendants();
@@ -135,8 +135,9 @@ impl Session<'_> {
                 let open = table.select(|file| matches!(file.found.kind, Kind::Regular | Kind::Input));
                 let used: Vec<_> = open.into_iter().map(|fd| (fd, extent(fd))).filter(is_used).collect();
                 used.iter().for_each(|&(fd, _)| session.sync(fd));
-                (used, session.take_back_locks(&lent.locked), has_descendants)
+                (used, session.take_back_locks(&lent.locked), has_descendants, session.cleared_by_child())
             });
+        cleared.iter().for_each(|path| self.outside.files.own_disk.forget(path));
         self.outside.children.has_descendants = has_descendants;
         if !is_live {
             self.outside.files.is_detached |= has_descendants || !locks.is_empty();

@@ -44,6 +44,7 @@ mod scratch;
 mod script_locks;
 mod sync;
 mod table;
+pub mod threshold;
 mod write;
 pub mod writing_through;
 

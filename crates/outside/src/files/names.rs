@@ -232,6 +232,7 @@ impl Session<'_> {
         let any_name = Claim { key: EVERYTHING, ..name.claim(Action::Write) };
         let is_of_name = |rival: &Rival| matches!(rival.claim.action, Action::MakeName | Action::RemoveName);
         self.outside.files.claims.was_begun
+            && !self.outside.files.claims.was_never_called()
             && self.persist("look at a directory", |_| modified(directory)) != name.modified
             && !self.rivals(&[any_name], since, name.directory.host.is_none(), doing).iter().any(is_of_name)
     }

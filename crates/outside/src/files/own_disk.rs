@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// Bounds the memory of a program that leaves ever more files on its machine's own disk.
 const MOST_REMEMBERED: usize = 1 << 16;
+/// Bounds the time that is spent on them after each child.
+const MOST_LOOKED_FOR: usize = 256;
 
 /// A digest of this kernel's boot id, or zero if that has to be read again.
 static HOST: AtomicU32 = AtomicU32::new(0);
@@ -110,7 +112,25 @@ impl Files {
     }
 }
 
+/// There once a child of any rank may have made a name on this computer's own disk.
+pub(super) fn made_by_child() -> Vec<u8> {
+    format!("own-disk-{:x}", this_host()).into()
+}
+
 impl Session<'_> {
+    /// Live, after a child: the files that it has deleted or moved to a shared file system. If a child has made a name
+    /// on this disk, as `gzip` does, they may live on under that.
+    pub(super) fn cleared_by_child(&mut self) -> Vec<Vec<u8>> {
+        let own_disk = &self.outside.files.own_disk;
+        let here = own_disk.written.iter().filter(|(_, host)| **host == this_host()).take(MOST_LOOKED_FOR);
+        let is_gone = |path: &&Vec<u8>| examine(CWD, path).err() == Some(rustix::io::Errno::NOENT);
+        let mut gone = Vec::from_iter(here.map(|(path, _)| path).filter(is_gone).cloned());
+        if !gone.is_empty() && self.in_job_directory(|log| log.read(&made_by_child(), 0)).is_some() {
+            gone.clear();
+        }
+        gone
+    }
+
     pub(super) fn note_written(&mut self, found: &Found) {
         self.note_if_in_system(&found.at.path);
         let own_disk = &mut self.outside.files.own_disk;
