@@ -13,7 +13,8 @@ A process looked at its lease, and made its call some instructions later. A rank
 
 Ranks, scripts, children and handlers make each change through `crates/outside/src/lease.rs`. It sets a timer for the end of the lease, and then
 reads the clock and enters the kernel within one short stretch of code. The timer's handler turns back a thread that is still in that stretch, which
-then waits for another lease. A call that is merely slow is not disturbed.
+then waits for another lease. A call that is merely slow is not disturbed. If the file system gives it up for the signal, as FUSE may, it is made
+again without a timer.
 
 ## Cost
 
@@ -24,4 +25,5 @@ instead of 3.2, on a busy computer. The timer uses signal 32, which the C librar
 
 `leases::a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again`, and the unit tests of `lease.rs`.
 
-An independent review cancelled threads between changes to a file, across a failure.
+An independent review cancelled threads between changes to a file, across a failure. It found that a call which is given up for any signal, and takes longer than
+a lease, was begun again for ever: `lease::tests::a_call_that_outlasts_every_lease_is_finished`.

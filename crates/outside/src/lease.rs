@@ -131,12 +131,14 @@ impl Drop for Alarm {
     }
 }
 
-/// `None` if the call was not made, because the lease has ended.
+/// `None` if the call was not made, because the lease has ended. `is_slow` is set once the timer has made the kernel
+/// give the call up. It then gets no timer, since it might never finish within a lease.
 fn execute_before(
     end: Duration,
     call: Syscall,
     alarm: &mut Option<Alarm>,
     threshold: Option<&Threshold>,
+    is_slow: &mut bool,
 ) -> Option<Returned> {
     if alarm.as_ref().is_none_or(|alarm| alarm.thread != rustix::thread::gettid()) {
         *alarm = Alarm::new();
@@ -151,7 +153,7 @@ fn execute_before(
     let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
     raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
 
-    alarm.iter().for_each(|alarm| alarm.set(end));
+    alarm.iter().filter(|_| !*is_slow).for_each(|alarm| alarm.set(end));
     let mut unused = 0;
     let word = threshold.map_or(&raw mut unused, Threshold::word);
     // SAFETY: it makes the call, which the program asked for, and follows the calling convention. The word is writable.
@@ -163,17 +165,21 @@ fn execute_before(
         raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const own as usize, 0, 8]);
     }
     // A file system in user space may give up a call for any signal.
-    (result != TOO_LATE && (result != failure(EINTR) || clock() < end)).then_some(result)
+    let is_given_up = !*is_slow && result == failure(EINTR) && clock() >= end;
+    *is_slow |= is_given_up;
+    (result != TOO_LATE && !is_given_up).then_some(result)
 }
 
 impl Session<'_> {
     /// Live: makes a call that changes a file.
     pub(crate) fn execute_leased(&mut self, call: Syscall) -> Returned {
-        let threshold = self.outside.threshold.take();
+        let (threshold, mut is_slow) = (self.outside.threshold.take(), false);
         loop {
             self.recorder.await_lease();
             let Some(end) = self.recorder.lease_end() else { return call.execute() };
-            if let Some(result) = execute_before(end, call, &mut self.outside.alarm, threshold.as_ref()) {
+            if let Some(result) =
+                execute_before(end, call, &mut self.outside.alarm, threshold.as_ref(), &mut is_slow)
+            {
                 return result;
             }
         }
@@ -185,9 +191,10 @@ impl Session<'_> {
 pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option<Returned> {
     // These change nothing by themselves, and others have more to do with them.
     let is_indirect = matches!(call.number, SYS_execve | SYS_execveat | SYS_mmap | SYS_flock | SYS_fcntl);
+    let mut is_slow = false;
     while !is_indirect && crate::script::may_change(call, crate::route::place_of(call)) {
         crate::undoing::others::await_lease(board, call);
-        if let Some(result) = execute_before(board.lease(), form, &mut None, None) {
+        if let Some(result) = execute_before(board.lease(), form, &mut None, None, &mut is_slow) {
             return Some(result);
         }
     }
@@ -203,7 +210,8 @@ mod tests {
     fn a_call_is_made_only_before_the_end() {
         let (reader, writer) = std::io::pipe().unwrap();
         let args = [writer.as_raw_fd() as usize, c"x".as_ptr() as usize, 1, 0, 0, 0];
-        let write = |end| execute_before(end, Syscall { number: SYS_write, args }, &mut None, None);
+        let write =
+            |end| execute_before(end, Syscall { number: SYS_write, args }, &mut None, None, &mut false);
         assert_eq!([write(clock()), write(clock() + Duration::from_secs(3600))], [None, Some(1)]);
         assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(1));
     }
@@ -214,6 +222,19 @@ mod tests {
         let ((reader, _writer), mut byte) = (std::io::pipe().unwrap(), 0u8);
         let args = [reader.as_raw_fd() as usize, &raw mut byte as usize, 1, 0, 0, 0];
         let end = clock() + Duration::from_millis(100);
-        assert_eq!(execute_before(end, Syscall { number: SYS_read, args }, &mut None, None), None);
+        assert_eq!(
+            execute_before(end, Syscall { number: SYS_read, args }, &mut None, None, &mut false),
+            None
+        );
+    }
+
+    /// A sleep stands for a file system that gives up a call for any signal.
+    #[test]
+    fn a_call_that_outlasts_every_lease_is_finished() {
+        let (time, mut is_slow) = ([0u64, 300_000_000], false);
+        let call = Syscall { number: SYS_nanosleep, args: [&raw const time as usize, 0, 0, 0, 0, 0] };
+        let attempt =
+            |_| execute_before(clock() + Duration::from_millis(50), call, &mut None, None, &mut is_slow);
+        assert_eq!((0..100).find_map(attempt), Some(0));
     }
 }
