@@ -27,16 +27,16 @@ If it was only a launcher, the program that it starts goes back to the copy.
 
 A terminal is late too. The launcher reads it only once a reader has said that it waits, and only in the foreground, so a pager or the shell keeps what is typed.
 
-A `poll` or `select` of stdin alone runs out of time until all has come, and its outcome is a receipt. The first fix had called the copy ready, so a program that looks
+A `poll` or `select` of stdin alone runs out of time until all has come, and a read with `O_NONBLOCK` gives `EAGAIN`. Each outcome is a receipt. The first fix had called the copy ready, so a program that looks
 for a command in each step waited in its read for ever.
 
 ## Cost
 
 One more file in each job directory. With a late stdin, each read and `fstat` in rank 0's processes first looks at what its descriptor is, and the launcher touches
 a file every 10 s. Neither was measured. A program that reads an idle pipe or a terminal now waits, as under other MPI libraries.
-An unwatched program costs two more forks. With protection off, the daemon looks at a file twenty times a second until stdin has come.
+Each read of a late stdin makes one more receipt, and an unwatched program costs two more forks. With protection off, the daemon looks at a file twenty times a second until stdin has come.
 
 ## Test
 
-`late_input::` in `tests/e2e`. The one for a lost stdin with protection off is expected to fail.
+`late_input::` in `tests/e2e`. Those for a lost stdin with protection off, and for a poll of several descriptors, are expected to fail.
 An independent review tried unwatched programs, terminals, polls, a kill during the script, and a stop and a resume of a job that had moved.

@@ -100,3 +100,13 @@ fn one_that_is_lost_halts_the_rank_that_reads_it_with_protection_off() {
     assert!(job.has_ended(), "rank 0 waits for ever");
     drop(pipe);
 }
+
+/// A known issue. The read that follows waits, perhaps for ever.
+#[test]
+#[should_panic(expected = "ready too soon")]
+fn a_poll_of_several_descriptors_does_not_find_it_ready_until_it_has_come() {
+    let (mut job, pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "among"));
+    job.wait_for_line("started");
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 0\n");
+}

@@ -1,11 +1,13 @@
 /* Rank 0 looks at its stdin as a language's runtime does, says so, and adds up the numbers on it, as the argument says. */
 #include "testing.h"
+#include <errno.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/select.h>
 #include <sys/stat.h>
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child|unwatched|polls");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
@@ -16,7 +18,10 @@ int main(int argc, char **argv) {
             FD_SET(0, &set);
             REQUIRE(select(1, &set, NULL, NULL, &(struct timeval){0, 1000}) == 0 && !FD_ISSET(0, &set), "its stdin is ready");
             REQUIRE(poll(&(struct pollfd){0, POLLIN}, 1, 0) == 0, "its stdin is ready");
+            fcntl(0, F_SETFL, O_NONBLOCK);
+            REQUIRE(read(0, &set, 1) == -1 && errno == EAGAIN, "its stdin could be read");
         }
+        if (!strcmp(argv[1], "among") && poll((struct pollfd[]){{0, POLLIN}, {-1}}, 2, 0)) puts("ready too soon");
         puts("started"), fflush(stdout);
         while (!strcmp(argv[1], "polls") && poll(&(struct pollfd){0, POLLIN}, 1, 100) == 0) {}
         if (!strcmp(argv[1], "polls")) puts("ready"), fflush(stdout);

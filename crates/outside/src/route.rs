@@ -181,10 +181,10 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if matches!(kind, Kind::Leave) || call.number == SYS_chdir {
         children::note_leaving(call);
     }
-    files::late_input::before_call(call);
     if let Some(result) = files::late_input::answer_poll(call) {
         return Routed::Answered(result);
     }
+    files::late_input::before_call(call);
     let result = match kind {
         Kind::Memory | Kind::Sleep => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),

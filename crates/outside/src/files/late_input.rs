@@ -102,32 +102,46 @@ pub fn before_call(call: Syscall) {
     }
 }
 
-/// Answers a poll of stdin alone that runs out of time. The kernel would call the file ready, and a program that only
+fn look() -> bool {
+    let _lifted = crate::lift_limits();
+    Wait::default().look(&job()) == Ok(true)
+}
+
+/// What timing has decided, or did decide the first time.
+fn remembered(find: impl Fn() -> bool) -> bool {
+    let remember = |session: &mut crate::Session| session.remember(Question::about(SYS_poll, 0), |_| find());
+    let is_recorded = threads::is_rank() && threads::is_recorded_thread();
+    is_recorded.then(|| threads::enter(Patience::Endless, remember)).flatten().unwrap_or_else(&find)
+}
+
+/// Answers a poll of stdin alone that runs out of time, and a read that must not block.
+/// The kernel would call the file ready, and a program that only
 /// looks for a command now and then would wait in its read for ever.
 pub fn answer_poll(call: Syscall) -> Option<Returned> {
     let is_select = matches!(call.number, SYS_select | SYS_pselect6);
     let is_of_stdin = match call.number {
         _ if !IS_LATE.load(Relaxed) => false,
+        SYS_read | SYS_readv if call.int(0) == 0 && is_input(0) => {
+            let would_block = || {
+                rustix::fs::fcntl_getfl(borrow(0)).is_ok_and(|flags| flags.contains(OFlags::NONBLOCK))
+                    && !look()
+            };
+            return remembered(would_block).then(|| crate::syscall::failure(EAGAIN));
+        }
         SYS_poll | SYS_ppoll => call.int(1) == 1 && call.input::<i32>(0) == Some(0),
         _ => is_select && call.int(0) == 1 && call.input::<u8>(1).is_some_and(|set| set & 1 == 1),
     };
     (is_of_stdin && is_input(0)).then_some(())?;
     let end = regrow_snapshot::running_time().saturating_add(crate::time::length_of_wait(call)?);
     let has_come = loop {
-        let has_come = {
-            let _lifted = crate::lift_limits();
-            Wait::default().look(&job()) == Ok(true)
-        };
+        let has_come = look();
         let left = end.saturating_sub(regrow_snapshot::running_time());
         if has_come || left.is_zero() || !is_input(0) {
             break has_come;
         }
         let _ = rustix::thread::nanosleep(&left.min(NAP).try_into().expect("it is short"));
     };
-    let remember =
-        |session: &mut crate::Session| session.remember(Question::about(SYS_poll, 0), |_| has_come);
-    let is_recorded = threads::is_rank() && threads::is_recorded_thread();
-    if is_recorded.then(|| threads::enter(Patience::Endless, remember)).flatten().unwrap_or(has_come) {
+    if remembered(|| has_come) {
         return None;
     } else if is_select {
         (1..=3).for_each(|set| call.output(set, 0u64));
@@ -141,7 +155,7 @@ pub fn answer_poll(call: Syscall) -> Option<Returned> {
 /// To wait here would hold up a program that never reads its stdin, perhaps for ever.
 fn give_pipe() {
     let (_lifted, job) = (crate::lift_limits(), job());
-    if Wait::default().look(&job) == Ok(true) {
+    if look() {
         return;
     }
     let fail = || crate::halt_by(&board(), "it runs a program for which its late stdin cannot be passed on");
