@@ -35,3 +35,4 @@ One more system call for each wait with a timeout, and two for one with a signal
 `clocks::checkpoints_and_restores_end_no_wait_of_another_thread` and `clocks::checkpoints_end_no_transfer_of_another_thread`.
 An independent review sent signals and cancelled threads in thirteen kinds of wait, with ten checkpoints a second.
 `clocks::a_thread_can_be_cancelled_at_any_instruction_of_a_wait` is expected to fail, and shows what it found.
+A second compared 300 MiB that `writev` and `sendmsg` had moved in 64 pieces a call, with a checkpoint due every 0.1 s.

@@ -28,7 +28,7 @@ If it was only a launcher, the program that it starts goes back to the copy.
 A terminal is late too. The launcher reads it only once a reader has said that it waits, and only in the foreground, so a pager or the shell keeps what is typed.
 
 A `poll` or `select` of stdin alone runs out of time until all has come, and a read with `O_NONBLOCK` gives `EAGAIN`. Each outcome is a receipt. The first fix had called the copy ready, so a program that looks
-for a command in each step waited in its read for ever.
+for a command in each step waited in its read for ever. A poll with no timeout waits as a read does. It used to return at once, so a read with `O_NONBLOCK` then failed, and a sum came out as 0.
 
 ## Cost
 
@@ -38,5 +38,6 @@ Each read of a late stdin makes one more receipt, and an unwatched program costs
 
 ## Test
 
-`late_input::` in `tests/e2e`. Those for a lost stdin with protection off, and for a poll of several descriptors, are expected to fail.
+`late_input::` in `tests/e2e`. Those for a lost stdin with protection off, for a poll of several descriptors, and for an unwatched program that reads only a part, are expected to fail.
 An independent review tried unwatched programs, terminals, polls, a kill during the script, and a stop and a resume of a job that had moved.
+A second ran jobs in the background of an interactive shell, with Ctrl-Z, `bg`, `fg` and a hang-up, and found the poll with no timeout.

@@ -87,6 +87,17 @@ fn a_poll_does_not_find_it_ready_until_it_has_come_and_nor_does_the_replay_of_th
     assert_eq!(job.stop().stdout, "started\nready\nsum 6\n");
 }
 
+#[test]
+fn a_poll_with_no_timeout_waits_for_it_so_that_a_read_which_must_not_block_finds_it() {
+    let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "awaits"));
+    job.wait_for_line("started");
+    // Time for a poll that does not wait to call it ready. The job is then over, and the pipe has no reader.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let _ = pipe.write_all(b"1 2 3\n");
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 6\n");
+}
+
 /// A known issue. Only a real pipe makes its reader wait, and nothing says whether a pipe has a reader that waits.
 #[test]
 #[should_panic(expected = "rank 0 waits for ever")]
@@ -109,4 +120,16 @@ fn a_poll_of_several_descriptors_does_not_find_it_ready_until_it_has_come() {
     job.wait_for_line("started");
     drop(pipe);
     assert_eq!(job.finish().stdout, "started\nsum 0\n");
+}
+
+/// A known issue. The program's pipe is fed ahead of its reads, and what it leaves there is not given back.
+#[test]
+#[should_panic(expected = "the next reader does not begin at the second line")]
+fn a_program_that_cannot_be_watched_leaves_what_it_does_not_read_to_the_next_reader() {
+    let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "second"));
+    job.wait_for_file("began");
+    // The feeder races with the next reader, which begins after the first byte or after the last. Neither gives this sum.
+    pipe.write_all(b"7 7\n1 2 3\n").unwrap();
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 6\n", "the next reader does not begin at the second line");
 }

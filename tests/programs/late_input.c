@@ -7,7 +7,7 @@
 #include <sys/stat.h>
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
@@ -26,10 +26,12 @@ int main(int argc, char **argv) {
         while (!strcmp(argv[1], "polls") && poll(&(struct pollfd){0, POLLIN}, 1, 100) == 0) {}
         if (!strcmp(argv[1], "polls")) puts("ready"), fflush(stdout);
         while (!strcmp(argv[1], "polls") && access("stop", F_OK)) usleep(5000);
+        if (!strcmp(argv[1], "awaits")) fcntl(0, F_SETFL, O_NONBLOCK), poll(&(struct pollfd){0, POLLIN}, 1, -1);
         int number, sum = 0;
         /* Like a static program, one with an empty environment does not load Regrow's library. */
         const char *unwatched = "env -i /bin/true; env -i /bin/sh -c 'echo reading >began; exec /bin/cat'";
         FILE *input = !strcmp(argv[1], "child") ? popen("cat", "r") : !strcmp(argv[1], "unwatched") ? popen(unwatched, "r") : stdin;
+        if (!strcmp(argv[1], "second")) input = popen("env -i /bin/sh -c 'echo reading >began; read first'; cat", "r");
         while (strcmp(argv[1], "never") && fscanf(input, "%d", &number) == 1) sum += number;
         if (input != stdin) pclose(input);
         printf("sum %d\n", sum);

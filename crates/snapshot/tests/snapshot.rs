@@ -69,6 +69,13 @@ fn a_signal_that_waits_for_another_thread_comes_back_with_its_value() {
     Subject::new("pending.c").with("parked").assert_survives(1);
 }
 
+// A known issue. A capture leaves out a pending `SIGTERM` as its machine's, without asking who sent it.
+#[test]
+#[should_panic(expected = "not true: take(SIGTERM")]
+fn a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore() {
+    Subject::new("pending.c").with("termination").assert_survives(1);
+}
+
 #[test]
 fn signals_timers_limits_and_rounding_come_back() {
     Subject::new("process.c").assert_survives(3);

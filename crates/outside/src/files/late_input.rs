@@ -78,6 +78,8 @@ pub fn before_call(call: Syscall) {
         SYS_lseek if !matches!(call.int(2), SEEK_SET | SEEK_CUR) => call.int(0),
         SYS_sendfile => call.int(1),
         SYS_mmap if call.int(3) & MAP_ANONYMOUS == 0 => call.int(4),
+        // One that may run out of time has been answered already.
+        _ if is_poll_of_stdin(call) => 0,
         _ => return,
     };
     let mut wait = Wait::default();
@@ -99,6 +101,14 @@ pub fn before_call(call: Syscall) {
                 crate::halt_by(&board(), &format!("it reads its stdin, which is lost because {cause}"));
             }
         }
+    }
+}
+
+fn is_poll_of_stdin(call: Syscall) -> bool {
+    match call.number {
+        SYS_poll | SYS_ppoll => call.int(1) == 1 && call.input::<i32>(0) == Some(0),
+        SYS_select | SYS_pselect6 => call.int(0) == 1 && call.input::<u8>(1).is_some_and(|set| set & 1 == 1),
+        _ => false,
     }
 }
 
@@ -128,8 +138,7 @@ pub fn answer_poll(call: Syscall) -> Option<Returned> {
             };
             return remembered(would_block).then(|| crate::syscall::failure(EAGAIN));
         }
-        SYS_poll | SYS_ppoll => call.int(1) == 1 && call.input::<i32>(0) == Some(0),
-        _ => is_select && call.int(0) == 1 && call.input::<u8>(1).is_some_and(|set| set & 1 == 1),
+        _ => is_poll_of_stdin(call),
     };
     (is_of_stdin && is_input(0)).then_some(())?;
     let end = regrow_snapshot::running_time().saturating_add(crate::time::length_of_wait(call)?);

@@ -64,11 +64,18 @@ static void of_a_parked_thread(void) {
   CHECK(take(SIGRTMIN, SI_QUEUE) == 8);
 }
 
+static void own_termination(void) {
+  kill(getpid(), SIGTERM);
+  probe_die_and_return();
+  CHECK(take(SIGTERM, SI_USER) != -1);
+}
+
 int main(int argc, char **argv) {
   sigset_t all;
   sigfillset(&all), sigprocmask(SIG_BLOCK, &all, 0);
   if (!strcmp(argv[1], "queued")) queued();
   if (!strcmp(argv[1], "alarm")) alarm_clock();
   if (!strcmp(argv[1], "parked")) of_a_parked_thread();
+  if (!strcmp(argv[1], "termination")) own_termination();
   puts("done");
 }
