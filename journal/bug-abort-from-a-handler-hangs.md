@@ -31,3 +31,4 @@ The board has one more field.
 `endings::a_handler_that_would_wait_for_the_call_that_it_has_interrupted_ends_the_job`.
 An independent review aborted from handlers and threads during a sleep, a command, a parallel region and `MPI_Finalize`, which led to
 `endings::an_abort_while_a_command_runs_loses_no_output`.
+A second review aborted from a thread during a command with 3 MB of output and amid many short commands, and ran commands from three threads at once.

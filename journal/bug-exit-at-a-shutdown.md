@@ -25,10 +25,12 @@ The daemon looked at its own signal only between ticks, and reported the exit fi
 - A job in which a rank aborted or left without `MPI_Finalize` can be resumed from its archive, even if its code was 0. That code stays, as under MPICH.
 
 A signal that reaches only the ranks, or the daemon over 2 s later, cannot be told from the program's own decision to leave.
+A program that takes it by `sigwait` is not held back, so only its exit is, for 1 s, or for 0.1 s after `MPI_Finalize`.
 
 ## Cost
 
-A handler of SIGTERM runs 2 s late. Every job ends 0.1 s later, and one that fails or aborts 1 s later. A machine that is lost in that time has its exited ranks restarted.
+A handler of SIGTERM runs 2 s late, even in a script's helper if that has a process group of its own. A SIGTERM that a rank has sent itself is lost
+if it is pending at a capture from which the rank is restored. Every job ends 0.1 s later, and one that fails or aborts 1 s later. A machine that is lost in that time has its exited ranks restarted.
 A program that always ends with `MPI_Abort(0)`, or without `MPI_Finalize`,
 keeps its undo records, and if it is resumed it repeats the work since its last archive.
 
@@ -41,3 +43,6 @@ and `an_exit_without_finalize_does_not_outlive_its_machine` in `crates/control/t
 `endings::a_sigterm_that_is_pending_does_not_come_back_after_a_resume` covers the archive.
 An independent review tried handlers that print, append to a file, set a flag, abort, or exit after `MPI_Finalize`, with the daemon's signal at once and 0.3 s later.
 An independent review added `a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`, in `crates/snapshot`, which is expected to fail.
+A second review compared what `sigaction` reports, traps, Python's handlers and `timeout` with MPICH. A forked child of a rank was given Regrow's wrapper as its old
+handler, and crashed if it called that. It is now given the program's: `endings::a_forked_child_is_told_the_programs_own_handler`.
+`endings::a_shutdown_that_reaches_the_daemon_after_a_handler_has_run_does_not_finish_the_job` and the test after it show what is still open.

@@ -41,3 +41,4 @@ One barrier for each job, which was not measured. A rank that is done early keep
 `mpi::mpi_finalize_waits_for_a_rank_that_calls_it_as_it_exits_but_not_for_one_that_has_exited` covers ranks that leave without the call.
 `mpi::mpi_finalize_waits_for_the_others_when_some_ranks_have_exited_without_it` covers the second meeting, and the test after it shows what is still open.
 An independent review killed ranks and machines, and stopped and resumed jobs, while ranks waited in the barrier or had skipped it.
+A second review let other sets of ranks leave, in jobs of 3 to 23 ranks, and the rest always waited for each other.

@@ -38,3 +38,4 @@ and `an_outage_at_the_last_reading_is_waited_out` now cover.
 
 If errors come and go while a rank with no checkpoint is started again, its program may end before it has been loaded, most likely because the dynamic loader meets one.
 The job then halts, and says that replay has diverged. That struck 2 of 9 such runs.
+`faults::outages::a_start_outlasts_an_error_that_the_dynamic_loader_meets` gives the loader such an error, gets that halt, and is expected to fail.

@@ -135,7 +135,11 @@ fn shut_down_slowly(process: Process, daemon: Process) -> bool {
     while process.is_alive() && signalled.elapsed() < HANDLER_WAITS {
         std::thread::sleep(Duration::from_millis(10));
     }
-    signalled.elapsed() < HANDLER_WAITS
+    let is_in_time = signalled.elapsed() < HANDLER_WAITS;
+    if !is_in_time {
+        eprintln!("The shutdown took too long, so this case checks nothing.");
+    }
+    is_in_time
 }
 
 #[test]
@@ -164,6 +168,31 @@ fn nor_does_a_trap_that_would_skip_the_last_lines_of_a_script() {
             assert_eq!(job.finish_with(0).stdout.matches("last line").count(), 5);
         }
     }
+}
+
+/// The rank has had its signal, and the job ends before the daemon gets its own.
+fn shut_down_too_slowly(how: &str) {
+    let (mut job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", how));
+    assert!(rank.signal(Signal::TERM));
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    let is_finished = job.regrow("status job --json").contains(r#""state":"finished""#);
+    let is_cut_short = job.stdout().contains("cut short");
+    drop(job);
+    assert!(!(is_finished && is_cut_short), "an unfinished job counts as finished");
+}
+
+/// A known issue. Nothing tells this from a signal that a user has sent to the rank alone.
+#[test]
+#[should_panic(expected = "an unfinished job counts as finished")]
+fn a_shutdown_that_reaches_the_daemon_after_a_handler_has_run_does_not_finish_the_job() {
+    shut_down_too_slowly("flag 0 0");
+}
+
+/// A known issue. Only a handler is held back.
+#[test]
+#[should_panic(expected = "an unfinished job counts as finished")]
+fn nor_does_one_that_the_program_has_taken_without_a_handler() {
+    shut_down_too_slowly("take 0 0");
 }
 
 #[test]
@@ -196,6 +225,11 @@ fn a_sigterm_that_is_pending_does_not_come_back_after_a_resume() {
     job.wait_for_line("ready").terminate_rank(2).stop_with_archive();
     let outcome = job.resume("").tell("stop").end_leg(0);
     assert_eq!(outcome[0].matches("done").count(), 5, "{outcome:?}");
+}
+
+#[test]
+fn a_forked_child_is_told_the_programs_own_handler() {
+    Job::run("-n 1", &Program::new("chained.c", "")).finish().assert_passed();
 }
 
 #[test]

@@ -140,3 +140,22 @@ fn mpi_finalize_waits_for_the_others_when_rank_0_has_exited_without_it() {
     drop(job);
     assert!(!has_returned, "MPI_Finalize returned before all had called it");
 }
+
+fn assert_bounds_of_mpich(line: &str) {
+    let stdout = Job::run("-n 1", &Program::new("odd_bounds.c", "")).finish().stdout;
+    assert!(stdout.lines().any(|it| it == line), "MPICH gives other bounds: {stdout}");
+}
+
+/// A known issue. Regrow follows the standard, by which such a vector is empty.
+#[test]
+#[should_panic(expected = "MPICH gives other bounds")]
+fn a_vector_of_empty_blocks_has_the_bounds_that_mpich_gives_it() {
+    assert_bounds_of_mpich("vector 0 16");
+}
+
+/// A known issue. MPICH pads no struct whose members come down to one type of element.
+#[test]
+#[should_panic(expected = "MPICH gives other bounds")]
+fn so_has_a_struct_of_alike_members_that_are_not_aligned() {
+    assert_bounds_of_mpich("struct 0 9");
+}

@@ -4,6 +4,7 @@
  *   shutdown print CODE LAST        it prints a line first
  *   shutdown flag CODE LAST         it has all ranks end their work early
  *   shutdown block CODE LAST        it runs only after the work, if SIGTERM is pending then
+ *   shutdown take CODE LAST         as `flag`, but it takes the signal by `sigtimedwait`, and the handler never runs
  */
 #include "testing.h"
 
@@ -21,16 +22,19 @@ static void leave(int signal) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 3, "exit|abort|print|flag|block CODE LAST");
+    start(&argc, &argv, 3, "exit|abort|print|flag|block|take CODE LAST");
     aborts = !strcmp(argv[1], "abort"), code = atoi(argv[2]);
-    prints = !strcmp(argv[1], "print"), sets_flag = !strcmp(argv[1], "flag");
+    int takes = !strcmp(argv[1], "take");
+    prints = !strcmp(argv[1], "print"), sets_flag = takes || !strcmp(argv[1], "flag");
     sigset_t term;
     sigemptyset(&term);
-    int blocks = !strcmp(argv[1], "block");
+    int blocks = takes || !strcmp(argv[1], "block");
     /* A handler that aborts runs only between two calls of MPI. */
     if (aborts || blocks) sigaddset(&term, SIGTERM);
     signal(SIGTERM, leave);
     sigprocmask(SIG_BLOCK, &term, NULL);
+    /* A test signals a rank as soon as rank 0 is ready. */
+    MPI_Barrier(MPI_COMM_WORLD);
     int is_cut_short = 0;
     for (int step = 0; !is_cut_short && !is_told("stop"); step++) {
         pass_round(step);
@@ -38,6 +42,7 @@ int main(int argc, char **argv) {
         if (!blocks) sigprocmask(SIG_UNBLOCK, &term, NULL);
         usleep(1000);
         sigprocmask(SIG_BLOCK, &term, NULL);
+        if (takes) flag = sigtimedwait(&term, NULL, &(struct timespec){0}) == SIGTERM;
         is_cut_short = flag;
         if (sets_flag) MPI_Allreduce(MPI_IN_PLACE, &is_cut_short, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     }

@@ -188,7 +188,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     let result = match kind {
         Kind::Memory | Kind::Sleep => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),
-        Kind::Signal if !threads::is_rank() => None,
+        Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
         Kind::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.
         Kind::Wait if script::is_watched() => script::route(call, None),

@@ -79,10 +79,20 @@ fn slot(signal: i32) -> Option<&'static (AtomicUsize, AtomicBool)> {
 
 /// `rt_sigaction`, in the rank, and for `SIGTERM` in its script.
 pub fn set_action(call: Syscall) -> Option<Returned> {
+    exchange_action(call, true)
+}
+
+/// The same in any other process. It wraps nothing, since it may share the rank's memory, but it may have inherited the wrapper.
+pub fn set_bare_action(call: Syscall) -> Option<Returned> {
+    slot(call.int(0)).filter(|(handler, _)| handler.load(SeqCst) != 0)?;
+    exchange_action(call, false)
+}
+
+fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
     let (handler, wants_info) = slot(call.int(0))?;
     let (own, before) = (wrapper as Handler as usize, (handler.load(SeqCst), wants_info.load(SeqCst)));
     let (mut new, mut old) = (call.input::<Action>(1), Action::default());
-    if let Some(new) = new.as_mut().filter(|new| ![SIG_DFL, SIG_IGN, own].contains(&new.handler)) {
+    if let Some(new) = new.as_mut().filter(|new| wraps && ![SIG_DFL, SIG_IGN, own].contains(&new.handler)) {
         handler.store(std::mem::replace(&mut new.handler, own), SeqCst);
         wants_info.store(new.flags & SA_SIGINFO as usize != 0, SeqCst);
         new.flags |= SA_SIGINFO as usize;

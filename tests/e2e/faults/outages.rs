@@ -1,6 +1,6 @@
 //! A file server that gives errors for a while, and whose client drops what had not been synced.
 
-use regrow_tests::{Cluster, Program};
+use regrow_tests::{Cluster, Job, Program};
 
 /// Regrow takes any file system that it does not know for a shared one.
 fn with_outage_in(what: &str) -> Cluster {
@@ -53,6 +53,22 @@ fn a_start_waits_for_the_working_directory() {
     cluster.wait("the job to end", |job| job.has_ended().then_some(()));
     assert!(cluster.has_outlasted_errors("m0"));
     cluster.finish_with(0);
+}
+
+/// A known issue. The loader does not try again, and what comes of that is taken for the program's own doing.
+#[test]
+#[should_panic(expected = "one error has halted the job")]
+fn a_start_outlasts_an_error_that_the_dynamic_loader_meets() {
+    let program = Program::new("uninitialized.c", "").path.display().to_string();
+    let mut job = Job::run("-n 1 --machines 5", &Program::new("unreadable.c", &program));
+    job.wait_for_line("ready").tell("errors").kill_rank(0).tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    let stderr = std::fs::read_to_string(job.path("console.err")).unwrap();
+    if stderr.contains("diverged") {
+        drop(job);
+        panic!("one error has halted the job: {stderr}");
+    }
+    job.finish();
 }
 
 #[test]
