@@ -26,3 +26,4 @@ Each new checkpoint file takes two more `stat` calls, which was not measured.
 
 `crates/cli/tests/command/other_users.rs`, and the last two tests in `crates/vault/tests/vault/reuse.rs`.
 An independent review ran jobs without privilege, in a setgid directory and with a umask of 0, and found `logs/` and `started/` open to anyone who was let into the job directory.
+A second review swapped the directory of a running job, whose next archive went into the new one. `archives::nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs` shows that, and is expected to fail.

@@ -27,3 +27,4 @@ Each question takes two more system calls.
 
 `builds::a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over` and `builds::a_rank_with_a_user_namespace_of_its_own_keeps_its_build_too` in `tests/e2e`.
 An independent review killed ranks in user and network namespaces and without capabilities, which showed the halt, and ran a job under `hidepid`.
+A second review killed ranks that close all their descriptors, or are started under a low `ulimit -n` or by `setpriv`, before and after a checkpoint, and they recovered.

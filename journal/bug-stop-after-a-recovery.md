@@ -29,3 +29,5 @@ A job says `recovering` for longer, and counts more time as lost, though it lose
 and the two tests after it in `crates/protocol/tests/machine/restarts.rs`.
 An independent review stopped and resumed programs that write own and shared files, at random times after their ranks or daemons were killed, and the files were right. But lines of stderr were repeated,
 and a handler of SIGTERM that flushed stdout left the job `recovering`, with no archives, until its end. The two tests after the first in `tests/e2e/archives.rs` are for those.
+A second review stopped ranks that were up to a minute behind, and after the resume their output and files were right. It added two tests to that file which are expected to fail. A rank that writes a file
+counts as caught up at its first write after its last receipt, however far it is behind its output. A file that another rank has made longer lacks the held-back writes until the resume.

@@ -2,9 +2,9 @@
 
 use regrow_tests::{Job, Outcome, Program, assert_no_orphans};
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ARCHIVED: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 1s --archive-every 500ms";
 
@@ -93,6 +93,48 @@ fn a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_lin
     let mut printed = job.kill_rank(0).stop_with_archive();
     printed += &job.resume("").tell("stop").end_leg(0)[0];
     assert_eq!(printed, "buffered\nPASS flushing on 2 ranks\n");
+}
+
+/// A known issue. A file that another rank has made longer does not show that this one is past its predecessor.
+#[test]
+#[should_panic(expected = "the shared file lacks")]
+fn a_stop_after_a_recovery_leaves_no_write_out_of_a_shared_file() {
+    let program = Program::new("counting_in_a_shared_file.c", "");
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &program);
+    job.wait_for_line("100").tell("go").wait_for_warning("written").kill_rank(0).wait_for_recovery();
+    let written = fs::read_to_string(job.path("log")).unwrap().lines().count();
+    let printed = job.wait_for_line(&(written + 10).to_string()).stop_with_archive();
+    let log = fs::read_to_string(job.path("log")).unwrap();
+    assert!(log.starts_with(&printed), "the shared file lacks lines that were flushed to it");
+}
+
+/// A known issue. A write after the last receipt counts as new ground, on which output is not waited for.
+#[test]
+#[should_panic(expected = "caught up before it had printed")]
+fn a_rank_that_writes_a_file_has_not_caught_up_while_it_is_behind_its_output() {
+    let program = Program::new("held_before_printing.c", "");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
+    job.wait_for_line("printed").tell("hold");
+    // Output is waited for during 30 s. A restart that takes that long by itself shows nothing.
+    for _ in 0..3 {
+        let killed = Instant::now();
+        job.kill_rank(0).wait_for_recovery();
+        assert!(killed.elapsed() >= Duration::from_secs(30), "it caught up before it had printed its line");
+    }
+}
+
+/// A known issue. Daemons reach the job directory by its path, and check it only as they start.
+#[test]
+#[should_panic(expected = "in a directory that is not the job's")]
+fn nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs() {
+    let mut job = orphans("-n 2 --machines 3 -k 2 --checkpoint-every 1s");
+    job.wait_for_checkpoints(1);
+    // Whoever may write in the directory above can do this, unless that is sticky.
+    fs::rename(job.path("job"), job.path("aside")).unwrap();
+    fs::create_dir(job.path("job")).unwrap();
+    fs::set_permissions(job.path("job"), fs::Permissions::from_mode(0o777)).unwrap();
+    let (_, said) = job.command("stop aside");
+    assert!(job.archives().is_empty(), "the ranks' memory is in a directory that is not the job's: {said}");
 }
 
 #[test]
