@@ -31,3 +31,4 @@ In `loose_ends`: `a_filter_that_outlives_the_script_gets_all_of_its_output_throu
 
 An independent review compared `system`, `fork`, `nohup`, Python and scripts with MPICH. A process whose output was redirected was given only two
 seconds, so the job exited with 0 before its file was whole. The second test now has that case.
+With protection off it is still not waited for, which `a_job_waits_for_a_redirected_helper_with_protection_off` is expected to show.

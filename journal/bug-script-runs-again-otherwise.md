@@ -31,8 +31,12 @@ directory does not have the log, and changes by a Python that was the rank for a
 
 ## Test
 
-In `scripts`: the four tests that begin with `a_script_that_runs_again_`, `a_driver_that_is_replayed_does_not_go_on_with_a_placeholder_for_its_log`
+In `scripts`: the tests that begin with `a_script_that_runs_again_`, `a_driver_that_is_replayed_does_not_go_on_with_a_placeholder_for_its_log`
 and `a_program_that_loads_mpi_late_keeps_what_it_had_read_before`.
 
 An independent review ran some twenty common wrappers again. `[ -d out ] || mkdir out` and `cp *.nml run/` had begun to halt, and
 `touch grid; [ -s grid ] || ...` still took a half-made file for a whole one. Hiding names and counting changes mended those.
+
+A second review ran 34 more. An `ln -s` with another target than the first time was told that it had succeeded, and the program got the old link. That now
+halts the job. Three tests are expected to fail: a look at a file that the script has opened and has yet to write, a machine with a copy of the job
+directory, and a hard link.

@@ -68,7 +68,8 @@ fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
 #[test]
 fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
     // The last has a session of its own, as a server has.
-    for (shell, wait, redirection) in [("sh", "5s", ""), ("setsid sh", "1h", ">/dev/null 2>&1")] {
+    let quiet = ">/dev/null 2>&1";
+    for (shell, wait, redirection) in [("sh", "5s", ""), ("sh", "5s", quiet), ("setsid sh", "1h", quiet)] {
         let mut job = packing_with(shell, &format!("-n 1 --wait-for-machines {wait}"), redirection);
         job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
         job.tell("more");
@@ -88,6 +89,15 @@ fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
     job.tell("more");
     job.finish();
     assert!(packed == "first\nsecond\n", "the file is not whole");
+}
+
+/// A known issue. Such a helper is known by a lock that it takes only under protection.
+#[test]
+#[should_panic(expected = "the job ended while the test was waiting")]
+fn a_job_waits_for_a_redirected_helper_with_protection_off() {
+    let mut job = packing("-n 1 --protection off", ">/dev/null 2>&1");
+    job.tell("stop").wait_for_warning("the job waits for").tell("more");
+    assert_eq!(job.finish().read("packed"), "first\nsecond\n");
 }
 
 /// A known issue. Nothing tells a helper that the job can do without from one that has work left.
@@ -127,6 +137,19 @@ fn a_child_that_a_handler_has_reaped_is_in_the_way_of_no_later_restore() {
     assert_eq!([outcome.read("log"), outcome.stdout], ["once\n"; 2]);
 }
 
+/// A known issue. The handler that reaps the child interrupts Regrow, so no receipt says that the child has ended.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_rank_survives_a_failure_soon_after_a_command_that_it_did_not_wait_for() {
+    let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("launch_and_wait.f90", ""));
+    let pid = std::fs::read_to_string(job.wait_for_growth_from("pid", 0).path("pid")).unwrap();
+    job.wait("the command to be reaped", |job| {
+        (!job.path(&format!("/proc/{}", pid.trim())).exists()).then_some(())
+    });
+    job.kill_rank(0);
+    assert_eq!(job.stop().read("pid"), pid);
+}
+
 #[test]
 fn a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_deleted() {
     for (program, name) in [(program("log"), "log"), (program("private").through("wrappers.sh"), "notes")] {
@@ -162,6 +185,33 @@ fn a_resumed_rank_does_not_write_to_its_own_copy_of_an_input() {
     let mut job = stopped_after_an_edit("input-written");
     job.resume("").tell("stop");
     job.assert_halts(&["a copy that may only be read"]);
+}
+
+/// Deletes `input`, which the job has open. A stop may then be refused, but one that is confirmed must not lose the run.
+fn assert_ends_without_its_input(program: &Program) {
+    let mut job = Job::init(ONE, program);
+    std::fs::write(job.path("input"), "one\ntwo\n").unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    std::fs::remove_file(job.path("input")).unwrap();
+    if job.command("stop job").0 == 75 {
+        job.end_leg(75);
+        job.resume("").status();
+    }
+    job.stop();
+}
+
+/// A known issue. An archive has only the rank's deleted inputs, and nothing says whether the script will read its own.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_resumed_script_reads_an_input_that_was_deleted_while_it_was_open() {
+    assert_ends_without_its_input(&program("reading").through("wrappers.sh"));
+}
+
+/// A known issue. Fortran opens inputs for writing too, so nothing tells them from a file that is yet to be written.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_resumed_rank_writes_for_the_first_time_to_a_file_that_was_deleted_while_it_was_open() {
+    assert_ends_without_its_input(&program("input-written"));
 }
 
 #[test]
@@ -226,6 +276,15 @@ fn a_script_does_not_go_on_when_an_inner_one_is_killed() {
 #[test]
 fn a_trap_that_asks_the_program_to_end_still_runs() {
     assert_eq!(signalled_within("asked", Signal::USR1).finish().read("log"), "done\n");
+}
+
+/// A known issue. The trap cannot be told from one that cleans up as the machine shuts down.
+#[test]
+#[should_panic(expected = "the request to end was lost")]
+fn a_trap_for_sigterm_that_asks_the_program_to_end_runs() {
+    let mut job = signalled_within("terminated", Signal::TERM);
+    let status = job.wait_to_see("its effect", |it| it.state == "finished" || it.ranks[0].incarnation > 0);
+    assert!(status.ranks[0].incarnation == 0, "the request to end was lost");
 }
 
 #[test]

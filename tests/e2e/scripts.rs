@@ -547,6 +547,47 @@ fn a_script_that_runs_again_does_not_see_the_names_that_it_has_yet_to_make() {
     assert_eq!(job.stop().read("work/out"), "work/copy work/link\n");
 }
 
+#[test]
+fn a_script_that_runs_again_is_not_told_that_it_has_made_a_link_that_leads_elsewhere() {
+    let mut job = wrapped("chosen");
+    job.wait_for_line("waiting").tell("newer").kill_rank(0).tell("go").tell("stop");
+    job.assert_halts(&["had changed", "/input the first time"]);
+}
+
+/// A known issue. The names that a script has changed are written down only in its own machine's job directory.
+#[test]
+#[should_panic(expected = "a half-made file was taken for a whole one")]
+fn a_script_that_runs_again_from_a_copy_of_the_job_directory_does_not_take_a_half_made_file() {
+    let program = Program::new("loose_ends.c", "moved").through("wrappers.sh");
+    let mut job = Job::init("-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h", &program);
+    job.start_node_from_copy("m3").start_nodes(3).attach().wait_for_growth_from("grid", 0);
+    job.wait_until("a machine to spare", |status| status.is_up("m3") && status.can_lose > 0);
+    job.kill_machines(&["m2"]).tell("go").tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    let is_whole = std::fs::read_to_string(job.path("grid")).unwrap() == "north\nsouth\n";
+    assert!(status.state == "halted" || is_whole, "a half-made file was taken for a whole one");
+}
+
+/// A known issue. Writes through a descriptor are not counted, so the name is no longer stale once it has been opened.
+#[test]
+#[should_panic(expected = "the script saw what it had yet to write")]
+fn a_script_that_runs_again_does_not_see_what_it_has_yet_to_write_to_an_open_file() {
+    let mut job = wrapped("peeking");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    let is_right = || job.finish().read("seen") == "empty\n";
+    assert!(status.state == "halted" || is_right(), "the script saw what it had yet to write");
+}
+
+/// A known issue. Only a directory and a symbolic link are recognised as what the script made the first time.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_script_that_makes_a_hard_link_runs_again() {
+    let mut job = wrapped("doubled");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    job.stop();
+}
+
 /// A known issue. The second directory has another name, and the program would be told of the first.
 #[test]
 #[should_panic(expected = "the script could not run again")]

@@ -4,6 +4,8 @@ await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
 case $2 in
 substituted) exec > >(await more; tee log); "$@"; echo last ;;
 private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
+reading) exec 3<input; "$@" 3<&-; cat <&3 ;;
+terminated) trap 'touch stop' TERM; "$@" & wait; wait ;;
 trapped) trap 'echo done >>log' EXIT; "$@" ;;
 nested) sh -c '"$@"; exit 0' - "$@"; echo done >>log ;;
 asked) trap 'touch stop' USR1; "$@" & wait; wait; echo done >>log ;;
@@ -22,6 +24,11 @@ guarded)
 temporary) export WORK=$(mktemp -d work.XXXXXX); echo waiting; await go; "$@" ;;
 touched) touch grid; [ -s grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
 halves) [ -e grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
+# Only the rank that starts on m2 and moves to m3 makes the file.
+moved) [ -e grid ] || ! grep -qzx 'm[23]' /proc/$PPID/cmdline || { echo north; await go; echo south; } >grid; exec "$@" ;;
+chosen) [ -e newer ] && it=new || it=old; ln -s $it input; echo waiting; await go; "$@"; echo $it >used ;;
+peeking) exec 3>notes; [ -s notes ] && it=full || it=empty; echo note >&3; echo waiting; await go; "$@"; echo $it >seen ;;
+doubled) : >input; ln input link; echo waiting; await go; exec "$@" ;;
 numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;
 emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;
 quick | busy) "$@"; sleep 1; echo done >>log ;;

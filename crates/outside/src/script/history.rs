@@ -239,7 +239,12 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
     }
     note(Step::Begun, &paths);
     let mut result = make();
-    if is_making && result == failure(EEXIST) && history.repeats(Step::Made, &paths[0]) {
+    // A link that the script would now make to something else is not the one that is there.
+    let is_same = || {
+        is_mkdir
+            || rustix::fs::readlink(&paths[0][..], Vec::new()).is_ok_and(|it| it.as_bytes() == call.path(0))
+    };
+    if is_making && result == failure(EEXIST) && history.repeats(Step::Made, &paths[0]) && is_same() {
         result = 0;
     }
     if result < 0 {
