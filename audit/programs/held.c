@@ -16,6 +16,8 @@ enum { ACTOR, NEAR, NEAR_SENDER, FAR, FAR_SENDER, MEMBER };
 
 /* Exists only in memory that follows the receipt. The audit looks for it in the stores. */
 volatile uint64_t marker[4];
+/* The same, with a word for each byte. That reads as the marker in a block whose bytes were shuffled for compression. */
+volatile uint64_t spread[sizeof marker];
 
 enum { TRAINING = 3000, RUNNING_ON = 3, FIRST = 70, SECOND, BEAT };
 
@@ -75,6 +77,7 @@ int main(int argc, char **argv) {
         else if (late_reading || !strcmp(argv[2], "wtime")) MPI_Wtime();
         else if (!strcmp(argv[2], "poll")) MPI_Iprobe(MPI_ANY_SOURCE, 78, WORLD, &flag, MPI_STATUS_IGNORE);
         for (int i = 0; i < 4; i++) marker[i] = mix(real_pid(), i);
+        for (size_t i = 0; i < sizeof marker; i++) spread[i] = 0x0101010101010101u * ((volatile uint8_t *)marker)[i];
         record("receipt");
         MPI_Request requests[3];
         MPI_Isend(&word, 1, MPI_INT, NEAR, 0, WORLD, &requests[0]);
