@@ -68,3 +68,42 @@ At 9f65886 `forged-records` was undecided, since a clock that it had set back by
 The forged reading is now one nanosecond less than the one before, which is harder to catch, and is caught.
 
 Six scenarios were then run at 4f7c1df, with seed 270600. `aborts`, `datatypes`, `hung-stores` and `rotting-store` held, and `data-of-others` and `late-stdin` were still bad.
+
+## 7a1c34f and f73738e, after the fixes
+
+Each was one pass over all 78 scenarios, with `--minutes 0 --jobs 4`, on a busy computer. None was undecided, and neither showed a new bug. P55 and P59 were not checked, and P57 and P58 only in part.
+
+| Commit | Seed | Bad runs | Jobs | Faults | Messages | Broken by Regrow | Also reported, and explained below |
+|---|---|--:|--:|--:|--:|---|---|
+| 7a1c34f | 270700 | 6 | 110 | 819 | 10,602,532 | P2, P3, P6, P7, P18 | P30 |
+| f73738e | 270800 | 7 | 110 | 814 | 11,006,214 | the same | P1, P10, P11, P20, P31, P44, P48, P53 |
+
+Five were bad in both, and those bugs are open: `link-that-mends`, `zombie-writes-late` (which now halts), `lost-during-a-child`, `lost-after-the-program` and `lost-with-a-mapping`.
+
+**`hung-stores` was bad at 7a1c34f, at a load average of about 650 on 32 cores.** It allows 60 s for a recovery and 50,000 deliveries. The recovery took 30.4 s, and the ranks then made 1,270 deliveries a second where 1,700 were needed.
+The same job was then run twice side by side, with the store hung and without, and the rates were taken over the same 20 s. So it was the load that slowed the ranks, and the scenario is unchanged.
+
+| Deliveries a second | Store hung | Not hung |
+|---|--:|--:|
+| f73738e, at a load average of 105 | 4,000 | 3,900 |
+| 7a1c34f, on two cores with 28 busy loops | 720 | 530 |
+
+The 30 s are not the load's doing. A spare that holds a copy itself waits 10 s for that, before it asks another vault. That fetch then waits its 20 s for the same store. Without the hang, the recovery took 0.2 s.
+
+**`ghosts-of-a-leg` was bad at f73738e, and the scenario was wrong.** A leg that wakes may restart a rank of its own in the second before its daemons leave. The judge took that process, which began last, for the new leg's history.
+It happened once more in 18 runs, with the record kept. Without that one process, the record passes the judge and the files are right.
+The scenario now sets aside as many such records as the old leg's claims show restarts, and judges the rest as before. With a rank of the old leg killed to provoke it, there were 7 such restarts in 24 runs, and 8 in 32 at 7481b8d. All held.
+
+**`commands` was bad at f73738e, and the scenario was wrong.** `regrow kill --machine` returns half a second before the machine fails, as at 7481b8d. The rank was killed within that time, and failures that overlap count as one.
+The scenario now waits for the loss before it kills the rank, and still demands "survived 2 failures". It held in 8 runs.
+
+**"The port was still taken 3 s after its daemon was killed"** was reported twice under heavy load, by `scripts` and `replay-stalls`. Those records were not found, and it did not happen again, so its cause is not known.
+No change since 7481b8d starts another process from the daemon, or hands a listening socket on. In 67 kills at load averages of 100 to 200, some of the daemon alone, the port was free within 0.09 s, as soon as the daemon's last thread had ended.
+
+### The older audit at f73738e
+
+All 192 scenarios of `audit/run` were run once, in four parts: 3,324,089 recorded messages and 4,383 restarts. 191 held, and every forged record was caught.
+
+**`held-other-order` waited in vain for a checkpoint, and the scenario was wrong.** It looks for a marker in the stores. All three copies had it, but in a block whose bytes had been shuffled for compression, which has not changed since 7481b8d.
+That could also have hidden a checkpoint that left too early. `held.c` now keeps the marker in a second form too, which reads the same after a shuffle.
+The seven `held` scenarios were run with that, and held.
