@@ -14,13 +14,13 @@ Only an `open` of the very path by the rank itself halted the job.
 A successor on another computer halts the job if the rank had written a file to the lost one's own disk, and had not deleted it. Python's caches do
 not count. Files that are out of reach at a resume still get a warning and the check in `open`, since a halt there would leave no way to go on.
 
-A file that a command has deleted, or moved to a shared file system, does not count either. The rank looks for up to 256 of its files after each child, and
-records those that have gone. It keeps them if a child has ever made a name on that computer's own disk, since they may live on under another.
+A file that a command has deleted, or moved to a shared file system, does not count either. A child lists the paths that it deletes there in `deleted-RANK` among the
+claims, and after each child the rank records those of its files that are listed and have gone. It keeps them if a child has ever made a name on that computer's own disk, since they may live on under another.
 
 ## Cost
 
 A job that keeps any file on a machine's own disk no longer survives the loss of that machine. It was already warned of this at the first such file.
-The receipt of a child's end lists those files.
+The receipt of a child's end lists those files. A child makes one more small write for each file that it deletes from its machine's own disk, which was not measured.
 
 ## Test
 
@@ -28,3 +28,8 @@ The receipt of a child's end lists those files.
 
 An independent review found that `system("rm FILE")` left a halt behind for the rest of the job: `limits::one_that_a_command_has_deleted_does_not`, and
 `limits::so_does_one_that_a_command_has_given_another_name_there`.
+
+A second review found that any file that had gone counted as deleted after the next child, though another rank or a script had only renamed it. The job then
+lost it and exited with 0: `limits::so_does_one_that_another_rank_had_renamed_before_a_command`.
+So it did with a file that the rank had linked to a second name before it removed the first, or had opened with `O_TMPFILE`. A rank's new link now counts as a file that it has written:
+`limits::so_does_one_that_got_its_name_by_a_link`.

@@ -29,3 +29,4 @@ changes that directory during the recovery. None of this was measured.
 `leases::a_name_that_an_outsider_has_taken_away_is_not_made_again`.
 
 An independent review found the needless halt, which `leases::a_rank_that_is_killed_between_its_claim_and_its_call_survives_an_outsiders_new_file` shows.
+A second review read the token's handling for paused predecessors and repeated failures, and repeated that test under load.

@@ -30,3 +30,4 @@ In `unrecorded`: `a_signal_that_had_been_handled_is_not_forgotten`, `nor_is_a_st
 
 An independent review tried name lookups, `syslog`, OpenMP's start and Python's `subprocess`. The last halted if its directory was missing:
 `a_child_of_vfork_that_could_not_enter_its_directory_is_replayed`. `a_hangup_that_had_been_handled_is_not_forgotten` is expected to fail.
+So is `a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten`, which shows the price of that change.

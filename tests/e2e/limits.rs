@@ -45,6 +45,22 @@ fn so_does_one_that_a_command_has_given_another_name_there() {
 }
 
 #[test]
+fn so_does_one_that_another_rank_had_renamed_before_a_command() {
+    let mut job = moved_while_doing("rotate");
+    job.tell("stop");
+    job.assert_halts(&["/left to the own disk of a lost machine"]);
+}
+
+#[test]
+fn so_does_one_that_got_its_name_by_a_link() {
+    for how in ["name", "publish"] {
+        let mut job = moved_while_doing(how);
+        job.tell("stop");
+        job.assert_halts(&["/left to the own disk of a lost machine"]);
+    }
+}
+
+#[test]
 fn one_that_a_command_has_deleted_does_not() {
     let mut job = moved_while_doing("clear");
     job.wait_for_recovery();

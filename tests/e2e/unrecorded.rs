@@ -189,6 +189,15 @@ fn what_a_child_of_fork_runs_is_compared_in_replay() {
     assert_halts_or(job, "replay went on with another command", |outcome| outcome.stdout == "there\n");
 }
 
+/// A known issue. Of a child of `vfork` that has tried `chdir` or `exec`, only the stores to the stack are recorded.
+#[test]
+#[should_panic(expected = "the store was forgotten")]
+fn a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten() {
+    let mut job = loose_end("launch-and-store");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
+}
+
 /// A known issue. Nothing records a datagram.
 #[test]
 #[should_panic(expected = "the datagram was sent twice")]

@@ -1,5 +1,6 @@
 /* Rank 1 does one thing that tests the limits of replay. Then all pass messages round, until there is
  * a file called `stop`. */
+#define _GNU_SOURCE
 #include "testing.h"
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -38,6 +39,28 @@ static void begin(const char *what) {
         REQUIRE(system(*what == 'c' ? "rm left" : "mv left packed") == 0, "the command has failed");
         return;
     }
+    if (!strcmp(what, "publish")) {
+        fclose(fopen("draft", "w"));
+        REQUIRE(link("draft", "left") == 0 && unlink("draft") == 0, "the file cannot be given its name");
+        return;
+    }
+    if (!strcmp(what, "name")) {
+        char path[32];
+        int draft = open(".", O_TMPFILE | O_WRONLY, 0666);
+        sprintf(path, "/proc/self/fd/%d", draft);
+        REQUIRE(linkat(AT_FDCWD, path, AT_FDCWD, "left", AT_SYMLINK_FOLLOW) == 0, "the file cannot be given its name");
+        return (void)close(draft);
+    }
+    if (!strcmp(what, "rotate")) {
+        /* A command has deleted an earlier file of that name. */
+        fclose(fopen("left", "w"));
+        REQUIRE(system("rm left") == 0, "the command has failed");
+        fclose(fopen("left", "w"));
+        MPI_Send(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+        MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        REQUIRE(system("true") == 0, "the command has failed");
+        return;
+    }
     int nests = !strcmp(what, "nest");
     if (nests) REQUIRE(mkdir("a", 0777) == 0 && mkdir("a/b", 0777) == 0, "the directories cannot be made");
     held = open(nests ? "a/b/held" : "held", O_CREAT | O_RDWR, 0666);
@@ -54,8 +77,13 @@ static void begin(const char *what) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|clear|pack|read|map|lock|guard|socket");
+    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|clear|pack|publish|name|rotate|read|map|lock|guard|socket");
     if (rank == 1) begin(argv[1]);
+    if (rank == 0 && !strcmp(argv[1], "rotate")) {
+        MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        REQUIRE(rename("left", "rotated") == 0, "the file cannot be renamed");
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    }
     if (rank == 1 && !strcmp(argv[1], "lose")) {
         /* It tells nobody of this write, so nothing has made it last. */
         REQUIRE(write(held, "cached", 6) == 6, "the file cannot be written");

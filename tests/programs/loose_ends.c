@@ -174,6 +174,11 @@ int main(int argc, char **argv) {
         wait(&status);
         gate();
         printf("%d\n", WEXITSTATUS(status));
+    } else if (is("launch-and-store")) {
+        if (vfork() == 0) was_told = chdir("missing") != 0, _exit(1);
+        wait(NULL);
+        gate();
+        printf("%d\n", was_told);
     } else if (is("system-file")) {
         await("go");
         fclose(fopen("/usr/local/share/table", "r"));

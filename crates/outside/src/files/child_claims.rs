@@ -10,7 +10,7 @@
 //! before code runs that cannot be watched, for which everything is claimed. The rank ends whatever is left once the family has gone.
 
 use super::change::Edit;
-use super::claims::{Action, Claim, EVERYTHING, Log};
+use super::claims::{Action, Claim, EVERYTHING, Log, frame};
 use super::location::{Location, path_of};
 use super::names::Name;
 use super::table::Inode;
@@ -27,6 +27,8 @@ use std::sync::Mutex;
 
 /// After so many claims on one file a thread claims all of it, so that a long run of writes needs few.
 const MOST_EXACT: usize = 32;
+/// Bounds the bytes in the list of deleted files, which nobody empties while a child runs.
+const MOST_LISTED: i64 = 1 << 24;
 /// What is appended is not known, so any bytes there may be the child's.
 const ANY_APPEND: Action = Action::Append { len: u64::MAX, digest: 0 };
 const LONGEST_DIGESTED: usize = 16 << 10;
@@ -95,6 +97,10 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
         {
             note_own_disk()?;
         }
+        if matches!(call.number, SYS_unlink | SYS_unlinkat) && !claims.is_empty() {
+            // If this fails the rank goes on counting the file, which is safe.
+            let _ = note_deletion(call, place);
+        }
         claim_for_thread(&claims)
     } else {
         claim_by_descriptor(call)
@@ -105,6 +111,18 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
 fn note_own_disk() -> Result<()> {
     let log = Log::of_children(Board(borrow(fd::LENT_BOARD)).claims());
     log.open(&super::own_disk::made_by_child(), rustix::fs::OFlags::empty()).map(drop)
+}
+
+fn note_deletion(call: Syscall, place: Place) -> Result<()> {
+    let (name, board) =
+        (Name::of(place.directory, call.path(place.argument))?, Board(borrow(fd::LENT_BOARD)));
+    if name.directory.host.is_none() {
+        return Ok(());
+    }
+    let log = Log::of_children(board.claims());
+    let list = log.open(&super::own_disk::deleted_by_child(board.rank()), rustix::fs::OFlags::APPEND)?;
+    let has_room = rustix::fs::fstat(&list)?.st_size < MOST_LISTED;
+    if has_room { log.write(list, &frame(&name.path())) } else { Ok(()) }
 }
 
 fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {

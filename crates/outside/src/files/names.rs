@@ -130,10 +130,15 @@ impl Session<'_> {
         let name = &intent.before.1[0];
         let scratch =
             source.and_then(|source| descriptor_named(call, source)).filter(|&fd| self.is_scratch(Some(fd)));
-        if let Some(fd) = scratch {
-            return self.link_scratch(fd, call, asked, &intent);
+        let result = match scratch {
+            Some(fd) => self.link_scratch(fd, call, asked, &intent),
+            None => self.change_names(call, asked, &intent, Effect::Make, vec![name.claim(Action::MakeName)]),
+        };
+        // The file may have been written under no name, or under one that is about to be removed.
+        if let (0, Some(_), Some(host)) = (result, source, name.directory.host) {
+            self.outside.files.own_disk.remember(name.path(), host);
         }
-        self.change_names(call, asked, &intent, Effect::Make, vec![name.claim(Action::MakeName)])
+        result
     }
 
     pub(super) fn remove_name(&mut self, call: Syscall, place: Place, asked: Asked) -> Returned {

@@ -1,5 +1,7 @@
 //! Files on a disk that only one machine has. They do not follow a rank to another.
 
+use super::claims::frames;
+use super::names::unless_absent;
 use super::paths::Place;
 use super::table::{Found, Kind, State, Version, examine, version};
 use super::{Files, moved, show};
@@ -13,8 +15,6 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// Bounds the memory of a program that leaves ever more files on its machine's own disk.
 const MOST_REMEMBERED: usize = 1 << 16;
-/// Bounds the time that is spent on them after each child.
-const MOST_LOOKED_FOR: usize = 256;
 
 /// A digest of this kernel's boot id, or zero if that has to be read again.
 static HOST: AtomicU32 = AtomicU32::new(0);
@@ -81,6 +81,14 @@ impl OwnDisk {
         Some(self.digests[&id].1)
     }
 
+    pub fn remember(&mut self, path: Vec<u8>, host: u32) {
+        self.left.remove(&path);
+        self.forgone.remove(&path);
+        if self.written.len() < MOST_REMEMBERED {
+            self.written.insert(path, host);
+        }
+    }
+
     pub fn forget(&mut self, path: &[u8]) {
         self.written.remove(path);
         self.left.remove(path);
@@ -117,14 +125,28 @@ pub(super) fn made_by_child() -> Vec<u8> {
     format!("own-disk-{:x}", this_host()).into()
 }
 
+/// Lists the paths on a machine's own disk that the children of `rank` have set out to delete since it last looked.
+pub(super) fn deleted_by_child(rank: u32) -> Vec<u8> {
+    format!("deleted-{rank}").into()
+}
+
 impl Session<'_> {
-    /// Live, after a child: the files that it has deleted or moved to a shared file system. If a child has made a name
-    /// on this disk, as `gzip` does, they may live on under that.
+    /// Live, after a child: the files that it has deleted or moved to a shared file system. It is not enough that one has
+    /// gone, since anybody may have renamed it. If a child has made a name on this disk, as `gzip` does, they may live
+    /// on under that.
     pub(super) fn cleared_by_child(&mut self) -> Vec<Vec<u8>> {
-        let own_disk = &self.outside.files.own_disk;
-        let here = own_disk.written.iter().filter(|(_, host)| **host == this_host()).take(MOST_LOOKED_FOR);
-        let is_gone = |path: &&Vec<u8>| examine(CWD, path).err() == Some(rustix::io::Errno::NOENT);
-        let mut gone = Vec::from_iter(here.map(|(path, _)| path).filter(is_gone).cloned());
+        let name = deleted_by_child(self.outside.files.claims.rank);
+        let Some((mut list, _)) = self.in_job_directory(|log| log.read(&name, u64::MAX)) else {
+            return Vec::new();
+        };
+        // An old entry would say nothing of the file that has its path later.
+        self.in_job_directory(|log| unless_absent(rustix::fs::unlink(log.path(&name))));
+        let written = &self.outside.files.own_disk.written;
+        let mut gone: Vec<Vec<u8>> = frames(&mut list);
+        gone.retain(|path| {
+            written.get(path) == Some(&this_host())
+                && examine(CWD, path).err() == Some(rustix::io::Errno::NOENT)
+        });
         if !gone.is_empty() && self.in_job_directory(|log| log.read(&made_by_child(), 0)).is_some() {
             gone.clear();
         }
@@ -135,11 +157,7 @@ impl Session<'_> {
         self.note_if_in_system(&found.at.path);
         let own_disk = &mut self.outside.files.own_disk;
         let Some(host) = found.at.host else { return };
-        own_disk.left.remove(&found.at.path);
-        own_disk.forgone.remove(&found.at.path);
-        if own_disk.written.len() < MOST_REMEMBERED {
-            own_disk.written.insert(found.at.path.clone(), host);
-        }
+        own_disk.remember(found.at.path.clone(), host);
         if !own_disk.spans_hosts {
             return;
         }
