@@ -72,3 +72,22 @@ fn the_journal_lists_each_entry_once() {
         assert_eq!(lines, 1, "the lines for {} in journal/README.md", entry.display());
     }
 }
+
+#[test]
+fn the_readme_names_each_rust_test_of_a_known_issue() {
+    let readme = fs::read_to_string(repository().join("README.md")).unwrap();
+    let mut directories = vec![repository().join("crates"), repository().join("tests/e2e")];
+    while let Some(directory) = directories.pop() {
+        for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+            if path.is_dir() {
+                directories.push(path);
+            } else if path.extension().is_some_and(|extension| extension == "rs") {
+                for test in fs::read_to_string(&path).unwrap().split("// A known issue").skip(1) {
+                    let name = test.lines().find_map(|line| line.trim_start().strip_prefix("fn ")).unwrap();
+                    let name = name.split_once('(').unwrap().0;
+                    assert!(readme.contains(&format!("`{name}`")), "{name} in {}", path.display());
+                }
+            }
+        }
+    }
+}
