@@ -107,3 +107,44 @@ All 192 scenarios of `audit/run` were run once, in four parts: 3,324,089 recorde
 **`held-other-order` waited in vain for a checkpoint, and the scenario was wrong.** It looks for a marker in the stores. All three copies had it, but in a block whose bytes had been shuffled for compression, which has not changed since 7481b8d.
 That could also have hidden a checkpoint that left too early. `held.c` now keeps the marker in a second form too, which reads the same after a shuffle.
 The seven `held` scenarios were run with that, and held.
+
+## a72a70a, with seed 270900
+
+This was one pass over all 78 scenarios, with `--minutes 0 --jobs 4`, in 7 minutes on eight cores of a busy computer. Five runs were bad and none undecided:
+110 jobs, 845 faults, 13,907,807 messages and 1,270 incarnations. No message was lost, repeated, reordered or changed, and all 15 forgeries were caught. It showed no new bug.
+
+| Verdict | Promises |
+|---|---|
+| broken | P2, P3, P6, P7, P18 |
+| held in part | P30, P57, P58 |
+| not checked | P55, P59 |
+| held | the other 49 |
+
+| Scenarios | Promises | What happened |
+|---|---|---|
+| `link-that-mends` | P3, P18 | a healthy machine was replaced |
+| `zombie-writes-late` | P2, P6, P7 | a machine that had been replaced finished a write, and the job halted. The scenario looks at the file only after exit 0, so this says nothing for P9 or P17 |
+| `lost-during-a-child`, `lost-after-the-program`, `lost-with-a-mapping` | P2, P7 | one failure halted the job |
+
+A first start with this seed was given up after 40 runs, all undecided. The build had been copied with `cp -L`, which makes separate files of the library's links,
+and jobs halted as they started, for having two copies of it. A job also halts in such a copy of 7481b8d.
+
+### An independent review of the three corrections
+
+**`held.c` (012df89) is stricter than before.** The old marker stays, no MPI call lies between the two forms, and one search serves both for a checkpoint that leaves too early and for one that must arrive.
+In a model of the shuffle, the second form read as the marker at each of the 481 places within a block of 4 KiB. `held` and `held-other-order` held.
+
+**`commands` (e37e30b) is as strict.** It demands the same exit codes and the same summary, and now also that the machine is seen to be lost. At 7481b8d, `docs/watching.md` already said that failures that overlap are one,
+so the old scenario could blame a right summary.
+
+**`ghosts-of-a-leg` (e37e30b) is right to set records aside, but is slightly less strict: its filter can hide an extra process of the new leg.** It reads only the old leg's claims, so the new leg cannot raise the allowance.
+But it compares numbers, and does not ask which leg a record came from. A copy of the scenario was given these faults just before the filter:
+
+| Fault in the new leg | With no restart in the old leg | With a forged claim of the old leg for that rank, and no record to match |
+|---|---|---|
+| A rank is killed, and restarts | caught, by the events | caught, by the judge |
+| A rank has an extra record, and no event tells of it | caught | **not caught** |
+
+So two things must meet in one rank: the old leg restarts it and that process ends between opening its claims and its first record, and the new leg has an extra process which no event reports and no history descends from.
+What such a process did to files, stdout or the messages of others is still judged. In 20 runs with a rank of the old leg killed, the old leg restarted one once, and claims and records were equal in number for all 120 ranks.
+The gap is open. To close it, the filter must know each record's leg.
