@@ -98,6 +98,18 @@ fn a_poll_with_no_timeout_waits_for_it_so_that_a_read_which_must_not_block_finds
     assert_eq!(job.finish().stdout, "started\nsum 6\n");
 }
 
+/// A known issue. The wait is a loop of naps, which goes on after a handler has run.
+#[test]
+#[should_panic(expected = "no signal ended the poll")]
+fn a_signal_ends_a_poll_that_waits_for_it() {
+    let (mut job, pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "alarmed"));
+    job.wait_for_line("started");
+    // Time for many signals.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 0\n", "no signal ended the poll");
+}
+
 /// A known issue. Only a real pipe makes its reader wait, and nothing says whether a pipe has a reader that waits.
 #[test]
 #[should_panic(expected = "rank 0 waits for ever")]

@@ -67,6 +67,24 @@ fn one_that_a_command_has_deleted_does_not() {
     job.stop();
 }
 
+/// A known issue. Only the files that the rank itself has written are counted.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 0")]
+fn a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job() {
+    let mut job = moved_while_doing("delegate");
+    job.tell("stop");
+    job.assert_halts(&["own disk of a lost machine"]);
+}
+
+/// A known issue. One receipt lists all of their paths, and is too long for the rank's ring.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_command_may_delete_thousands_of_the_ranks_files() {
+    let mut job = Job::run("-n 2", &Program::new("limits.c", "sweep"));
+    job.tell("stop");
+    job.finish();
+}
+
 #[test]
 fn another_file_of_the_same_name_is_not_taken_for_it() {
     let mut job = doing("hold");

@@ -3,11 +3,14 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <signal.h>
 #include <sys/select.h>
 #include <sys/stat.h>
 
+static void ring(int number) {}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|alarmed");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
@@ -27,6 +30,11 @@ int main(int argc, char **argv) {
         if (!strcmp(argv[1], "polls")) puts("ready"), fflush(stdout);
         while (!strcmp(argv[1], "polls") && access("stop", F_OK)) usleep(5000);
         if (!strcmp(argv[1], "awaits")) fcntl(0, F_SETFL, O_NONBLOCK), poll(&(struct pollfd){0, POLLIN}, 1, -1);
+        if (!strcmp(argv[1], "alarmed")) {
+            signal(SIGALRM, ring), ualarm(50000, 50000);
+            if (poll(&(struct pollfd){0, POLLIN}, 1, -1) != -1) puts("not interrupted");
+            ualarm(0, 0);
+        }
         int number, sum = 0;
         /* Like a static program, one with an empty environment does not load Regrow's library. */
         const char *unwatched = "env -i /bin/true; env -i /bin/sh -c 'echo reading >began; exec /bin/cat'";

@@ -39,6 +39,17 @@ static void begin(const char *what) {
         REQUIRE(system(*what == 'c' ? "rm left" : "mv left packed") == 0, "the command has failed");
         return;
     }
+    if (!strcmp(what, "sweep")) {
+        char name[256];
+        REQUIRE(mkdir("many", 0777) == 0, "the directory cannot be made");
+        for (int at = 0; at < 3000; at++) sprintf(name, "many/%0240d", at), fclose(fopen(name, "w"));
+        REQUIRE(system("rm -r many") == 0, "the command has failed");
+        return;
+    }
+    if (!strcmp(what, "delegate")) {
+        REQUIRE(system("echo result >left") == 0, "the command has failed");
+        return;
+    }
     if (!strcmp(what, "publish")) {
         fclose(fopen("draft", "w"));
         REQUIRE(link("draft", "left") == 0 && unlink("draft") == 0, "the file cannot be given its name");
@@ -77,7 +88,7 @@ static void begin(const char *what) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|clear|pack|publish|name|rotate|read|map|lock|guard|socket");
+    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|clear|pack|sweep|delegate|publish|name|rotate|read|map|lock|guard|socket");
     if (rank == 1) begin(argv[1]);
     if (rank == 0 && !strcmp(argv[1], "rotate")) {
         MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
