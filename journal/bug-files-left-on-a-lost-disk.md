@@ -20,7 +20,7 @@ claims, and after each child the rank records those of its files that are listed
 ## Cost
 
 A job that keeps any file on a machine's own disk no longer survives the loss of that machine. It was already warned of this at the first such file.
-The receipt of a child's end lists those files. A child makes one more small write for each file that it deletes from its machine's own disk, which was not measured.
+The receipt of a child's end lists those files, up to 32 KiB of paths. Any more still count as written. A child makes one more small write for each file that it deletes from its machine's own disk, which was not measured.
 
 ## Test
 
@@ -33,3 +33,5 @@ A second review found that any file that had gone counted as deleted after the n
 lost it and exited with 0: `limits::so_does_one_that_another_rank_had_renamed_before_a_command`.
 So it did with a file that the rank had linked to a second name before it removed the first, or had opened with `O_TMPFILE`. A rank's new link now counts as a file that it has written:
 `limits::so_does_one_that_got_its_name_by_a_link`.
+
+A third review found that the list had no bound, so a command that deleted thousands of files crashed its rank: `limits::a_command_may_delete_thousands_of_the_ranks_files`.

@@ -76,9 +76,7 @@ fn a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job
     job.assert_halts(&["own disk of a lost machine"]);
 }
 
-/// A known issue. One receipt lists all of their paths, and is too long for the rank's ring.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn a_command_may_delete_thousands_of_the_ranks_files() {
     let mut job = Job::run("-n 2", &Program::new("limits.c", "sweep"));
     job.tell("stop");

@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// Bounds the memory of a program that leaves ever more files on its machine's own disk.
 const MOST_REMEMBERED: usize = 1 << 16;
+/// Bounds the bytes of the paths in the receipt of a child's end, which has to fit in one record.
+const MOST_CLEARED: usize = 32 << 10;
 
 /// A digest of this kernel's boot id, or zero if that has to be read again.
 static HOST: AtomicU32 = AtomicU32::new(0);
@@ -146,6 +148,12 @@ impl Session<'_> {
         gone.retain(|path| {
             written.get(path) == Some(&this_host())
                 && examine(CWD, path).err() == Some(rustix::io::Errno::NOENT)
+        });
+        // The rank goes on counting the rest, which is safe.
+        let mut len = 0;
+        gone.retain(|path| {
+            len += path.len();
+            len <= MOST_CLEARED
         });
         if !gone.is_empty() && self.in_job_directory(|log| log.read(&made_by_child(), 0)).is_some() {
             gone.clear();
