@@ -147,4 +147,6 @@ But it compares numbers, and does not ask which leg a record came from. A copy o
 
 So two things must meet in one rank: the old leg restarts it and that process ends between opening its claims and its first record, and the new leg has an extra process which no event reports and no history descends from.
 What such a process did to files, stdout or the messages of others is still judged. In 20 runs with a rank of the old leg killed, the old leg restarted one once, and claims and records were equal in number for all 120 ranks.
-The gap is open. To close it, the filter must know each record's leg.
+
+**That filter has since been taken out,** so `ghosts-of-a-leg` is again exactly as strict as it was. It raises a false alarm in about one run of 20, when the old leg restarts a rank.
+A sound filter must know which leg each record came from.

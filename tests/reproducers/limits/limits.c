@@ -150,12 +150,25 @@ static void watch(void) {
     exit(0);
 }
 
+static void small_limit(void) { printf("%d\n", system("ulimit -f 1; rm -rf many")); }
+
+static void ignore(int signal) {}
+
+static void reset_handler(void) {
+    struct sigaction action = {.sa_handler = ignore, .sa_flags = SA_RESETHAND};
+    sigaction(SIGTERM, &action, NULL);
+    raise(SIGTERM);
+    sigaction(SIGTERM, NULL, &action);
+    printf("%d\n", action.sa_flags & SA_SIGINFO);
+}
+
 int main(int argc, char **argv) {
     int level;
     MPI_Init_thread(&argc, &argv, strcmp(argv[1], "threads") ? MPI_THREAD_SINGLE : MPI_THREAD_MULTIPLE, &level);
     MPI_Comm_rank(WORLD, &rank);
 #define CASE(name) if (!strcmp(argv[1], #name)) name();
     CASE(diverge) CASE(wild) CASE(spin) CASE(flood) CASE(threads) CASE(few_descriptors) CASE(large_messages) CASE(watch)
+    CASE(small_limit) CASE(reset_handler)
     MPI_Finalize();
     return !strcmp(argv[1], "watch") ? 9 : 0;
 }
