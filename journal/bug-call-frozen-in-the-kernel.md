@@ -3,7 +3,7 @@
 ## How it showed
 
 A machine froze after its rank had entered `write`, and woke after the successor had gone on. The old bytes replaced newer ones, and the job
-ended with 0.
+ended with 0. A first fix halted the job for each such call of a rank's, even a harmless one, and missed those of scripts and children.
 
 ## Cause
 
@@ -12,22 +12,46 @@ Nor can the job halt for each silent machine with an open claim, since one that 
 
 ## Fix
 
-A rank whose call returns after the end of its lease adds the call's claims to `late-RANK` among the claims. A successor remembers the changes that it
-found missing and made again. It reads that list at each capture and as it exits, and halts the job if one of those has been added. A resume then refuses.
+A rank whose call returns after the end of its lease adds the call's claims to `late-RANK` among the claims. A successor writes down in `remade-RANK` the changes that it
+found missing and makes again, so that its own successors know them too. It compares the two at each capture and as it exits (`outside/src/files/late.rs`).
 
-These cases remain, and need fencing by the cluster:
+- A late write whose bytes nobody has changed since has done no harm, and the job goes on. That is the usual case, in which output only grows.
+- If only this rank has written those bytes since, it writes its latest ones again. It goes on if the file's time of last access proves that nobody has read the file
+  in between. That proof is trusted only on a computer's own disk, with no mapping of the file, and if no process of the job has used `O_NOATIME`.
+- Otherwise the job halts, and a resume refuses.
 
-- The machine wakes after the rank's last incarnation has ended. Nothing of the job may be left to tell, so no software can cover this.
-- The write had returned, and waits in the cache of a file server's client. No process on that machine learns when it lands.
-- The woken rank is killed, by its daemon or by a second failure, before it has written the list.
-- The call was a script's or a child's, or the successor failed too before its first checkpoint.
+A script, a child or a signal handler whose call returns late leaves a file in `JOB/late`, and removes it when it gets another lease, which a replaced one never does.
+A later incarnation that finds such a file halts the job, in the same leg or a later one. A resume removes them before it puts the files back.
+
+## What no software can cover
+
+Take two runs. In one, a machine loses its power just before its write. In the other it freezes at the same instruction, and wakes at a time T. Until T, no other machine
+and no file can tell them apart. The first must end with the right answer, at some time E. So the second ends likewise at E, whenever T is later than E. The write
+then needs no further instruction of Regrow's to land, and no process of the job is left to mend it or to change the exit code.
+The same holds for a write that waits in the cache of a file server's client. Only the power switch or the file server can refuse it.
+
+The one way out is to give each such file a new inode at each failure, so that the late write lands in the old one. That copies files of any size,
+and cuts off each other process that has them open, so ordinary jobs would halt. It does not help a `rename` or an `unlink` at all.
+
+## What is still open besides
+
+- On a file server, a late write over newer bytes halts the job, since its clients need not report reads. So does any late call other than a write at a known offset. To mend those
+  would be a guess unless every read by every rank were written down.
+- The woken process is killed, by its daemon or by a second failure, before it has written its note. Or the successor exits in that moment.
+- A rank's call lands in a later leg. To halt for it would halt each resume of a job that had been paused just *after* a write, which looks the same.
+- A rank's late write is not noticed if the file already had those very bytes when the successor looked.
+
+A successor could kill a predecessor on its own computer. That was not done: it would pass a test on one computer, and help no cluster.
 
 ## Cost
 
-A restarted rank reads one more small file as it begins. If it has made a change again, it also does so at each capture. That was not measured.
+A restarted rank reads two more small files as it begins, and lists `JOB/late` as it exits, and at each capture if it has a script or has had a child. One that makes a write again
+syncs one note, and keeps up to 1 MiB of its later writes to the same bytes. On its own disk it also reads each process's `maps` and waits 20 ms.
+A script whose call outlasts its lease waits for another. A script that is paused just after a call, and replaced, halts the job needlessly. None of this was measured.
 
 ## Test
 
-`leases::a_write_that_lands_after_its_rank_was_replaced_halts_the_job` and `leases::one_that_had_landed_before_the_pause_does_not`.
+In `leases`: `a_late_write_of_the_bytes_that_are_there_does_no_harm`, `a_late_write_over_newer_bytes_is_undone`, `a_late_write_that_somebody_has_read_halts_the_job`, the three
+that begin with `so_does`, and `one_that_had_landed_before_the_pause_does_not`.
 
-An independent review added `leases::so_does_a_scripts_call_that_empties_a_file`, which is expected to fail.
+`a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing` are expected to fail.

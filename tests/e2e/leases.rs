@@ -47,31 +47,76 @@ fn a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again() {
 }
 
 /// Wakes the rank after its successor has made the change, and its daemon once the rank has written that down.
-fn wake_late(job: &mut Job, wake: impl FnOnce()) {
+fn wake_late(job: &mut Job, wake: impl FnOnce(&mut Job)) {
     let daemon = pause_daemon(job);
     job.wait_for_file("done");
-    wake();
+    wake(job);
     job.wait("the note of a late call", |job| {
         std::fs::metadata(job.path("job/claims/late-0")).ok().filter(|it| it.len() > 0)
     });
     daemon.signal(Signal::CONT);
+}
+
+/// The rank's write lands after its successor has finished with the file. `before` and `after` come around that.
+fn land_late(how: &str, before: impl FnOnce(&mut Job), after: impl FnOnce(&mut Job)) -> Job {
+    let mut job = Job::run(FIVE, &Program::new("paused.c", how));
+    let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+    wake_late(job.wait_for_file("frozen"), |job| {
+        before(job);
+        assert!(freeze.wait().unwrap().success());
+    });
+    after(&mut job);
     job.tell("stop");
+    job
+}
+
+fn assert_halts_for_a_late_call(job: Job) {
+    let outcome = job.assert_halts(&["log has finished that after it was replaced"]);
+    assert!(!outcome.stderr.contains("No wrong result"), "{}", outcome.stderr);
 }
 
 #[test]
-fn a_write_that_lands_after_its_rank_was_replaced_halts_the_job() {
-    for how in ["write", "append"] {
-        let mut job = Job::run(FIVE, &Program::new("paused.c", how));
-        let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
-        wake_late(job.wait_for_file("frozen"), || assert!(freeze.wait().unwrap().success()));
-        let outcome = job.assert_halts(&["/log has finished that after it was replaced"]);
-        assert!(!outcome.stderr.contains("No wrong result"), "{}", outcome.stderr);
+fn a_late_write_of_the_bytes_that_are_there_does_no_harm() {
+    assert_eq!(land_late("write", |_| (), |_| ()).finish_with(0).read("log"), "line\n");
+}
+
+#[test]
+fn a_late_write_over_newer_bytes_is_undone() {
+    let job = land_late("overwrite", |_| (), |_| ());
+    let probe = job.path("probe");
+    std::fs::write(&probe, "x").unwrap();
+    let last_read = || std::fs::metadata(&probe).unwrap().accessed().unwrap();
+    let before = last_read();
+    sleep(Duration::from_millis(20));
+    read_to_string(&probe).unwrap();
+    if last_read() == before {
+        // This file system does not say whether a file has been read.
+        assert_halts_for_a_late_call(job);
+    } else {
+        assert_eq!(job.finish_with(0).read("log"), "lane\n");
     }
 }
 
-/// A known issue. Only a rank writes down that its call has outlasted its lease.
 #[test]
-#[should_panic(expected = "the late call went unnoticed")]
+fn a_late_write_that_somebody_has_read_halts_the_job() {
+    let read = |job: &mut Job| assert_eq!(read_to_string(job.path("log")).unwrap(), "line\n");
+    assert_halts_for_a_late_call(land_late("overwrite", |_| (), read));
+}
+
+#[test]
+fn so_does_one_that_lands_after_the_successor_has_failed_too() {
+    let fail = |job: &mut Job| {
+        job.kill_rank(0).wait_for_recovery();
+    };
+    assert_halts_for_a_late_call(land_late("overwrite", fail, |_| ()));
+}
+
+#[test]
+fn so_does_a_late_append() {
+    assert_halts_for_a_late_call(land_late("append", |_| (), |_| ()));
+}
+
+#[test]
 fn so_does_a_scripts_call_that_empties_a_file() {
     let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
     let pid = job.wait_for_file("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some()).ranks[0]
@@ -84,6 +129,7 @@ fn so_does_a_scripts_call_that_empties_a_file() {
     job.wait_for_file("ready");
     assert!(freeze.wait().unwrap().success());
     job.wait("the late call", |job| read_to_string(job.path("log")).ok()?.is_empty().then_some(()));
+    job.wait("the note of it", |job| std::fs::read_dir(job.path("job/late")).ok()?.next()?.ok());
     daemon.signal(Signal::CONT);
     let end = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
     assert_eq!(end.state, "halted", "the late call went unnoticed");
@@ -95,9 +141,34 @@ fn one_that_had_landed_before_the_pause_does_not() {
         let mut job = Job::run(FIVE, &Program::new("paused.c", how));
         let (process, mut freeze) = freezer(&mut job, "after");
         succeed(&mut freeze);
-        wake_late(&mut job, || assert!(process.signal(Signal::CONT)));
+        wake_late(&mut job, |_| assert!(process.signal(Signal::CONT)));
+        job.tell("stop");
         assert_eq!(job.finish_with(0).read("log"), "line\n");
     }
+}
+
+/// A known issue. What was read from the file in between is not known, so no repair is proof of a right answer.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_job_survives_a_late_append() {
+    assert_eq!(land_late("append", |_| (), |_| ()).finish_with(0).read("log"), "line\n");
+}
+
+/// A known issue. Nothing of the job is left that could notice.
+#[test]
+#[should_panic(expected = "the finished file was spoilt")]
+fn a_write_that_lands_after_the_job_has_ended_spoils_nothing() {
+    // A launcher would kill the frozen machine as it ends, which it could not do to a real one.
+    let mut job = Job::init(FIVE, &Program::new("paused.c", "overwrite"));
+    job.start_nodes(5).attach();
+    let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    job.wait_for_file("done").tell("stop").wait_to_see("the end", |it| it.state == "finished");
+    assert!(freeze.wait().unwrap().success());
+    let note = job.path("job/claims/late-0");
+    (0..6000).take_while(|_| !note.exists()).for_each(|_| sleep(Duration::from_millis(10)));
+    daemon.signal(Signal::CONT);
+    assert_eq!(read_to_string(job.path("log")).unwrap(), "lane\n", "the finished file was spoilt");
 }
 
 #[test]

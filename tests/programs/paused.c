@@ -17,22 +17,24 @@ static void gate(void) {
     await("go");
 }
 
-static void write_line(int flags) {
+static void write_line(int flags, int again) {
     int log = open("log", O_CREAT | O_WRONLY | flags, 0644);
     gate();
-    REQUIRE(write(log, "line\n", 5) == 5 && close(log) == 0, "the log cannot be written");
+    REQUIRE(write(log, "line\n", 5) == 5, "the log cannot be written");
+    REQUIRE(!again || pwrite(log, "la", 2, 0) == 2, "the log cannot be written over");
+    REQUIRE(close(log) == 0, "the log cannot be closed");
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|append|child|request");
+    start(&argc, &argv, 1, "write|overwrite|append|child|request");
     if (!strcmp(argv[1], "request")) {
         mkdir("queue", 0755);
         gate();
         REQUIRE(mkdir("queue/line", 0755) == 0, "the request cannot be made");
     } else if (strcmp(argv[1], "child")) {
-        write_line(strcmp(argv[1], "append") ? 0 : O_APPEND);
+        write_line(strcmp(argv[1], "append") ? 0 : O_APPEND, !strcmp(argv[1], "overwrite"));
     } else if (fork() == 0) {
-        write_line(O_APPEND);
+        write_line(O_APPEND, 0);
         _exit(0);
     }
     wait(NULL);

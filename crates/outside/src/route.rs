@@ -185,6 +185,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         return Routed::Answered(result);
     }
     files::late_input::before_call(call);
+    files::note_unseen_reads(call);
     let result = match kind {
         Kind::Memory | Kind::Sleep => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),

@@ -178,7 +178,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
             session.halt_for_child();
         }
         session.settle();
-        session.require_no_late_call();
+        session.require_no_late_call(true);
         if call.number != SYS_exit_group && !session.recorder.has_joined() {
             session
                 .refuse_placeholders(|fd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|it| it.is_empty()));

@@ -35,7 +35,7 @@ impl Files {
 impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
     pub(crate) fn prepare_files_for_capture(&mut self) {
-        self.require_no_late_call();
+        self.require_no_late_call(false);
         self.end_doubt_if_ahead();
         self.publish_writes();
         if !self.outside.files.is_detached {

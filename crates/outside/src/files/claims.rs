@@ -492,6 +492,27 @@ impl Session<'_> {
         })
     }
 
+    /// Whether the logs prove that no other rank, and no child or mapping, has touched any of `what` at `since` or later.
+    pub(super) fn is_left_alone(&mut self, what: &[Claim], since: Tick) -> bool {
+        let touches = |entry: &Entry| entry.overlapping(what, since).next().is_some();
+        self.in_job_directory(|log| {
+            for claim in what {
+                if log.read(format!("mapped-{:x}", claim.key).as_bytes(), 0)?.is_some() {
+                    return Ok(false);
+                }
+            }
+            if !log.open_rivals(what)?.is_empty() {
+                return Ok(false);
+            }
+            for (rank, parts) in log.parts()?.into_iter().filter(|it| it.0 != log.rank) {
+                if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
     /// What is stored through a mapping passes no call, so such a file is claimed for the rest of the leg.
     pub(super) fn claim_for_good(&mut self, file: Key) {
         self.in_job_directory(|log| {

@@ -1,61 +1,151 @@
 //! A call that has entered the kernel cannot be turned back (`lease`). If the machine freezes there, the change may
 //! land after a successor has made it again, and spoil the file.
 //!
-//! So a rank whose call has outlasted its lease writes that down. Nearly always the call was only slow, or the pause
-//! came after it. It matters only to a successor that had found the change missing, which then halts the job.
+//! ```text
+//! claims/late-7         the calls of rank 7 that have outlasted their leases
+//! claims/remade-7       the changes that its successors have found missing, and made again
+//! JOB/late/7.ab12.99    a call of its script's or its child's, until another lease shows that they were not replaced
+//! ```
+//!
+//! Nearly always such a call was only slow, or the pause came after it. A rank's matters only if it is in both lists.
+//! The successor then goes on if it can prove that no harm is left, and otherwise halts the job.
 
-use super::claims::{Claim, Log, frame, frames};
-use super::show;
+use super::change::TIMES;
+use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
+use super::location::{Location, THOROUGH, reopen};
+use super::write::Written;
+use super::{flags_of, join, parent, path_of, show, sleep};
 use crate::Session;
-use crate::syscall::{Returned, Syscall};
+use crate::outage::patiently;
+use crate::syscall::{Returned, Syscall, borrow};
+use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_fcntl, SYS_pwrite64};
 use regrow_protocol::machine::MAY_BE_WRONG;
-use regrow_shm::clock;
-use rustix::fs::OFlags;
+use regrow_shm::{Board, clock, fd};
+use rustix::fs::{OFlags, Timespec};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::time::Duration;
+
+/// The most bytes that are kept to mend one file.
+const MOST_KEPT: usize = 1 << 20;
+/// Longer than a tick of the clock by which the kernel stamps files.
+const JIFFY: Duration = Duration::from_millis(20);
+/// There once a process of the job has asked to read without moving the time of last access.
+const UNSEEN_READS: &[u8] = b"unseen-reads";
 
 #[derive(Default)]
 pub struct Remade {
-    /// Whether the changes that are being made were in doubt.
+    /// Whether the change that is being made was in doubt.
     pub is_due: bool,
-    /// Each with the name of its file.
-    changes: Vec<(Maker, Claim, Vec<u8>)>,
+    notes: Vec<Note>,
     own: Maker,
+    /// The files in which this incarnation has made writes again.
+    watched: Vec<Watched>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Maker {
     incarnation: u32,
     /// The length of the list of late calls as it began. Those had ended before it looked at any file.
     known: usize,
 }
 
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// With the name of the file.
+    Remade(Maker, Vec<Claim>, Vec<u8>),
+    /// The late calls up to this length of their list have left no harm.
+    Settled(usize),
+}
+
+/// What has happened since to the part of a file in which a late write may land.
+struct Watched {
+    at: Location,
+    span: Range<u64>,
+    since: Tick,
+    cut: u64,
+    /// The rank's own later writes there.
+    later: Written,
+    /// The time of last access, if any read will move that.
+    read: Option<Timespec>,
+}
+
 fn list_name(rank: u32) -> Vec<u8> {
     format!("late-{rank}").into()
+}
+
+fn notes_name(rank: u32) -> Vec<u8> {
+    format!("remade-{rank}").into()
 }
 
 fn read_list(log: &mut Log) -> rustix::io::Result<Vec<u8>> {
     Ok(log.read(&list_name(log.rank), u64::MAX)?.unwrap_or_default().0)
 }
 
+fn name_in(call: Syscall) -> Vec<u8> {
+    crate::route::place_of(call)
+        .map_or_else(|| path_of(call.int(0)), |place| call.path(place.argument).into())
+}
+
+fn last_read(file: RawFd) -> Option<Timespec> {
+    let status = rustix::fs::fstat(borrow(file)).ok()?;
+    Some(Timespec { tv_sec: status.st_atime, tv_nsec: status.st_atime_nsec as i64 })
+}
+
+/// It outlasts a leg, since a failure beside a child halts the job, and the call then lands in the next one.
+fn helpers_log(board: &Board<BorrowedFd>) -> Log {
+    let mut log = Log::of_rank(board);
+    log.directory = join(parent(&board.undo()), b"late");
+    log
+}
+
+/// How the names of this incarnation's entries there begin.
+fn helpers_prefix(board: &Board<BorrowedFd>) -> String {
+    format!("{}.{:x}.", board.rank(), key(&(board.claims(), board.incarnation())))
+}
+
+/// In a script, a child or a signal handler, whose `call` has succeeded after the end of the lease.
+pub fn note_late_call(board: &Board<BorrowedFd>, call: Syscall) {
+    let flags = crate::route::place_of(call).and_then(|place| flags_of(call, place));
+    if flags.is_some_and(|flags| flags & (O_CREAT | O_TRUNC) == 0) {
+        return;
+    }
+    let (log, thread) = (helpers_log(board), rustix::thread::gettid().as_raw_nonzero());
+    let name = format!("{}{thread}", helpers_prefix(board)).into_bytes();
+    let _ = patiently(|_| log.write(log.open(&name, OFlags::TRUNC)?, &name_in(call)));
+    crate::undoing::others::await_any_lease(board);
+    let _ = patiently(|_| rustix::fs::unlink(log.path(&name)));
+}
+
+/// Comes before each call by any process of the job.
+pub fn note_unseen_reads(call: Syscall) {
+    let flags = match crate::route::place_of(call) {
+        Some(place) => flags_of(call, place),
+        None => (call.number == SYS_fcntl && call.int(1) == F_SETFL).then_some(call.int(2)),
+    };
+    if flags.is_some_and(|flags| flags & O_NOATIME != 0)
+        && let Some(board) = Board::lent().or_else(Board::inherited)
+    {
+        let _ = patiently(|_| Log::of_rank(&board).open(UNSEEN_READS, OFlags::empty()));
+    }
+}
+
 impl Session<'_> {
     /// Live: makes a call that changes what is claimed.
     pub(super) fn execute_change(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
-        let remade = &mut self.outside.files.remade;
-        if remade.is_due {
-            let name = crate::route::place_of(call)
-                .map_or_else(|| super::path_of(call.int(0)), |place| call.path(place.argument).into());
-            for claim in claims {
-                match remade.changes.last_mut() {
-                    Some((maker, last, _))
-                        if *maker == remade.own
-                            && last.key == claim.key
-                            && last.range.end == claim.range.start =>
-                    {
-                        last.range.end = claim.range.end
-                    }
-                    _ => remade.changes.push((remade.own, claim.clone(), name.clone())),
-                }
-            }
+        if self.outside.files.remade.is_due {
+            self.note_remade(claims.to_vec(), name_in(call));
         }
+        let is_changed = |it: &Watched| {
+            claims.iter().any(|claim| [it.at.key(), key(&(it.at.id, TIMES))].contains(&claim.key))
+        };
+        self.outside.files.remade.watched.retain(|it| !is_changed(it));
+        self.execute_write(call, claims)
+    }
+
+    /// The same for a write at a known offset, which the caller reports to [`Session::follow_write`].
+    pub(super) fn execute_write(&mut self, call: Syscall, claims: &[Claim]) -> Returned {
         let result = self.execute_leased(call);
         if result >= 0 && self.recorder.lease_end().is_some_and(|end| clock() >= end) {
             let entry = frame(&(self.outside.files.remade.own.incarnation, claims));
@@ -64,30 +154,165 @@ impl Session<'_> {
         result
     }
 
+    pub(super) fn follow_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
+        let files = &mut self.outside.files;
+        let id = files.table[fd].found.at.id;
+        files.remade.watched.retain_mut(|it| {
+            let (first, end) = (start.max(it.span.start), it.span.end.min(start + bytes.len() as u64));
+            if it.at.id != id || first >= end {
+                return true;
+            }
+            it.later.hold_back(0, first, &bytes[(first - start) as usize..(end - start) as usize]);
+            it.later.held().map(|(_, bytes)| bytes.len().max(1024)).sum::<usize>() <= MOST_KEPT
+        });
+    }
+
+    /// Call before the change is made again. This incarnation may fail too before any checkpoint remembers that.
+    pub(super) fn note_remade(&mut self, claims: Vec<Claim>, name: Vec<u8>) {
+        self.add_note(Note::Remade(self.outside.files.remade.own, claims, name));
+    }
+
+    fn add_note(&mut self, note: Note) {
+        self.in_job_directory(|log| {
+            log.write(log.open(&notes_name(log.rank), OFlags::APPEND)?, &frame(&note))
+        });
+        self.outside.files.remade.notes.push(note);
+    }
+
+    /// The writes of a run that began at `since` have just been made again. All of them lie within `span`.
+    pub(super) fn watch_remade(&mut self, fd: RawFd, span: Range<u64>, since: Tick) {
+        let file = &self.outside.files.table[fd];
+        // The clients of a file server need not report their reads, and a mapping reports only that it was made.
+        let shows_reads = file.found.at.host.is_some() && !super::scratch::is_mapped_anywhere(file.inode);
+        let (at, read) = (file.found.at.clone(), last_read(fd).filter(|it| shows_reads && it.tv_nsec != 0));
+        read.inspect(|_| sleep(JIFFY));
+        let watched = Watched { at, span, since, cut: self.recorder.cut(), later: Written::default(), read };
+        self.outside.files.remade.watched.push(watched);
+    }
+
     /// Call as a later incarnation begins.
     pub(super) fn note_late_calls(&mut self, incarnation: u32) {
-        self.outside.files.remade.own = Maker { incarnation, known: self.in_job_directory(read_list).len() };
+        let own = Maker { incarnation, known: self.in_job_directory(read_list).len() };
+        let notes = self.in_job_directory(|log| log.read(&notes_name(log.rank), u64::MAX));
+        let notes = frames(&mut notes.unwrap_or_default().0);
+        self.outside.files.remade = Remade { own, notes, ..Remade::default() };
     }
 
     /// Call before a capture, and before the program ends.
-    pub(crate) fn require_no_late_call(&mut self) {
-        if self.outside.files.remade.changes.is_empty() {
+    pub(crate) fn require_no_late_call(&mut self, is_ending: bool) {
+        // A rank that uses no files must not wait for their server at each capture.
+        if self.outside.files.remade.own.incarnation > 0 && (is_ending || self.outside.has_had_helpers) {
+            self.require_no_late_helper();
+        }
+        if self.outside.files.remade.notes.is_empty() {
             return;
         }
         let list = self.in_job_directory(read_list);
-        let is_spoilt = |(maker, own, _): &&(Maker, Claim, Vec<u8>)| {
-            let late: Vec<(u32, Vec<Claim>)> =
-                frames(&mut list.get(maker.known..).unwrap_or_default().to_vec());
-            late.iter()
-                .any(|(by, claims)| *by < maker.incarnation && claims.iter().any(|it| it.overlaps(own)))
-        };
-        if let Some((.., name)) = self.outside.files.remade.changes.iter().find(is_spoilt) {
-            let name = show(name).into_owned();
-            self.note_unseen(format!("a machine that had been replaced changed {name}"));
-            self.recorder.halt(format!(
-                "a machine that was paused in the middle of changing {name} has finished that after it was \
-                 replaced, {MAY_BE_WRONG}. Have the cluster fence a machine that falls silent"
-            ));
+        let (mut settled, mut suspects) = (0, Vec::new());
+        for note in self.outside.files.remade.notes.iter().rev() {
+            match note {
+                Note::Settled(len) => settled = settled.max(*len),
+                Note::Remade(maker, own, name) => {
+                    let news = list.get(maker.known.max(settled)..).unwrap_or_default();
+                    for (by, claims) in frames::<(u32, Vec<Claim>)>(&mut news.to_vec()) {
+                        let meets =
+                            |late: &Claim| by < maker.incarnation && own.iter().any(|it| it.overlaps(late));
+                        suspects
+                            .extend(claims.into_iter().filter(meets).map(|late| (by, late, name.clone())));
+                    }
+                }
+            }
         }
+        for (by, late, name) in &suspects {
+            // Only the very next incarnation is sure to have written the same bytes.
+            if by + 1 != self.outside.files.remade.own.incarnation || self.undo_harm(late).is_none() {
+                self.halt_for_late_call(name);
+            }
+        }
+        // On a file server, a write that has returned may still be in a cache.
+        let has_landed = self.outside.files.remade.watched.iter().all(|it| it.at.host.is_some());
+        if !suspects.is_empty() && has_landed {
+            self.add_note(Note::Settled(list.len()));
+        }
+    }
+
+    fn require_no_late_helper(&mut self) {
+        let board = Board(borrow(fd::BOARD));
+        let (log, rank, own) = (helpers_log(&board), format!("{}.", board.rank()), helpers_prefix(&board));
+        let late = self.in_job_directory(|_| {
+            let names = log.list(b".")?;
+            let name = names.into_iter().find(|it| it.starts_with(&rank) && !it.starts_with(&own));
+            name.map_or(Ok(None), |name| log.read(name.as_bytes(), u64::MAX))
+        });
+        if let Some((name, _)) = late {
+            self.halt_for_late_call(if name.is_empty() { b"a file" } else { &name });
+        }
+    }
+
+    /// A late write has put there what the file held once this incarnation had made that again. If only this rank has
+    /// written those bytes since, and nobody has read the file, it is enough to write its latest ones once more.
+    fn undo_harm(&mut self, late: &Claim) -> Option<()> {
+        let covers = |it: &Watched| {
+            it.at.key() == late.key && it.span.start <= late.range.start && late.range.end <= it.span.end
+        };
+        let index = self.outside.files.remade.watched.iter().position(covers)?;
+        let watched = &self.outside.files.remade.watched[index];
+        let Watched { since, cut, read, .. } = *watched;
+        let (at, range) = (watched.at.clone(), &late.range);
+        let lost = watched
+            .later
+            .held()
+            .filter(|(start, it)| *start < range.end && range.start < start + it.len() as u64);
+        let lost = Vec::from_iter(lost.map(|(start, bytes)| {
+            let (first, end) = (start.max(range.start), range.end.min(start + bytes.len() as u64));
+            (first, bytes[(first - start) as usize..(end - start) as usize].to_vec())
+        }));
+        let (now, mut concerned) = (self.read_tick(), vec![late.clone()]);
+        if !lost.is_empty() {
+            concerned.push(Claim::whole(key(&(at.id, TIMES)), Action::Write));
+            // The records of a later archive may have kept the wrong bytes.
+            self.recorder.await_lease();
+            (self.recorder.cut() == cut && self.is_left_alone(&concerned, since)).then_some(())?;
+            let file = reopen(at.find(THOROUGH)?.as_raw_fd(), OFlags::RDWR).ok()?;
+            self.outside.files.remade.watched[index].read = Some(self.mend(&file, late, &lost, read?)?);
+            drop(file);
+            self.locked_files().into_iter().for_each(|fd| self.renew_locks(fd));
+        }
+        self.is_left_alone(&concerned, since).then_some(())?;
+        self.outside.files.remade.watched[index].since = now;
+        Some(())
+    }
+
+    /// Gives the time of last access afterwards, if it is proved that nobody has read the file since that was `read`.
+    fn mend(
+        &mut self,
+        file: &OwnedFd,
+        late: &Claim,
+        lost: &[(u64, Vec<u8>)],
+        read: Timespec,
+    ) -> Option<Timespec> {
+        let fd = file.as_raw_fd();
+        for (start, bytes) in lost {
+            let args = [fd as usize, bytes.as_ptr() as usize, bytes.len(), *start as usize, 0, 0];
+            let result =
+                self.execute_write(Syscall { number: SYS_pwrite64, args }, std::slice::from_ref(late));
+            (result == bytes.len() as i64).then_some(())?;
+        }
+        rustix::fs::fsync(file).ok()?;
+        let is_unread =
+            last_read(fd) == Some(read) && self.in_job_directory(|log| log.read(UNSEEN_READS, 0)).is_none();
+        // This shows that the file system does move it.
+        rustix::io::pread(file, &mut [0][..], late.range.start).ok()?;
+        sleep(JIFFY);
+        last_read(fd).filter(|&now| is_unread && now != read)
+    }
+
+    fn halt_for_late_call(&mut self, name: &[u8]) -> ! {
+        let name = show(name).into_owned();
+        self.note_unseen(format!("a machine that had been replaced changed {name}"));
+        self.recorder.halt(format!(
+            "a machine that was paused in the middle of changing {name} has finished that after it was \
+             replaced, {MAY_BE_WRONG}. Have the cluster fence a machine that falls silent"
+        ))
     }
 }

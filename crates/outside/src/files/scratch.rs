@@ -387,11 +387,23 @@ impl Session<'_> {
     }
 }
 
+fn list(path: &std::path::Path) -> impl Iterator<Item = std::path::PathBuf> + use<> {
+    std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// Some file systems show another device there, so only the number is compared.
+fn has_mapped(process: &std::path::Path, inode: Inode) -> bool {
+    let (number, maps) = (inode.1.to_string(), std::fs::read(process.join("maps")).unwrap_or_default());
+    super::show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number))
+}
+
+/// By any process that this user may inspect.
+pub(super) fn is_mapped_anywhere(inode: Inode) -> bool {
+    list("/proc".as_ref()).any(|process| has_mapped(&process, inode))
+}
+
 /// Looks at the descriptors of every process that this user may inspect.
 fn is_open_elsewhere(inode: Inode) -> bool {
-    let list = |path: &std::path::Path| {
-        std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path())
-    };
     let own = crate::threads::real_pid().to_string();
     let is_other = |path: &std::path::PathBuf| {
         path.file_name()
@@ -401,13 +413,10 @@ fn is_open_elsewhere(inode: Inode) -> bool {
         let status = rustix::fs::statx(CWD, descriptor, AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
         status.is_ok_and(|status| inode_of(&status) == inode)
     };
-    // A mapping outlasts its descriptor. Some file systems show another device there, so only the number is compared.
-    let number = inode.1.to_string();
-    let is_mapped =
-        |maps: Vec<u8>| super::show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number));
-    list("/proc".as_ref()).filter(is_other).any(|process| {
-        list(&process.join("fd")).any(is_file) || std::fs::read(process.join("maps")).is_ok_and(is_mapped)
-    })
+    // A mapping outlasts its descriptor.
+    list("/proc".as_ref())
+        .filter(is_other)
+        .any(|process| list(&process.join("fd")).any(is_file) || has_mapped(&process, inode))
 }
 
 /// As near to `path` as possible: a scratch file may grow too large for memory, or be linked there.

@@ -84,7 +84,17 @@ pub struct Written {
 }
 
 impl Written {
-    fn hold_back(&mut self, position: u64, start: u64, bytes: &[u8]) {
+    pub(super) fn held(&self) -> impl DoubleEndedIterator<Item = (u64, &[u8])> {
+        self.held_back.iter().map(|(&start, (_, bytes))| (start, &bytes[..]))
+    }
+
+    /// From the first of those to the last.
+    fn span(&self) -> Option<Range<u64>> {
+        let (last, bytes) = self.held().next_back()?;
+        Some(self.held().next()?.0..last + bytes.len() as u64)
+    }
+
+    pub(super) fn hold_back(&mut self, position: u64, start: u64, bytes: &[u8]) {
         let end = start + bytes.len() as u64;
         for edge in [start, end] {
             if let Some((&first, (made, earlier))) = self.held_back.range_mut(..edge).next_back()
@@ -414,6 +424,8 @@ impl Session<'_> {
         });
         let surplus: Vec<_> = surplus.collect();
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
+        let spans =
+            Vec::from_iter(written.iter().map(|&fd| self.outside.files.table[fd].written.as_ref()?.span()));
         let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
             let file = &self.outside.files.table[*fd];
@@ -427,6 +439,9 @@ impl Session<'_> {
             if let [rival, ..] = &self.rivals(&claims, since, file.found.at.host.is_none(), &doing)[..] {
                 self.halt_for_rival(&doing, rival.rank);
             }
+            let range = claims[0].range.start..claims[claims.len() - 1].range.end;
+            let name = self.outside.files.table[*fd].found.at.path.clone();
+            self.note_remade(vec![Claim { key, range, action: Action::Write }], name);
         }
         for (fd, claim) in surplus {
             let file = &self.outside.files.table[fd];
@@ -439,9 +454,12 @@ impl Session<'_> {
         let mut writes =
             Vec::from_iter(missing.iter().flat_map(|(fd, missing)| missing.iter().map(move |it| (*fd, it))));
         writes.sort_by_key(|&(_, &(position, ..))| position);
-        self.outside.files.remade.is_due = true;
         writes.into_iter().for_each(|(fd, (_, start, bytes))| self.write_again(fd, *start, bytes));
-        self.outside.files.remade.is_due = false;
+        for ((fd, missing), span) in missing.iter().zip(spans) {
+            span.filter(|_| !missing.is_empty())
+                .into_iter()
+                .for_each(|span| self.watch_remade(*fd, span, since));
+        }
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
         Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.progress());
@@ -503,7 +521,12 @@ impl Session<'_> {
         let is_append = appends.unwrap_or(found.flags & libc::O_APPEND != 0);
         let range = if is_append { 0..u64::MAX } else { start..start + bytes.len() as u64 };
         let claims = [Claim { key: found.at.key(), range, action: Action::Write }];
-        write_with(|call| self.execute_change(call, &claims), fd, bytes, at, appends)
+        if is_append {
+            return write_with(|call| self.execute_change(call, &claims), fd, bytes, at, appends);
+        }
+        let result = write_with(|call| self.execute_write(call, &claims), fd, bytes, at, appends);
+        self.follow_write(fd, start, &bytes[..result.max(0) as usize]);
+        result
     }
 
     fn write_again(&mut self, fd: RawFd, mut start: u64, mut rest: &[u8]) {

@@ -174,10 +174,15 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
 }
 
 pub fn await_lease(board: &Board<BorrowedFd>, call: Syscall) {
-    let (began, lease) = (clock(), board.lease());
-    if began + 2 * LEASE_SLACK < lease || !crate::script::may_change(call, crate::route::place_of(call)) {
-        return;
+    if clock() + 2 * LEASE_SLACK >= board.lease()
+        && crate::script::may_change(call, crate::route::place_of(call))
+    {
+        await_any_lease(board);
     }
+}
+
+pub fn await_any_lease(board: &Board<BorrowedFd>) {
+    let began = clock();
     board.wish_for_lease();
     while clock() + LEASE_SLACK >= board.lease() {
         // The path of the `regrow` command leads through the daemon's directory in `/proc`.

@@ -63,6 +63,8 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     if survey.view.state != JobState::Stopped {
         thread::sleep(LEASE * 5 / 4);
     }
+    // A late call that has landed by now is taken back like any other.
+    let _ = std::fs::remove_dir_all(job.path().join("late"));
     roll_back(&job, &choice, on_doubt)?;
     job.mark_ready()?;
     clear_up(&last, &job);
