@@ -24,8 +24,7 @@ The daemon looked at its own signal only between ticks, and reported the exit fi
 - The code of a rank that left without `MPI_Finalize` is forgotten if the rank is restarted.
 - A job in which a rank aborted or left without `MPI_Finalize` can be resumed from its archive, even if its code was 0. That code stays, as under MPICH.
 
-A signal that reaches only the ranks, or the daemon over 2 s later, cannot be told from the program's own decision to leave.
-A program that takes it by `sigwait` is not held back, so only its exit is, for 1 s, or for 0.1 s after `MPI_Finalize`.
+A signal that reaches only the ranks, or the daemon over 2 s later, has [a rule of its own](bug-late-shutdown.md).
 
 ## Cost
 
@@ -45,4 +44,3 @@ An independent review tried handlers that print, append to a file, set a flag, a
 An independent review added `a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`, in `crates/snapshot`, which is expected to fail.
 A second review compared what `sigaction` reports, traps, Python's handlers and `timeout` with MPICH. A forked child of a rank was given Regrow's wrapper as its old
 handler, and crashed if it called that. It is now given the program's: `endings::a_forked_child_is_told_the_programs_own_handler`.
-`endings::a_shutdown_that_reaches_the_daemon_after_a_handler_has_run_does_not_finish_the_job` and the test after it show what is still open.

@@ -1,7 +1,8 @@
 //! Jobs that do not succeed end with the documented code, say why, and leave nothing running.
 
-use regrow_tests::{Job, Outcome, Process, Program};
+use regrow_tests::{Job, Outcome, Process, Program, succeed};
 use rustix::process::Signal;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 const SIGSEGV: i32 = 11;
@@ -181,18 +182,50 @@ fn shut_down_too_slowly(how: &str) {
     assert!(!(is_finished && is_cut_short), "an unfinished job counts as finished");
 }
 
-/// A known issue. Nothing tells this from a signal that a user has sent to the rank alone.
 #[test]
-#[should_panic(expected = "an unfinished job counts as finished")]
 fn a_shutdown_that_reaches_the_daemon_after_a_handler_has_run_does_not_finish_the_job() {
     shut_down_too_slowly("flag 0 0");
 }
 
-/// A known issue. Only a handler is held back.
 #[test]
-#[should_panic(expected = "an unfinished job counts as finished")]
 fn nor_does_one_that_the_program_has_taken_without_a_handler() {
-    shut_down_too_slowly("take 0 0");
+    ["take 0 0", "read 0 0", "peek 0 0"].into_iter().for_each(shut_down_too_slowly);
+}
+
+#[test]
+fn the_systems_sigterm_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own() {
+    for how in ["flag 0 0", "take 0 0"] {
+        let (mut job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", how));
+        job.expect_restart_of(&[2]);
+        succeed(Command::new(Program::new("as_init.c", "").path).arg(rank.pid.to_string()));
+        job.wait("the rank to end", |_| (!rank.is_alive()).then_some(()));
+        let outcome = job.stop();
+        assert!((0..5).all(|rank| outcome.lines_of(rank) == ["done"]), "{how}: {}", outcome.stdout);
+    }
+}
+
+#[test]
+fn a_rank_that_is_restored_remembers_that_it_has_had_sigterm() {
+    let options = "-n 5 --machines 5 --checkpoint-every 500ms";
+    let mut job = Job::run(options, &Program::new("shutdown.c", "note 0 0"));
+    job.wait_for_line("ready").terminate_rank(2).wait_for_line("rank 2 noted it");
+    let before = job.status().ranks[2].checkpoints;
+    job.wait_until("a later checkpoint", |status| status.ranks[2].checkpoints > before + 1);
+    job.kill_rank(2).wait_for_recovery();
+    job.tell("stop");
+    job.assert_halts(&["rank 2 had been sent SIGTERM"]);
+}
+
+#[test]
+fn a_program_that_sends_itself_sigterm_keeps_its_code_and_can_be_resumed_if_it_aborts() {
+    let mut job = Job::run("-n 5 --machines 5 --archive-every 1h", &Program::new("shutdown.c", "abort 0 0"));
+    job.wait_for_line("ready").stop_with_archive();
+    job.resume("").tell("quit").end_leg(0);
+    assert_eq!(job.command("resume --check job").0, 0);
+    drop(job);
+    let mut job = Job::run("-n 5 --machines 5", &Program::new("shutdown.c", "take 0 0"));
+    job.tell("quit");
+    job.finish();
 }
 
 #[test]
@@ -212,7 +245,7 @@ fn an_abort_waits_for_the_daemons_own_signal_and_its_job_can_be_resumed() {
     let mut job = Job::run("-n 5 --machines 5 --archive-every 1s", &Program::new("shutdown.c", "abort 0 0"));
     job.wait_for_line("ready").wait_for_archive();
     let signalled = Instant::now();
-    job.terminate_rank(2).end_leg(0);
+    job.terminate_rank(2).end_leg(HALTED);
     assert!(signalled.elapsed() >= HANDLER_WAITS + Duration::from_secs(1));
     let outcome = job.resume("").tell("stop").end_leg(0);
     assert_eq!(outcome[0].matches("done").count(), 5, "{outcome:?}");

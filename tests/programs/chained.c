@@ -1,4 +1,4 @@
-/* A forked child asks for the rank's handlers, and calls them from its own. */
+/* A forked child asks for the rank's handlers, and calls them from its own. The rank then asks for one that was reset. */
 #include "testing.h"
 
 #include <signal.h>
@@ -20,5 +20,8 @@ int main(int argc, char **argv) {
         waitpid(child, &status, 0);
         REQUIRE(status == 0, "the child was given another handler of signal %d", numbers[at]);
     }
+    struct sigaction once = {.sa_handler = count, .sa_flags = SA_RESETHAND};
+    sigaction(SIGTERM, &once, NULL), raise(SIGTERM), sigaction(SIGTERM, NULL, &once);
+    REQUIRE(once.sa_handler == SIG_DFL && !(once.sa_flags & SA_SIGINFO), "it has a flag that it did not set");
     return pass("chained");
 }

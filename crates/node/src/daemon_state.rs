@@ -424,7 +424,13 @@ impl ArchiveStore for DaemonIo<'_> {
 }
 
 impl Consensus for DaemonIo<'_> {
-    fn propose(&mut self, proposal: Proposal) {
+    fn propose(&mut self, mut proposal: Proposal) {
+        if let Proposal::Exited { incarnation_id, finish, .. }
+        | Proposal::Abort { incarnation_id, finish, .. } = &mut proposal
+        {
+            let rank_process = self.state.rank_processes.get(&incarnation_id.rank);
+            finish.is_terminated = rank_process.is_some_and(|it| it.is_terminated);
+        }
         tracing::debug!("proposes {proposal:?}");
         self.state.member.propose(proposal);
     }

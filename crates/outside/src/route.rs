@@ -38,6 +38,8 @@ enum Kind {
     Deadline,
     /// It concerns us only because a checkpoint would end it.
     Sleep,
+    /// The program may learn of `SIGTERM` by it.
+    Termination,
     Identity,
     Machine,
     Start,
@@ -108,6 +110,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_select | SYS_pselect6 | SYS_tee | SYS_vmsplice => Kind::Pipe,
         SYS_epoll_ctl | SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => Kind::Pipe,
         SYS_rt_sigaction => Kind::Signal,
+        SYS_signalfd4 | SYS_rt_sigpending => Kind::Termination,
         SYS_memfd_create => Kind::MemoryFile,
         SYS_shmat => Kind::Ipc("System V shared memory"),
         SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
@@ -181,13 +184,16 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if matches!(kind, Kind::Leave) || call.number == SYS_chdir {
         children::note_leaving(call);
     }
+    if let Some(result) = crate::signals::watch_termination(call) {
+        return Routed::Answered(result);
+    }
     if let Some(result) = files::late_input::answer_poll(call) {
         return Routed::Answered(result);
     }
     files::late_input::before_call(call);
     files::note_unseen_reads(call);
     let result = match kind {
-        Kind::Memory | Kind::Sleep => None,
+        Kind::Memory | Kind::Sleep | Kind::Termination => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),
         Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
         Kind::Deadline => time::wait(call),
@@ -228,7 +234,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
 fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
         Kind::Loader | Kind::Clock | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
-        Kind::Sleep => None,
+        Kind::Sleep | Kind::Termination => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         Kind::Identity => children::address(call).or_else(|| identity::translate(call)),

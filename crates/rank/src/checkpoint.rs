@@ -10,7 +10,7 @@ use std::time::Duration;
 /// What cannot be restored, such as a pipe to a child, is often gone a moment later.
 const RETRY: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 15;
-/// How long a handler of `SIGTERM` gets to end the rank uncaptured.
+/// How long a program that has had `SIGTERM` gets to end the rank uncaptured.
 const TERMINATION: Duration = Duration::from_secs(10);
 
 pub enum Returned {

@@ -43,6 +43,8 @@ const REGROW: u64 = UNDO + LONGEST_PATH as u64;
 pub const CODE_SERVER_AT: u64 = REGROW + LONGEST_PATH as u64;
 const COMPLAINT: u64 = CODE_SERVER_AT + LONGEST_PATH as u64;
 const HAS_LATE_INPUT: u64 = COMPLAINT + LONGEST_COMPLAINT as u64;
+const TERMINATOR: u64 = HAS_LATE_INPUT + 64;
+const IS_TERMINATED: u64 = TERMINATOR + 4;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -204,6 +206,24 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_late_input(&self) {
         self.set_word(HAS_LATE_INPUT, 1);
+    }
+
+    /// The process of the job that has last sent `SIGTERM` to any. It may be gone by the time that arrives.
+    pub fn terminator(&self) -> Option<u32> {
+        Some(self.word(TERMINATOR)).filter(|&pid| pid != 0)
+    }
+
+    pub fn set_terminator(&self, pid: u32) {
+        self.set_word(TERMINATOR, pid);
+    }
+
+    /// Whether the program has been let act on a `SIGTERM` from outside the job.
+    pub fn is_terminated(&self) -> bool {
+        self.word(IS_TERMINATED) != 0
+    }
+
+    pub fn note_terminated(&self) {
+        self.set_word(IS_TERMINATED, 1);
     }
 
     /// The latest cut that the job has passed. Zero if none.

@@ -56,7 +56,7 @@ fn say_farewell_after(job: &JobDir, code: i32, stdout: &str) {
     let end = End { code, halted: false, report: "the report".into() };
     let (mut view, ranks) =
         (view(job, Some(end.clone())), vec![RankReport { deliveries: 9, ..RankReport::default() }]);
-    let finish = Finish { printed: [stdout.len() as u64, 0], is_early: false };
+    let finish = Finish { printed: [stdout.len() as u64, 0], ..Finish::default() };
     std::sync::Arc::make_mut(&mut view.roster).finishes = std::sync::Arc::new([(0, finish)].into());
     job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, costs: [].into(), end, committed: true })
         .unwrap();

@@ -6,7 +6,7 @@ use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
 use regrow_protocol::machine::{HAS_WAITED, MAY_BE_WRONG};
-use regrow_protocol::roster::{Placement, Proposal, Stop};
+use regrow_protocol::roster::{Finish, Placement, Proposal, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -25,6 +25,8 @@ pub(super) struct RankNotes {
     last_stop: (Incarnation, u64),
     /// It had exited, has been restarted, and has not exited again.
     is_encore: bool,
+    /// It has acted on a SIGTERM from outside the job, so its 0 does not show that the job is done.
+    is_terminated: bool,
     /// The drain for which it was last held at a checkpoint, and the set that has that.
     pub movable: Option<(u64, u64)>,
 }
@@ -77,6 +79,9 @@ impl Ledger {
                 self.notes
                     .get(&incarnation_id.rank)
                     .is_none_or(|notes| notes.last_stop < (incarnation_id.incarnation, *number))
+            }),
+            Proposal::Terminated { incarnation_id } => holds(incarnation_id, &|_| {
+                self.notes.get(&incarnation_id.rank).is_none_or(|notes| !notes.is_terminated)
             }),
             Proposal::CaughtUp { incarnation_id } => holds(incarnation_id, &|rank| rank.recovering),
             Proposal::Exited { incarnation_id, .. } => holds(incarnation_id, &|rank| {
@@ -133,8 +138,11 @@ impl Ledger {
                 let roster = self.revise();
                 (roster.committed, roster.round) = (round, round + 1);
             }
+            Proposal::Terminated { incarnation_id } => {
+                self.notes.entry(incarnation_id.rank).or_default().is_terminated = true
+            }
             Proposal::Exited { incarnation_id, code, finish } => {
-                self.finishes.insert(incarnation_id.rank, finish);
+                self.note_finish(incarnation_id.rank, finish);
                 self.caught_up(incarnation_id);
                 self.revise().ranks.update(incarnation_id.rank, |rank| rank.exit = rank.exit.or(Some(code)));
                 self.notes.entry(incarnation_id.rank).and_modify(|notes| notes.is_encore = false);
@@ -144,13 +152,16 @@ impl Ledger {
                 {
                     match self.first_failure() {
                         Some((rank, code)) => self.end(code, format!("rank {rank} exited with code {code}.")),
-                        None => self.end(0, String::new()),
+                        None => self.end_by_program(0, String::new()),
                     }
                 }
             }
             Proposal::Abort { incarnation_id, code, finish } => {
-                self.finishes.insert(incarnation_id.rank, finish);
-                self.end(code, format!("rank {} aborted the job with code {code}.", incarnation_id.rank));
+                self.note_finish(incarnation_id.rank, finish);
+                self.end_by_program(
+                    code,
+                    format!("rank {} aborted the job with code {code}.", incarnation_id.rank),
+                );
             }
             Proposal::Deserted { incarnation_id } => self.end(
                 self.first_failure().map_or(1, |(_, code)| code),
@@ -186,6 +197,23 @@ impl Ledger {
         }
     }
 
+    fn note_finish(&mut self, rank: Rank, finish: Finish) {
+        self.finishes.insert(rank, finish);
+        if finish.is_terminated {
+            self.notes.entry(rank).or_default().is_terminated = true;
+        }
+    }
+
+    fn end_by_program(&mut self, code: i32, report: String) {
+        match self.notes.iter().find(|(_, notes)| notes.is_terminated && code == 0) {
+            Some((rank, _)) => self.halt(format!(
+                "rank {rank} had been sent SIGTERM from outside the job, so the program may have ended before it was done, \
+                 though its code was 0.\nSee from its output how far it got."
+            )),
+            None => self.end(code, report),
+        }
+    }
+
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
         if self.is_doomed(rank) {
@@ -205,7 +233,10 @@ impl Ledger {
             placement.recovering = true;
         });
         let Placement { incarnation, exit, .. } = self.roster.ranks[rank as usize];
-        self.notes.entry(rank).or_default().is_encore = exit.is_some();
+        let notes = self.notes.entry(rank).or_default();
+        notes.is_encore = exit.is_some();
+        // A successor whose checkpoint has had the signal says so again.
+        notes.is_terminated &= notes.is_encore;
         incarnation
     }
 

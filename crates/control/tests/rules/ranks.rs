@@ -103,6 +103,23 @@ fn an_exit_without_finalize_does_not_outlive_its_machine() {
 }
 
 #[test]
+fn a_job_does_not_succeed_after_a_sigterm_unless_that_was_forgotten_with_its_machine() {
+    for is_lost in [false, true] {
+        let mut job = Job::on(5);
+        job.propose(2, |incarnation_id| Proposal::Terminated { incarnation_id });
+        if is_lost {
+            job.silence([1]);
+        }
+        job.propose(0, |incarnation_id| Proposal::Abort {
+            incarnation_id,
+            code: 0,
+            finish: Finish::default(),
+        });
+        assert_eq!(job.end().halted, !is_lost);
+    }
+}
+
+#[test]
 fn a_job_does_not_end_while_an_exited_rank_is_running_again() {
     let mut job = Job::on(5);
     job.propose(2, |incarnation_id| Proposal::Exited { incarnation_id, code: 0, finish: Finish::default() })

@@ -35,13 +35,18 @@ impl RankProcess {
         let is_stirred = std::mem::take(&mut self.stirred);
         self.has_unread |= is_stirred;
         let Some(process) = &mut self.process else { return };
-        if now >= self.next_look_at_board {
+        let is_look_due = now >= self.next_look_at_board;
+        if is_look_due {
             self.next_look_at_board = now + TICK / 2;
             news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
         }
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        if (is_look_due || death.is_some()) && !self.is_terminated && self.board.is_terminated() {
+            self.is_terminated = true;
+            news.proposals.push(Proposal::Terminated { incarnation_id: self.incarnation_id });
+        }
         if (death.is_some() || lost_inner)
             && let Some(code) = self.board.abort()
         {

@@ -109,6 +109,8 @@ pub struct RankProcess {
     ranks: u32,
     phase: Phase,
     is_exiting: bool,
+    /// What the board says, once that has been proposed.
+    pub is_terminated: bool,
     has_lost_log: bool,
     /// Between `Paused` and `Captured`. Output from then on is not part of the capture.
     is_capturing: bool,
@@ -233,6 +235,7 @@ impl RankProcess {
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,
+            is_terminated: false,
             has_lost_log: false,
             is_capturing: false,
             taken: Vec::new(),

@@ -171,6 +171,7 @@ impl Session<'_> {
 
     /// Call as a later incarnation begins.
     pub(super) fn require_no_mark(&mut self) {
+        crate::signals::carry_termination();
         for deed in DEEDS {
             MARKED[deed as usize].store(0, SeqCst);
             let mark = self.in_job_directory(|log| log.read(&mark_name(log.rank, deed), 8));
@@ -185,6 +186,7 @@ impl Session<'_> {
 
     /// Live, before a capture. The epoch advances first, so that a handler which interrupts this marks the new one.
     pub(super) fn begin_epoch(&mut self) {
+        crate::signals::carry_termination();
         if EPOCH.fetch_add(1, SeqCst) <= MARKED[Deed::Call as usize].load(SeqCst) {
             self.outside.has_had_helpers = true;
             sync_working_directory();

@@ -122,7 +122,7 @@ pub fn halt_by(board: &Board<BorrowedFd>, reason: &str) -> ! {
 }
 
 /// The daemon ends all the others when it sees the first process go.
-fn end_incarnation(board: &Board<BorrowedFd>) -> ! {
+pub fn end_incarnation(board: &Board<BorrowedFd>) -> ! {
     loop {
         if let Some(first) = board.first_process().and_then(|pid| Pid::from_raw(pid as i32)) {
             let _ = rustix::process::kill_process(first, Signal::KILL);

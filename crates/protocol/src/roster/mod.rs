@@ -125,6 +125,8 @@ pub struct Finish {
     pub printed: [u64; 2],
     /// It left without `MPI_Finalize`, as a handler of a signal may make it.
     pub is_early: bool,
+    /// As [`Proposal::Terminated`] says, which this may overtake.
+    pub is_terminated: bool,
 }
 
 /// A change that a daemon asks for. Each is idempotent, and void if its `incarnation_id` has been replaced.
@@ -173,6 +175,8 @@ pub enum Proposal {
     Movable { incarnation_id: IncarnationId, order: u64, set: u64 },
     /// Call that drain off. `reason` completes a sentence that starts with the rank's name.
     Immovable { incarnation_id: IncarnationId, order: u64, reason: String },
+    /// The program acts on a SIGTERM from outside the job. Halt the job if it would end with 0.
+    Terminated { incarnation_id: IncarnationId },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.

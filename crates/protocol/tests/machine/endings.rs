@@ -74,7 +74,7 @@ fn an_exit_waits_a_little_for_a_console_and_then_leaves_the_output() {
     assert!(!acts.contains(&LEFT) && proposed(&acts).is_empty());
     let acts = lone.wait(2 * SECOND);
     assert!(acts.contains(&LEFT));
-    let finish = Finish { printed: [10, 0], is_early: false };
+    let finish = Finish { printed: [10, 0], ..Finish::default() };
     assert_eq!(proposed(&acts), [Proposal::Exited { incarnation_id: incarnation_id(0), code: 0, finish }]);
 }
 

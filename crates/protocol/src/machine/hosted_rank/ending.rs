@@ -66,8 +66,8 @@ impl HostedRank {
                     return;
                 }
                 self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
-                let finish =
-                    Finish { printed: self.log.printed(), is_early: !matches!(exit, Exit::Orderly(_)) };
+                let is_early = !matches!(exit, Exit::Orderly(_));
+                let finish = Finish { printed: self.log.printed(), is_early, is_terminated: false };
                 cx.world.propose(match exit {
                     Exit::Orderly(code) | Exit::Early(code) => {
                         Proposal::Exited { incarnation_id, code, finish }
