@@ -18,8 +18,9 @@ MPICH lets a job succeed in which some ranks exit with 0 and never call `MPI_Fin
 does that sends its messages of the barrier as it exits, and waits for none. Each rank flushes stdout before it waits, since another may end the job meanwhile.
 
 Those messages also vouched for the rank's neighbours, so rank 0 could still join files too early, with code 0. They are now empty, and the others have
-one byte. Every rank that stays learns from this that one has left, and they then meet again at rank 0 (`collective/parting.rs`). If rank 0 itself has
-left, they may still not wait for each other. To close that, each rank that leaves would have to send to every other, or wait at its exit. A rank
+one byte. Every rank that stays learns from this that one has left, and they then meet again at the first rank that stays (`collective/parting.rs`). To find it, each
+asks ranks 0, 1 and so on in turn, and a rank that leaves answers with an empty message. Only the first 32 are asked, or a job in which all leave would send a message between
+every two ranks. If all 32 have left and a later rank stays, that never returns, and the job fails after 10 s. A rank
 that leaves by `_exit` or `exec` sends nothing, so the job fails after 10 s. MPICH kills the other ranks in all these cases, though at times with code 0.
 
 The audit's `scribe` had two ranks that exited early, and now wait. So `drain-leavers`, `stops-leavers` and `power-cuts-leavers` repeat its scenarios
@@ -32,13 +33,14 @@ one can do.
 ## Cost
 
 One barrier for each job, which was not measured. A rank that is done early keeps its memory, and is checkpointed, until the last has called
-`MPI_Finalize`. If a rank has left without it, rank 0 sends a message to every rank and gets one from each.
+`MPI_Finalize`. If a rank has left without it, the first that stays sends a message to every rank and gets one from each.
+A rank that leaves sends up to 32 more, or one to every rank if it is among the first 32.
 
 ## Test
 
 `mpi::no_rank_returns_from_mpi_finalize_before_all_have_called_it`, and
 `archives::a_rank_that_waits_in_mpi_finalize_is_stopped_and_resumed_with_the_others`.
 `mpi::mpi_finalize_waits_for_a_rank_that_calls_it_as_it_exits_but_not_for_one_that_has_exited` covers ranks that leave without the call.
-`mpi::mpi_finalize_waits_for_the_others_when_some_ranks_have_exited_without_it` covers the second meeting, and the test after it shows what is still open.
+`mpi::mpi_finalize_waits_for_the_others_when_some_ranks_have_exited_without_it` covers the second meeting, and the test after it a job that rank 0 has left.
 An independent review killed ranks and machines, and stopped and resumed jobs, while ranks waited in the barrier or had skipped it.
 A second review let other sets of ranks leave, in jobs of 3 to 23 ranks, and the rest always waited for each other.

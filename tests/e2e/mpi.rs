@@ -125,14 +125,12 @@ fn mpi_finalize_waits_for_a_rank_that_calls_it_as_it_exits_but_not_for_one_that_
 /// The last rank shares a machine with ranks 6 and 7, which tell the other machines that it has come.
 #[test]
 fn mpi_finalize_waits_for_the_others_when_some_ranks_have_exited_without_it() {
-    for leavers in ["0x40", "0xfe"] {
+    for leavers in ["0x40", "0xfe", "0x41", "0x7f", "0xff"] {
         Job::run("-n 9 --machines 3 -k 2", &Program::new("unfinalized.c", leavers)).finish();
     }
 }
 
-/// A known issue. The ranks that stay meet again at rank 0, so nothing holds them if that has left too.
 #[test]
-#[should_panic(expected = "returned before all had called it")]
 fn mpi_finalize_waits_for_the_others_when_rank_0_has_exited_without_it() {
     let mut job = Job::run("-n 9 --machines 3 -k 2", &Program::new("unfinalized.c", "first"));
     job.wait("a rank to return", |job| (job.has_ended() || job.stdout().contains("returned")).then_some(()));
