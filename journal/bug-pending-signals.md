@@ -11,9 +11,11 @@ Only the set of pending signals was saved. The kernel sets an expired `ITIMER_RE
 
 ## Fix
 
-The capturing thread takes the real-time signals and those of timers, notes them, and sends them again (`snapshot/src/queued.rs`). An expired interval timer is saved with a whole period to go.
+A capture takes the pending signals, notes them, and sends them again (`snapshot/src/queued.rs`). An expired interval timer is saved with a whole period to go.
 
-Still open: a signal that waits for one particular thread, other than the capturing one, comes back once and without its value. Only that thread could take it, and it is parked.
+Only a thread itself can take a signal that waits for it, or send one with a sender of its choice. So a parked thread runs that as an errand for the capturing
+one (`Parked::run_on`). A signal that the process has sent itself names the new process as its sender. Taking a `SIGTERM` shows its sender too, so only another
+process's is left out, which would otherwise end every successor of a rank whose machine was shut down.
 
 ## Cost
 
@@ -23,4 +25,5 @@ A checkpoint with over 64 such signals cannot be restored. The time was not meas
 ## Test
 
 `pending_signals_come_back_in_order_with_their_values` and `an_interval_timer_whose_signal_is_pending_goes_on` in `crates/snapshot/tests/snapshot.rs`.
-`a_signal_that_waits_for_another_thread_comes_back_with_its_value` is expected to fail.
+There too: `a_signal_that_waits_for_another_thread_comes_back_with_its_value`, `pending_signals_stay_with_their_threads_and_name_their_sender` and
+`a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`.

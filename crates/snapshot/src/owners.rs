@@ -2,7 +2,9 @@
 //!
 //! glibc's recursive, error-checking, robust and priority-inheriting mutexes, and its write locks, record the tid of
 //! the thread that holds them. Searching memory for them could mistake a program's data for a lock. Instead
-//! [`interpose_locks!`](crate::interpose_locks) corrects each lock when it is next used.
+//! [`interpose_locks!`](crate::interpose_locks) lists those that are held, and a restore corrects them before any thread
+//! goes on. That is the one moment at which a tid cannot be a new thread's. A lock that the list had no room for, or
+//! that was just being taken, is corrected when it is next used.
 
 use std::ffi::{CStr, c_void};
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
@@ -73,6 +75,90 @@ fn replace(owner: &AtomicI32, former: i32, present: i32) {
 const WORD: usize = 0;
 const OWNER: usize = 2;
 const KIND: usize = 4;
+const ROBUST: i32 = 16;
+const INHERITING: i32 = 32;
+/// The same for a `pthread_rwlock_t`.
+const CURRENT_WRITER: usize = 6;
+
+/// The addresses of the locks that are held or awaited, once for each call that takes one. A lock hashes to a row.
+static HELD: [[AtomicUsize; 8]; 512] = [const { [const { AtomicUsize::new(0) }; 8] }; 512];
+/// Marks the address of a write lock.
+const WRITE_LOCK: usize = 1;
+
+/// A lock's entry in the list of those that are held.
+#[derive(Clone, Copy)]
+pub struct Entry(usize);
+
+impl Entry {
+    /// `None` if it has no owner, or is robust: the C library lists those itself.
+    ///
+    /// # Safety
+    /// `mutex` points to an initialised `pthread_mutex_t`.
+    #[inline]
+    pub unsafe fn of_mutex(mutex: *mut c_void) -> Option<Entry> {
+        // SAFETY: as promised.
+        let kind = unsafe { &*mutex.cast::<AtomicI32>().add(KIND) }.load(Relaxed);
+        has_owner(kind).then_some(Entry(mutex.expose_provenance()))
+    }
+
+    /// # Safety
+    /// It is as unsafe as [`Entry::of_mutex`] only so that either can be called alike.
+    pub unsafe fn of_rwlock(lock: *mut c_void) -> Option<Entry> {
+        Some(Entry(lock.expose_provenance() | WRITE_LOCK))
+    }
+
+    pub fn add(self) {
+        self.exchange(0, self.0);
+    }
+
+    pub fn remove(self) {
+        self.exchange(self.0, 0);
+    }
+
+    fn exchange(self, old: usize, new: usize) {
+        let row = &HELD[(self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % HELD.len()];
+        row.iter()
+            .any(|it| it.load(Relaxed) == old && it.compare_exchange(old, new, Relaxed, Relaxed).is_ok());
+    }
+}
+
+fn has_owner(kind: i32) -> bool {
+    let is_checked = matches!(kind & 3, libc::PTHREAD_MUTEX_RECURSIVE | libc::PTHREAD_MUTEX_ERRORCHECK);
+    kind & ROBUST == 0 && (is_checked || kind & INHERITING != 0)
+}
+
+/// Gives each lock that is held the `present` tid of its owner. No other thread may run.
+pub(crate) fn rename_owners(present: impl Fn(i32) -> Option<i32>) {
+    for row in &HELD {
+        let entries = row.each_ref().map(|it| it.load(Relaxed));
+        // To rename one twice would take a present tid for a former one.
+        for (_, &entry) in
+            entries.iter().enumerate().filter(|&(at, it)| *it != 0 && !entries[..at].contains(it))
+        {
+            let (address, mut fields) = (entry & !WRITE_LOCK, [0i32; 8]);
+            let [own, theirs] = [fields.as_mut_ptr() as usize, address].map(|it| [it, size_of::<[i32; 8]>()]);
+            // SAFETY: the kernel fills `fields`. It refuses if the program has unmapped the lock without releasing it.
+            if unsafe { syscall!(SYS_process_vm_readv, sys::pid(), own.as_ptr(), 1, theirs.as_ptr(), 1, 0) }
+                .is_err()
+            {
+                continue;
+            }
+            let owners: &[usize] = match fields[KIND] {
+                _ if entry & WRITE_LOCK != 0 => &[CURRENT_WRITER],
+                kind if !has_owner(kind) || fields[WORD] == 0 => &[],
+                kind if kind & INHERITING != 0 => &[WORD, OWNER],
+                _ => &[OWNER],
+            };
+            for &field in owners {
+                let former = fields[field] & TID_BITS;
+                if let Some(present) = present(former) {
+                    // SAFETY: a lock was taken there and never released, and it still names a thread of this process.
+                    replace(unsafe { &*(address as *const AtomicI32).add(field) }, former, present);
+                }
+            }
+        }
+    }
+}
 
 /// If a thread locked `mutex` before a restore, makes glibc and the kernel see that it still holds it.
 /// `was_refused` says that the caller has just tried to release it, and was not taken for its owner.
@@ -80,11 +166,10 @@ const KIND: usize = 4;
 /// # Safety
 /// `mutex` points to an initialised `pthread_mutex_t`.
 pub unsafe fn adopt_mutex(mutex: *mut c_void, was_refused: bool) {
-    const ROBUST_OR_INHERITING: i32 = 16 | 32;
     // SAFETY: as promised.
     let fields = unsafe { &*mutex.cast::<[AtomicI32; 5]>() };
     let kind = fields[KIND].load(Relaxed);
-    if kind & ROBUST_OR_INHERITING != 0 {
+    if kind & (ROBUST | INHERITING) != 0 {
         adopt(&fields[WORD], was_refused);
         adopt(&fields[OWNER], was_refused);
     } else if matches!(kind & 3, libc::PTHREAD_MUTEX_RECURSIVE | libc::PTHREAD_MUTEX_ERRORCHECK) {
@@ -136,9 +221,25 @@ pub(crate) fn adopt_awaited(frame: &libc::ucontext_t) {
 /// # Safety
 /// `lock` points to an initialised `pthread_rwlock_t`.
 pub unsafe fn adopt_rwlock(lock: *mut c_void, _was_refused: bool) {
-    const CURRENT_WRITER: usize = 6;
     // SAFETY: the position of this field is part of glibc's ABI.
     adopt(unsafe { &*lock.cast::<AtomicI32>().add(CURRENT_WRITER) }, true);
+}
+
+/// For a call that takes a write lock, which is refused only to its owner.
+///
+/// # Safety
+/// As for [`adopt_rwlock`].
+pub unsafe fn adopt_writer(lock: *mut c_void, _was_refused: bool) {
+    // SAFETY: as above.
+    adopt(unsafe { &*lock.cast::<AtomicI32>().add(CURRENT_WRITER) }, false);
+}
+
+/// What a call does with its lock, if it succeeds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Use {
+    Takes,
+    Releases,
+    Keeps,
 }
 
 /// What pthread calls, and those of C11, return to a thread that is not the owner.
@@ -170,26 +271,31 @@ pub fn hidden_definition(name: &CStr, cache: &AtomicUsize) -> usize {
 #[macro_export]
 macro_rules! interpose_locks {
     () => {
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_lock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_trylock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_timedlock(lock, deadline));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_clocklock(lock, clock, deadline));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_mutex_unlock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_cond_wait(condition, lock));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_cond_timedwait(condition, lock, deadline));
-        $crate::interpose_locks!(adopt_mutex(lock), NOT_OWNER, pthread_cond_clockwait(condition, lock, clock, deadline));
-        $crate::interpose_locks!(adopt_rwlock(lock), NOT_OWNER, pthread_rwlock_unlock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_lock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_trylock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_timedlock(lock, deadline));
-        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, mtx_unlock(lock));
-        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, cnd_wait(condition, lock));
-        $crate::interpose_locks!(adopt_mutex(lock), THRD_ERROR, cnd_timedwait(condition, lock, deadline));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_mutex_lock(lock));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_mutex_trylock(lock));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_mutex_timedlock(lock, deadline));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_mutex_clocklock(lock, clock, deadline));
+        $crate::interpose_locks!(Releases of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_mutex_unlock(lock));
+        $crate::interpose_locks!(Keeps of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_cond_wait(condition, lock));
+        $crate::interpose_locks!(Keeps of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_cond_timedwait(condition, lock, deadline));
+        $crate::interpose_locks!(Keeps of_mutex, adopt_mutex(lock), NOT_OWNER, pthread_cond_clockwait(condition, lock, clock, deadline));
+        $crate::interpose_locks!(Takes of_rwlock, adopt_writer(lock), NOT_OWNER, pthread_rwlock_wrlock(lock));
+        $crate::interpose_locks!(Takes of_rwlock, adopt_writer(lock), NOT_OWNER, pthread_rwlock_trywrlock(lock));
+        $crate::interpose_locks!(Takes of_rwlock, adopt_writer(lock), NOT_OWNER, pthread_rwlock_timedwrlock(lock, deadline));
+        $crate::interpose_locks!(Takes of_rwlock, adopt_writer(lock), NOT_OWNER, pthread_rwlock_clockwrlock(lock, clock, deadline));
+        $crate::interpose_locks!(Releases of_rwlock, adopt_rwlock(lock), NOT_OWNER, pthread_rwlock_unlock(lock));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), THRD_ERROR, mtx_lock(lock));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), THRD_ERROR, mtx_trylock(lock));
+        $crate::interpose_locks!(Takes of_mutex, adopt_mutex(lock), THRD_ERROR, mtx_timedlock(lock, deadline));
+        $crate::interpose_locks!(Releases of_mutex, adopt_mutex(lock), THRD_ERROR, mtx_unlock(lock));
+        $crate::interpose_locks!(Keeps of_mutex, adopt_mutex(lock), THRD_ERROR, cnd_wait(condition, lock));
+        $crate::interpose_locks!(Keeps of_mutex, adopt_mutex(lock), THRD_ERROR, cnd_timedwait(condition, lock, deadline));
     };
-    ($adopt:ident($lock:ident), $not_owner:ident, $name:ident($($argument:ident),*)) => {
+    ($use:ident $entry:ident, $adopt:ident($lock:ident), $not_owner:ident, $name:ident($($argument:ident),*)) => {
         const _: () = {
             use ::std::ffi::{CStr, c_int, c_void};
             use ::std::sync::atomic::AtomicUsize;
+            use $crate::owners::{Entry, Use};
 
             extern "C" fn hidden() -> usize {
                 static HIDDEN: AtomicUsize = AtomicUsize::new(0);
@@ -215,11 +321,15 @@ macro_rules! interpose_locks {
                         $crate::owners::$adopt($lock, was_refused);
                         ::std::mem::transmute::<usize, Call>(hidden)($($argument),*)
                     };
+                    let entry = Entry::$entry($lock).filter(|_| Use::$use != Use::Keeps);
+                    entry.into_iter().filter(|_| Use::$use == Use::Takes).for_each(Entry::add);
                     // "Not the owner" may mean that a restore came between those two lines.
-                    match call(false) {
+                    let result = match call(false) {
                         $crate::owners::$not_owner => call(true),
                         result => result,
-                    }
+                    };
+                    entry.into_iter().filter(|_| (Use::$use == Use::Takes) == (result != 0)).for_each(Entry::remove);
+                    result
                 }
             }
         };
@@ -258,12 +368,15 @@ mod tests {
         });
     }
 
-    // A known issue. Nothing tells whether the tid in the mutex means its former or its present bearer.
     #[test]
-    #[should_panic(expected = "its owner cannot lock it again")]
     fn an_owner_whose_former_tid_is_in_use_can_lock_its_recursive_mutex_again() {
-        // SAFETY: as above.
+        let reused = sys::tid();
+        // SAFETY: as above. The first steps are the interposer's before the restore, for a mutex that is taken twice.
         with_reused_tid(|mutex| unsafe {
+            let entries = [Entry::of_mutex(mutex.cast()).unwrap(); 2];
+            entries.into_iter().for_each(Entry::add);
+            rename_owners(|former| Some(if former == reused { sys::tid() } else { reused }));
+            entries.into_iter().for_each(Entry::remove);
             adopt_mutex(mutex.cast(), false);
             assert_eq!(libc::pthread_mutex_trylock(mutex), 0, "its owner cannot lock it again");
         });

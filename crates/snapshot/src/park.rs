@@ -5,7 +5,7 @@
 
 use std::num::NonZeroUsize;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use std::{iter, mem, ptr};
 
@@ -34,6 +34,10 @@ static PARKED: AtomicU32 = AtomicU32::new(0);
 static REVIVED: AtomicU32 = AtomicU32::new(0);
 static IN_HANDLER: AtomicU32 = AtomicU32::new(0);
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
+
+/// The thread that is to run [`ERRAND`], until it has. Zero if none is.
+static RUNNER: AtomicI32 = AtomicI32::new(0);
+static ERRAND: AtomicPtr<&mut dyn FnMut()> = AtomicPtr::new(ptr::null_mut());
 
 /// A thread's place in the list of those that the image holds.
 pub struct Link {
@@ -120,9 +124,21 @@ impl<'own> Parked<'own> {
         linked()
     }
 
-    /// The one that has parked the others.
-    pub fn own(&self) -> &Thread {
-        &self.own.thread
+    /// Has one of [`Parked::threads`] do what only it can, while the caller waits.
+    pub fn run_on(&self, thread: &Thread, mut errand: impl FnMut() -> Result<()>) -> Result<()> {
+        if ptr::eq(thread, &self.own.thread) {
+            return errand();
+        }
+        let mut result = Ok(());
+        let mut errand: &mut dyn FnMut() = &mut || result = errand();
+        ERRAND.store((&raw mut errand).cast(), SeqCst);
+        RUNNER.store(thread.tid.load(SeqCst), SeqCst);
+        // The gate does not change, so a thread that is just about to wait there misses a call.
+        while RUNNER.load(SeqCst) != 0 {
+            let _ = futex::wake(&GATE, Flags::PRIVATE, i32::MAX as u32);
+            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 50_000 });
+        }
+        result
     }
 
     pub fn main_thread(&self) -> Option<&Thread> {
@@ -241,6 +257,11 @@ fn park() {
     if gate % 2 == 1 {
         let wait_at_gate = || {
             while GATE.load(SeqCst) == gate {
+                if RUNNER.load(SeqCst) == sys::tid() {
+                    // SAFETY: `run_on` keeps the errand alive, and leaves it alone until it has been run.
+                    unsafe { (*ERRAND.load(SeqCst))() };
+                    RUNNER.store(0, SeqCst);
+                }
                 let _ = futex::wait(&GATE, Flags::PRIVATE, gate, None);
             }
         };

@@ -28,8 +28,9 @@ pub struct Process {
     may_use_amx: bool,
 }
 
-/// The real-time signals that are the program's, and the two before them, which are glibc's.
-const REAL_TIME: u64 = u64::MAX << 33;
+/// These have effects when they are taken or sent: the first sets its interval timer again, and the others end each other.
+const NOT_TAKEN: [i32; 7] =
+    [libc::SIGALRM, libc::SIGKILL, libc::SIGCONT, libc::SIGSTOP, libc::SIGTSTP, libc::SIGTTIN, libc::SIGTTOU];
 const OF_GLIBC: u64 = 3 << 31;
 
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
@@ -47,9 +48,9 @@ impl Process {
                 break timers;
             }
         };
-        let with_values = (REAL_TIME | timers.signals()) & !OF_GLIBC;
-        let own = parked.own().pending.fetch_and(!with_values, SeqCst);
-        let queued = Queued::save((own | pending) & with_values, text)?;
+        let not_taken = NOT_TAKEN.iter().fold(0, |set, signal| set | 1 << (signal - 1));
+        let with_values = (!not_taken | timers.signals()) & !OF_GLIBC;
+        let queued = Queued::save(with_values, pending, parked, text)?;
         let mask = umask(Mode::empty());
         umask(mask);
         let mut features = 0u64;
@@ -101,7 +102,7 @@ impl Process {
                 unsafe { syscall!(SYS_tgkill, sys::pid(), thread.tid.load(SeqCst), signal)? };
             }
         }
-        self.queued.iter().flatten().try_for_each(Queued::send)?;
+        self.queued.iter().flatten().try_for_each(|it| it.send(parked))?;
         self.timers.restore(parked)?;
         // Limits come last, since the program may have lowered them below what restoring needs.
         self.limits.iter().enumerate().try_for_each(|(kind, limit)| limit.set_as_far_as_allowed(kind))
@@ -110,8 +111,7 @@ impl Process {
 
 /// Notes each thread's pending signals in the thread, and returns those of the process.
 fn save_pending(parked: &Parked, text: &mut Table<u8>) -> Result<u64> {
-    // `SIGTERM` is meant for this process, as its machine shuts down, and would end every successor.
-    let not_ours = !(1 << (PARK_SIGNAL - 1) | 1 << (libc::SIGTERM - 1));
+    let not_ours = !(1 << (PARK_SIGNAL - 1));
     for thread in parked.threads() {
         thread.pending.store(procfs::signal_set(thread.captured_tid, "SigPnd:", text)? & not_ours, SeqCst);
     }

@@ -62,16 +62,17 @@ fn an_interval_timer_whose_signal_is_pending_goes_on() {
     Subject::new("pending.c").with("alarm").assert_survives(1);
 }
 
-// A known issue. Only a thread itself can see the value of its signal, and this one is parked during the capture.
 #[test]
-#[should_panic(expected = "not true: info.si_code == code")]
+fn pending_signals_stay_with_their_threads_and_name_their_sender() {
+    Subject::new("pending.c").with("several").assert_survives(2);
+}
+
+#[test]
 fn a_signal_that_waits_for_another_thread_comes_back_with_its_value() {
     Subject::new("pending.c").with("parked").assert_survives(1);
 }
 
-// A known issue. A capture leaves out a pending `SIGTERM` as its machine's, without asking who sent it.
 #[test]
-#[should_panic(expected = "not true: take(SIGTERM")]
 fn a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore() {
     Subject::new("pending.c").with("termination").assert_survives(1);
 }

@@ -149,6 +149,9 @@ fn pause(
         scratch::note_restore();
         parked.resume(message);
         Loader::get().hand_over(&parked);
+        crate::owners::rename_owners(|former| {
+            parked.threads().find(|it| it.captured_tid == former).map(|it| it.tid.load(Relaxed))
+        });
         if process.restore(&parked).is_err() {
             abandon("the kernel refused a timer, a signal or a limit");
         }

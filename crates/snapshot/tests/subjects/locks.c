@@ -56,9 +56,16 @@ int main(void) {
   mtx_init(&relocked, mtx_recursive), mtx_init(&waited, mtx_recursive), cnd_init(&condition);
   mtx_lock(&relocked), mtx_lock(&waited);
 
+  pthread_rwlock_t written = PTHREAD_RWLOCK_INITIALIZER;
+  CHECK(pthread_rwlock_wrlock(&written) == 0);
+
   watchdog();
   probe_die_and_return();
   probe_die_and_return();
+
+  // Another thread may get the former id at any time, so a lock must name its owner before it is next used.
+  for (int i = 0; i < KINDS; i++) CHECK(i == 0 || i / 3 % 2 || unlocked[i]->__data.__owner == gettid());
+  CHECK(written.__data.__cur_writer == gettid() && pthread_rwlock_unlock(&written) == 0);
 
   struct timespec past = {0};
   for (int i = 0; i < KINDS; i++) {

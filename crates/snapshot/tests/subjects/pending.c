@@ -70,6 +70,34 @@ static void own_termination(void) {
   CHECK(take(SIGTERM, SI_USER) != -1);
 }
 
+static pthread_barrier_t barrier;
+
+static void *take_own(void *value) {
+  pthread_barrier_wait(&barrier);
+  siginfo_t info;
+  CHECK(take(SIGRTMIN, SI_QUEUE) == (long)value && take(SIGRTMIN, SI_QUEUE) == (long)value + 10);
+  CHECK(sigtimedwait(&(sigset_t){{1 << (SIGUSR1 - 1)}}, &info, &(struct timespec){0}) == SIGUSR1);
+  CHECK(info.si_pid == getpid() && info.si_value.sival_int == (long)value);
+  return 0;
+}
+
+static void of_several_threads(void) {
+  pthread_t threads[4];
+  pthread_barrier_init(&barrier, 0, 5);
+  for (long i = 0; i < 4; i++) {
+    pthread_create(&threads[i], 0, take_own, (void *)i);
+    pthread_sigqueue(threads[i], SIGRTMIN, (union sigval){i});
+    pthread_sigqueue(threads[i], SIGRTMIN, (union sigval){i + 10});
+    pthread_sigqueue(threads[i], SIGUSR1, (union sigval){i});
+  }
+  sigqueue(getpid(), SIGRTMIN, (union sigval){20});
+  probe_die_and_return();
+  probe_die_and_return();
+  pthread_barrier_wait(&barrier);
+  for (int i = 0; i < 4; i++) pthread_join(threads[i], 0);
+  CHECK(take(SIGRTMIN, SI_QUEUE) == 20 && take(SIGRTMIN, SI_QUEUE) == -1 && take(SIGUSR1, SI_QUEUE) == -1);
+}
+
 int main(int argc, char **argv) {
   sigset_t all;
   sigfillset(&all), sigprocmask(SIG_BLOCK, &all, 0);
@@ -77,5 +105,6 @@ int main(int argc, char **argv) {
   if (!strcmp(argv[1], "alarm")) alarm_clock();
   if (!strcmp(argv[1], "parked")) of_a_parked_thread();
   if (!strcmp(argv[1], "termination")) own_termination();
+  if (!strcmp(argv[1], "several")) of_several_threads();
   puts("done");
 }
