@@ -17,12 +17,15 @@ A question now has both paths, the target of a link, and the flags, modes, owner
 put their words in a receipt. The result of `connect` on a stream socket is a receipt: replay repeats a failure, and halts at a success. The sockets
 and ports of name services are left out.
 
-What a child of `fork` or `vfork` runs is decided in that child, which replay does not have, so it is still not compared. Datagrams are still sent
-again.
+What a child of `fork` or `vfork` runs is decided in that child, which replay does not have, so it is still not compared.
+
+A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
+is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
+receives on it, or has bound any datagram socket. A datagram from a second thread or a signal handler leaves a mark, and a failure before the next checkpoint halts the job.
 
 ## Cost
 
-One more receipt for each such child, and two for a connection. A failure halts the job if the rank has connected to a server since its last
+One more receipt for each such child, and two for a connection or a datagram, which also waits for the loggers. That was not measured. A failure halts the job if the rank has connected to a server since its last
 checkpoint, where it used to connect again.
 
 ## Test
@@ -31,4 +34,6 @@ In `unrecorded`: `a_replay_that_would_have_made_another_change_or_run_another_co
 `a_server_that_was_not_there_is_not_there_in_replay`.
 
 An independent review tried name lookups, and commands with process ids, times and temporary names, which all survive a failure. One with the id of the
-process group or the session halts, since those are not recorded. `what_a_child_of_fork_runs_is_compared_in_replay` and `a_datagram_is_not_sent_again_in_replay` are expected to fail.
+process group or the session halts, since those are not recorded. `what_a_child_of_fork_runs_is_compared_in_replay` is expected to fail.
+
+For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_does_a_datagram_from_a_second_thread`.

@@ -11,11 +11,12 @@ None of these is recorded, and nothing noticed that replay lacked them.
 
 ## Fix
 
-The handlers of `SIGUSR1` and `SIGUSR2` are wrapped. A signal from another process leaves a mark in the job directory, as a file call in a handler
+A rank's handlers are wrapped. A signal from another process, whether it is handled or taken by `sigwait`, leaves a mark in the job directory, as a file call in a handler
 does, and so does a child of `vfork` that exits without having tried `exec` or `chdir`. A successor halts unless its checkpoint is later than the mark. Replay
 also halts when it opens a file of the system that has been modified since the checkpoint.
 
-The signals that end a process are not marked, because a machine that shuts down sends them. `/etc` is not checked, because each machine writes its
+`SIGTERM` is not marked, because a machine that shuts down sends it, and nor are the signals of a crash. `SIGQUIT`, `SIGXCPU` and `SIGXFSZ` are marked when
+their handler returns, unless it has raised them again as Fortran's does. `/etc` is not checked, because each machine writes its
 own. A child of `vfork` that stores and then calls one of those is still not noticed.
 
 ## Cost
@@ -29,5 +30,8 @@ In `unrecorded`: `a_signal_that_had_been_handled_is_not_forgotten`, `nor_is_a_st
 `replay_does_not_read_a_file_of_the_system_that_has_changed`.
 
 An independent review tried name lookups, `syslog`, OpenMP's start and Python's `subprocess`. The last halted if its directory was missing:
-`a_child_of_vfork_that_could_not_enter_its_directory_is_replayed`. `a_hangup_that_had_been_handled_is_not_forgotten` is expected to fail.
-So is `a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten`, which shows the price of that change.
+`a_child_of_vfork_that_could_not_enter_its_directory_is_replayed`.
+`a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten` is expected to fail, which shows the price of that change.
+
+For other signals: `a_hangup_that_had_been_handled_is_not_forgotten`, `nor_is_a_warning_of_a_time_limit_or_a_signal_that_was_waited_for` and
+`signals_of_its_own_and_one_that_it_dies_of_do_not_halt_a_replay`.

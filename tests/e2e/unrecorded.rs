@@ -1,7 +1,9 @@
 //! What no receipt holds must not give a wrong file: signal handlers, threads that race, and writes of other bytes.
 
 use regrow_tests::{Cluster, Job, Outcome, Process, Program};
+use rustix::process::Signal;
 use std::fs;
+use std::os::unix::net::UnixDatagram;
 
 const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
 const CHECKPOINTED: &str = "-n 5 --machines 5 --checkpoint-every 1s";
@@ -198,33 +200,61 @@ fn a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgott
     assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
 }
 
-/// A known issue. Nothing records a datagram.
-#[test]
-#[should_panic(expected = "the datagram was sent twice")]
-fn a_datagram_is_not_sent_again_in_replay() {
-    let mut job = loose_end("datagram");
-    let server = std::os::unix::net::UnixDatagram::bind(job.path("server")).unwrap();
+fn with_datagrams(what: &str) -> (Job, UnixDatagram) {
+    let mut job = loose_end(what);
+    let server = UnixDatagram::bind(job.path("server")).unwrap();
     server.set_nonblocking(true).unwrap();
     job.tell("go").wait_for_file("ready").kill_rank(0);
-    let count = || std::iter::from_fn(|| server.recv(&mut [0]).ok()).count();
-    assert_halts_or(job, "the datagram was sent twice", |_| count() == 1);
+    (job, server)
 }
 
-/// A known issue. Only `SIGUSR1` and `SIGUSR2` leave a mark, since a machine that shuts down sends others.
 #[test]
-#[should_panic(expected = "the signal was forgotten")]
+fn a_datagram_is_not_sent_again_in_replay() {
+    let (job, server) = with_datagrams("datagram");
+    job.stop();
+    let mut byte = [0];
+    let got = Vec::from_iter(std::iter::from_fn(|| server.recv(&mut byte).ok().map(|_| byte[0])));
+    assert_eq!(String::from_utf8(got).unwrap(), "abcdef");
+}
+
+#[test]
+fn a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job() {
+    with_datagrams("datagram-asks").0.assert_halts(&["listened for an answer"]);
+}
+
+#[test]
+fn so_does_a_datagram_from_a_second_thread() {
+    with_datagrams("datagram-thread").0.assert_halts(&["a datagram from a second thread"]);
+}
+
+/// Sends the rank a signal, and kills it once that has left its mark.
+fn killed_after(signal: Signal, what: &str) -> Job {
+    let mut job = loose_end(what);
+    job.wait_for_file("ready").status().ranks[0].pid.and_then(Process::find).unwrap().signal(signal);
+    job.wait_for_file("job/claims/unrecorded-signal-0")
+        .wait_for_growth_from("job/claims/unrecorded-signal-0", 0);
+    job.kill_rank(0).tell("stop");
+    job
+}
+
+#[test]
 fn a_hangup_that_had_been_handled_is_not_forgotten() {
-    let mut job = loose_end("hangup");
-    let pid = job.wait_for_file("ready").status().ranks[0].pid.unwrap();
-    Process::find(pid).unwrap().signal(rustix::process::Signal::HUP);
-    job.wait("the signal to be taken", |_| {
-        fs::read_to_string(format!("/proc/{pid}/status"))
-            .ok()?
-            .contains("ShdPnd:\t0000000000000000")
-            .then_some(())
-    });
-    job.kill_rank(0);
-    assert_halts_or(job, "the signal was forgotten", |outcome| outcome.stdout == "1\n");
+    killed_after(Signal::HUP, "hangup").assert_halts(&["a signal from another process"]);
+}
+
+#[test]
+fn nor_is_a_warning_of_a_time_limit_or_a_signal_that_was_waited_for() {
+    killed_after(Signal::XCPU, "hangup").assert_halts(&["a signal from another process"]);
+    killed_after(Signal::USR1, "sigwait").assert_halts(&["a signal from another process"]);
+}
+
+#[test]
+fn signals_of_its_own_and_one_that_it_dies_of_do_not_halt_a_replay() {
+    let mut job = loose_end("own-signals");
+    job.wait_for_file("ready").status().ranks[0].pid.and_then(Process::find).unwrap().signal(Signal::QUIT);
+    job.wait_to_see("the restart", |it| it.ranks[0].incarnation == 1);
+    job.tell("stop");
+    assert_eq!(job.finish_with(0).stdout, "1 0\n");
 }
 
 /// A known issue. The kernel frees the locks of a process that dies, and keeps no history of them.

@@ -2,12 +2,15 @@
 #define _GNU_SOURCE
 #include "testing.h"
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/file.h>
 #include <signal.h>
 #include <spawn.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 #include <x86intrin.h>
@@ -39,6 +42,25 @@ static volatile int was_told;
 
 static void tell(int signal) {
     was_told = 1;
+}
+
+/* This is what Fortran's handler does, after it has printed a backtrace. */
+static void raise_again(int number) {
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}), signal(number, SIG_DFL), raise(number);
+}
+
+static const struct sockaddr_un SERVER = {AF_UNIX, "server"};
+
+static void *send_datagram(void *text) {
+    int link = socket(AF_UNIX, SOCK_DGRAM, 0);
+    REQUIRE(sendto(link, text, 1, 0, &SERVER, sizeof SERVER) == 1 && close(link) == 0, "a datagram cannot be sent");
+    return NULL;
+}
+
+static int datagram_link(void) {
+    int link = socket(AF_UNIX, SOCK_DGRAM, 0);
+    REQUIRE(connect(link, &SERVER, sizeof SERVER) == 0, "there is no server");
+    return link;
 }
 
 int main(int argc, char **argv) {
@@ -133,16 +155,46 @@ int main(int argc, char **argv) {
         put("log", "a", "last\n");
         gate();
     } else if (is("datagram")) {
-        struct sockaddr_un server = {AF_UNIX, "server"};
-        int link = socket(AF_UNIX, SOCK_DGRAM, 0);
+        struct iovec pieces[] = {{"c", 1}, {"d", 1}, {"e", 1}};
+        struct mmsghdr two[] = {{{.msg_iov = pieces + 1, .msg_iovlen = 1}}, {{.msg_iov = pieces + 2, .msg_iovlen = 1}}};
         await("go");
-        sendto(link, "x", 1, 0, (struct sockaddr *)&server, sizeof server);
-        close(link);
+        send_datagram("a");
+        int link = datagram_link();
+        REQUIRE(write(link, "b", 1) == 1 && writev(link, pieces, 1) == 1, "a datagram cannot be written");
+        REQUIRE(sendmmsg(link, two, 2, 0) == 2 && two[1].msg_len == 1, "two datagrams cannot be sent");
+        gate();
+        REQUIRE(send(link, "f", 1, 0) == 1, "the socket is no longer of use");
+    } else if (is("datagram-asks")) {
+        await("go");
+        int link = datagram_link();
+        char answer;
+        send(link, "a", 1, 0);
+        put("ready", "w", "");
+        if (poll(&(struct pollfd){link, POLLIN}, 1, -1) == 1) recv(link, &answer, 1, 0);
+    } else if (is("datagram-thread")) {
+        pthread_t thread;
+        await("go");
+        pthread_create(&thread, NULL, send_datagram, "a"), pthread_join(thread, NULL);
         gate();
     } else if (is("hangup")) {
-        signal(SIGHUP, tell);
+        signal(SIGHUP, tell), signal(SIGXCPU, tell);
         gate();
         printf("%d\n", was_told);
+    } else if (is("sigwait")) {
+        sigset_t set;
+        int taken;
+        sigfillset(&set), sigprocmask(SIG_BLOCK, &set, NULL);
+        put("ready", "w", "");
+        REQUIRE(sigwait(&(sigset_t){{1 << (SIGUSR1 - 1)}}, &taken) == 0 && taken == SIGUSR1, "it took another signal");
+        await("stop");
+    } else if (is("own-signals")) {
+        struct sigaction action = {.sa_handler = tell, .sa_flags = SA_RESETHAND};
+        sigaction(SIGHUP, &action, NULL), signal(SIGPIPE, tell), signal(SIGCHLD, tell), signal(SIGQUIT, raise_again);
+        int ends[2];
+        kill(getpid(), SIGHUP), sigaction(SIGHUP, NULL, &action), system("true");
+        pipe(ends), close(ends[0]), write(ends[1], "x", 1), close(ends[1]);
+        gate();
+        printf("%d %d\n", was_told, action.sa_flags & SA_SIGINFO);
     } else if (is("counter")) {
         char text[16] = "";
         REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");

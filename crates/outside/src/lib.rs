@@ -9,7 +9,7 @@
 //! | `patch` | diverts the C library's system calls, including those that it makes for itself |
 //! | `route` | decides which of them concern us, without taking a lock |
 //! | `session` | records an answer, or repeats it |
-//! | `time`, `identity`, `canary`, `random_device`, `files`, `children` | know what each call means |
+//! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
 //! | `code` | makes the rank and its script run the kept copies of programs and libraries |
 //! | `script` | watches the processes around the rank, which replay runs again |
 //! | `lease` | keeps a process that has been paused from making a change late |
@@ -22,6 +22,7 @@
 mod canary;
 mod children;
 mod code;
+mod datagrams;
 mod files;
 mod identity;
 mod lease;

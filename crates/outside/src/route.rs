@@ -10,7 +10,7 @@ use crate::files::{self, Place};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
-use crate::{Caller, children, code, identity, script, time, undoing};
+use crate::{Caller, children, code, datagrams, identity, script, time, undoing};
 use libc::*;
 
 /// Greater than the number of any call that concerns us.
@@ -96,6 +96,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_recvfrom | SYS_recvmsg | SYS_sendto | SYS_sendmsg | SYS_accept | SYS_accept4 | SYS_setsockopt => {
             Kind::Sleep
         }
+        SYS_sendmmsg | SYS_recvmmsg => Kind::Sleep,
         SYS_gettid | SYS_getppid | SYS_kill | SYS_tkill | SYS_tgkill | SYS_rt_sigqueueinfo => Kind::Identity,
         SYS_rt_tgsigqueueinfo | SYS_sched_getaffinity | SYS_sched_setaffinity | SYS_prlimit64 => {
             Kind::Identity
@@ -193,6 +194,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     files::late_input::before_call(call);
     files::note_unseen_reads(call);
     let result = match kind {
+        _ if let Some(result) = datagrams::route(call) => Some(result),
         Kind::Memory | Kind::Sleep | Kind::Termination => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),
         Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
@@ -292,9 +294,9 @@ fn use_only_once(call: Syscall, what: &'static str) -> Option<Returned> {
     None
 }
 
-/// What passes through a connection is not recorded, so replay must not ask a server for the same again.
-fn connect(call: Syscall) -> Option<Returned> {
-    /// The C library asks these for names, in whichever thread first needs one, and to ask twice does no harm.
+/// Whether an address is that of a server, other than those that the C library asks for names. It does that in whichever
+/// thread first needs one, and to ask twice does no harm.
+pub fn is_server(address: &[u8]) -> bool {
     const SERVICES: [&[u8]; 6] = [
         b"/var/run/nscd/",
         b"/run/nscd/",
@@ -304,19 +306,25 @@ fn connect(call: Syscall) -> Option<Returned> {
         b"/dev/log",
     ];
     const SERVICE_PORTS: [u16; 5] = [0, 53, 111, 389, 636];
+    let Some((family, rest)) = address.split_first_chunk() else { return false };
+    match i32::from(sa_family_t::from_ne_bytes(*family)) {
+        AF_UNIX => !rest.is_empty() && !SERVICES.iter().any(|service| rest.starts_with(service)),
+        AF_INET | AF_INET6 => {
+            rest.first_chunk().is_some_and(|&port| !SERVICE_PORTS.contains(&u16::from_be_bytes(port)))
+        }
+        _ => false,
+    }
+}
+
+/// What passes through a connection is not recorded, so replay must not ask a server for the same again.
+fn connect(call: Syscall) -> Option<Returned> {
     (call.number == SYS_connect).then_some(())?;
     // SAFETY: the kernel would read this address.
     let address = unsafe { crate::syscall::buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
-    let (family, rest) = address.split_first_chunk()?;
-    let is_server = match i32::from(sa_family_t::from_ne_bytes(*family)) {
-        AF_UNIX => !SERVICES.iter().any(|service| rest.starts_with(service)),
-        AF_INET | AF_INET6 => !SERVICE_PORTS.contains(&u16::from_be_bytes(*rest.first_chunk()?)),
-        _ => false,
-    };
     // To connect a datagram socket sends nothing, and is how programs find out their own address.
     let is_stream = rustix::net::sockopt::socket_type(crate::syscall::borrow(call.int(0).max(0)))
         .is_ok_and(|kind| kind != rustix::net::SocketType::DGRAM);
-    (is_server && is_stream).then_some(())?;
+    (is_server(address) && is_stream).then_some(())?;
     let question = Question::about(call.number, 0);
     let in_doubt = threads::enter(Patience::Endless, |session| {
         let in_doubt = session.intend(question, |_| ()).in_doubt;

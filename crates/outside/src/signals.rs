@@ -1,7 +1,6 @@
 //! A signal from another process reaches the program at a moment that no receipt holds, so replay would lack it.
 //!
-//! The handlers of the two signals by which users talk to a program are therefore wrapped, and leave a mark
-//! (`files::handlers`).
+//! A rank's handlers are therefore wrapped, and leave a mark (`files::handlers`). So does a signal that is taken without one.
 //!
 //! `SIGTERM` leaves none, because a machine sends it to every process as it shuts down. However the program takes one from
 //! outside the job, it first waits, so that a daemon which gets the signal too ends the rank before that has printed,
@@ -20,18 +19,21 @@ use regrow_shm::Board;
 use rustix::thread::Timespec;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-const SIGNALS: [i32; 3] = [SIGUSR1, SIGUSR2, SIGTERM];
+/// These say that the rank has crashed, whoever sends them. The last two are the C library's.
+const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33];
+/// Fortran's handlers of these only print a backtrace, and raise the signal again.
+const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
 /// How much later than a rank its daemon may act on `SIGTERM`. A capture waits for longer for a thread that blocks signals.
 const SHUTDOWN: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
-/// The program's handler for each, and whether it asked for `SA_SIGINFO`.
-static HANDLERS: [(AtomicUsize, AtomicBool); SIGNALS.len()] =
-    [const { (AtomicUsize::new(0), AtomicBool::new(false)) }; SIGNALS.len()];
+/// The program's handler for each signal, and whether the wrapper has added `SA_SIGINFO` to its flags.
+static HANDLERS: [(AtomicUsize, AtomicBool); 65] =
+    [const { (AtomicUsize::new(0), AtomicBool::new(false)) }; 65];
 
 /// Whether the program has had a `SIGTERM` from outside the job since a capture last asked.
 static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
 /// The board's word of that name, for a checkpoint to hold.
 static IS_TERMINATED: AtomicBool = AtomicBool::new(false);
-/// Whether this process has made a `signalfd` for `SIGTERM`.
+/// Whether this process has made a `signalfd`.
 static HAS_SIGNALFD: AtomicBool = AtomicBool::new(false);
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -60,14 +62,33 @@ fn sender(info: &siginfo_t) -> Option<Sender> {
 
 extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has filled it.
-    match sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid()) {
+    let sender = sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid());
+    match sender {
         Some(sender) if signal == SIGTERM => admit_termination(Some(sender)),
-        Some(_) if threads::is_rank() => mark_deed(Deed::Signal),
+        _ if !DUMPING.contains(&signal) => mark(sender),
         _ => {}
     }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     unsafe { std::mem::transmute::<usize, Handler>(handler)(signal, info, context) }
+    if DUMPING.contains(&signal) && !is_about_to_die_of(signal) {
+        mark(sender);
+    }
+}
+
+fn mark(sender: Option<Sender>) {
+    if sender.is_some_and(|(pid, _)| pid != threads::real_pid()) && threads::is_rank() {
+        mark_deed(Deed::Signal);
+    }
+}
+
+fn is_about_to_die_of(signal: c_int) -> bool {
+    let (mut action, mut pending) = (Action::default(), 0u64);
+    let args = [signal as usize, 0, &raw mut action as usize, size_of::<u64>(), 0, 0];
+    Syscall { number: SYS_rt_sigaction, args }.execute();
+    let args = [&raw mut pending as usize, size_of::<u64>(), 0, 0, 0, 0];
+    Syscall { number: SYS_rt_sigpending, args }.execute();
+    action.handler == SIG_DFL && pending >> (signal - 1) & 1 == 1
 }
 
 /// True once for each `SIGTERM` from outside the job.
@@ -119,14 +140,14 @@ fn admit_termination(sender: Option<Sender>) {
     set_mask(&raw const before, std::ptr::null_mut());
 }
 
-/// Notes a `SIGTERM` that this call sends, and makes the call if the program may take one by it without a handler.
+/// Notes a `SIGTERM` that this call sends, and makes the call if the program may take a signal by it without a handler.
 pub fn watch_termination(call: Syscall) -> Option<Returned> {
     let has_term = |at| call.input::<u64>(at).is_some_and(|set| set >> (SIGTERM - 1) & 1 == 1);
     let is_watched = || threads::is_rank() || script::is_watched();
     match call.number {
         SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo if call.int(1) == SIGTERM => note_terminator(),
         SYS_tgkill | SYS_rt_tgsigqueueinfo if call.int(2) == SIGTERM => note_terminator(),
-        SYS_signalfd4 if has_term(1) => HAS_SIGNALFD.store(true, SeqCst),
+        SYS_signalfd4 => HAS_SIGNALFD.store(true, SeqCst),
         SYS_rt_sigpending if is_watched() => {
             let result = call.execute();
             if result == 0 && has_term(0) {
@@ -134,7 +155,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             }
             return Some(result);
         }
-        SYS_rt_sigtimedwait if has_term(0) && is_watched() => {
+        SYS_rt_sigtimedwait if has_term(0) && is_watched() || threads::is_rank() => {
             // SAFETY: zeroes are a valid value.
             let mut info: siginfo_t = unsafe { std::mem::zeroed() };
             let result = crate::time::wait_through_checkpoints(call.with(1, &raw mut info as usize))?;
@@ -143,6 +164,8 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             }
             if result == SIGTERM.into() && sender(&info).is_some() {
                 admit_termination(sender(&info));
+            } else if result > 0 {
+                mark(sender(&info));
             }
             return Some(result);
         }
@@ -150,8 +173,11 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             let result = call.execute();
             for at in (0..result.max(0) as usize).step_by(size_of::<signalfd_siginfo>()) {
                 let info: signalfd_siginfo = call.with(1, call.args[1] + at).input(1)?;
-                if info.ssi_signo == SIGTERM as u32 && is_sent(info.ssi_code) {
-                    admit_termination(Some((info.ssi_pid as pid_t, info.ssi_uid)));
+                let sender = is_sent(info.ssi_code).then_some((info.ssi_pid as pid_t, info.ssi_uid));
+                if info.ssi_signo == SIGTERM as u32 && sender.is_some() {
+                    admit_termination(sender);
+                } else {
+                    mark(sender);
                 }
             }
             return Some(result);
@@ -172,7 +198,7 @@ fn is_signalfd(fd: c_int) -> bool {
 }
 
 fn slot(signal: i32) -> Option<&'static (AtomicUsize, AtomicBool)> {
-    SIGNALS.iter().position(|&it| it == signal).map(|index| &HANDLERS[index])
+    HANDLERS.get(signal as usize).filter(|_| !UNWRAPPED.contains(&signal))
 }
 
 /// `rt_sigaction`, in the rank, and for `SIGTERM` in its script.
@@ -187,19 +213,21 @@ pub fn set_bare_action(call: Syscall) -> Option<Returned> {
 }
 
 fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
-    let (handler, wants_info) = slot(call.int(0))?;
-    let (own, before) = (wrapper as Handler as usize, (handler.load(SeqCst), wants_info.load(SeqCst)));
+    let (handler, has_added_info) = slot(call.int(0))?;
+    let (own, before) = (wrapper as Handler as usize, (handler.load(SeqCst), has_added_info.load(SeqCst)));
     let (mut new, mut old) = (call.input::<Action>(1), Action::default());
-    if let Some(new) = new.as_mut().filter(|new| wraps && ![SIG_DFL, SIG_IGN, own].contains(&new.handler)) {
-        handler.store(std::mem::replace(&mut new.handler, own), SeqCst);
-        wants_info.store(new.flags & SA_SIGINFO as usize != 0, SeqCst);
-        new.flags |= SA_SIGINFO as usize;
+    if let Some(new) = new.as_mut().filter(|new| wraps && new.handler != own) {
+        let is_handler = ![SIG_DFL, SIG_IGN].contains(&new.handler);
+        has_added_info.store(is_handler && new.flags & SA_SIGINFO as usize == 0, SeqCst);
+        if is_handler {
+            handler.store(std::mem::replace(&mut new.handler, own), SeqCst);
+            new.flags |= SA_SIGINFO as usize;
+        }
     }
     let address = new.as_ref().map_or(0, |new| std::ptr::from_ref(new) as usize);
     let result = call.with(1, address).with(2, &raw mut old as usize).execute();
     // `SA_RESETHAND` takes the wrapper away, and leaves its flags.
-    let was_reset = old.handler == SIG_DFL && old.flags & SA_RESETHAND as u32 as usize != 0 && before.0 != 0;
-    if (old.handler == own || was_reset) && !before.1 {
+    if before.1 && (old.handler == own || old.handler == SIG_DFL && old.flags as i32 & SA_RESETHAND != 0) {
         old.flags &= !(SA_SIGINFO as usize);
     }
     if old.handler == own {

@@ -41,17 +41,14 @@ pub enum Deed {
     Vfork,
     /// The script makes this too, and removes it when it waits for the rank again.
     Trap,
+    Datagram,
 }
 
-const DEEDS: [Deed; 5] = [Deed::Call, Deed::Exit, Deed::Signal, Deed::Vfork, Deed::Trap];
+const DEEDS: [Deed; 6] = [Deed::Call, Deed::Exit, Deed::Signal, Deed::Vfork, Deed::Trap, Deed::Datagram];
 
 fn mark_name(rank: u32, deed: Deed) -> Vec<u8> {
-    format!(
-        "{}-{rank}",
-        ["unrecorded", "unrecorded-exit", "unrecorded-signal", "unrecorded-vfork", "unrecorded-trap"]
-            [deed as usize]
-    )
-    .into()
+    let kind = ["", "-exit", "-signal", "-vfork", "-trap", "-datagram"][deed as usize];
+    format!("unrecorded{kind}-{rank}").into()
 }
 
 /// Needs no session.
@@ -207,6 +204,8 @@ impl Session<'_> {
                             memory cannot be replayed. Use `fork`".into(),
             Deed::Trap => "its script had begun to act on a signal, and had not gone back to waiting for the program, \
                            so how far it got cannot be known".into(),
+            Deed::Datagram => "it had sent a datagram from a second thread or a signal handler, which replay would \
+                               send again. Send it from the main thread".into(),
             Deed::Exit => "it failed after the program had exited from a signal handler or beside a busy thread, so \
                            how far its script got cannot be known"
                 .into(),

@@ -1,0 +1,143 @@
+//! A datagram is sent at most once. Replay gets the result of its sending, and one that is in doubt is lost, as any may be.
+//!
+//! What comes back is not recorded, and will not come again. So the job halts if a successor listens for an answer.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::files::handlers::{Deed, mark_deed};
+use crate::route::is_server;
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, buffer};
+use crate::threads::{self, Patience};
+use crate::{Session, files, time};
+use libc::*;
+use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Until the program has connected a datagram socket to a server, no `write` is looked at.
+static HAS_CONNECTED: AtomicBool = AtomicBool::new(false);
+/// Whether it has given one an address, at which any answer might come.
+static HAS_BOUND: AtomicBool = AtomicBool::new(false);
+/// Whether replay has left out a datagram.
+static HAS_LEFT_OUT: AtomicBool = AtomicBool::new(false);
+
+/// The most that one call sends, of pieces or of datagrams.
+const MOST: usize = UIO_MAXIOV as usize;
+
+/// The call's result, if it has been dealt with.
+pub fn route(call: Syscall) -> Option<Returned> {
+    let concerns_us = || {
+        threads::is_open()
+            && files::is_unrecorded(call.int(0))
+            && is_for_datagrams(call)
+            && threads::is_rank()
+    };
+    match call.number {
+        SYS_bind if concerns_us() => HAS_BOUND.store(true, Relaxed),
+        SYS_connect if concerns_us() && is_server(address(call.args[1], call.args[2])) => {
+            HAS_CONNECTED.store(true, Relaxed);
+        }
+        SYS_write | SYS_writev if !HAS_CONNECTED.load(Relaxed) => {}
+        SYS_write | SYS_writev | SYS_sendto | SYS_sendmsg if concerns_us() => return send(call),
+        SYS_sendmmsg if concerns_us() => return send_each(call),
+        SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg
+            if HAS_LEFT_OUT.load(Relaxed) && concerns_us() && is_shut(call) =>
+        {
+            threads::enter(Patience::Endless, |session| session.halt_for_answer());
+        }
+        _ => {}
+    }
+    None
+}
+
+fn is_for_datagrams(call: Syscall) -> bool {
+    let families = [AddressFamily::UNIX, AddressFamily::INET, AddressFamily::INET6];
+    call.int(0) >= 0
+        && sockopt::socket_type(borrow(call.int(0))) == Ok(SocketType::DGRAM)
+        && sockopt::socket_domain(borrow(call.int(0))).is_ok_and(|family| families.contains(&family))
+}
+
+fn is_shut(call: Syscall) -> bool {
+    let mut watched = pollfd { fd: call.int(0), events: POLLRDHUP, revents: 0 };
+    Syscall { number: SYS_poll, args: [&raw mut watched as usize, 1, 0, 0, 0, 0] }.execute_for_regrow();
+    watched.revents & POLLRDHUP != 0
+}
+
+fn address<'call>(start: usize, len: usize) -> &'call [u8] {
+    // SAFETY: the kernel would read this address.
+    unsafe { buffer(start, (len as socklen_t as usize).min(size_of::<sockaddr_storage>())) }
+}
+
+/// The length and the digest of the call's datagram, if that is for a server.
+fn describe(call: Syscall) -> Option<(usize, u32)> {
+    let whole = &raw const call.args[1] as usize;
+    let (named, pieces, count) = match call.number {
+        SYS_write => (&[][..], whole, 1),
+        SYS_writev => (&[][..], call.args[1], call.args[2]),
+        SYS_sendto => (address(call.args[4], call.args[5]), whole, 1),
+        _ => {
+            let message = call.input::<msghdr>(1)?;
+            let named = address(message.msg_name as usize, message.msg_namelen as usize);
+            (named, message.msg_iov as usize, message.msg_iovlen)
+        }
+    };
+    let (mut peer, mut len) = ([0u8; size_of::<sockaddr_storage>()], size_of::<sockaddr_storage>());
+    let args = [call.args[0], peer.as_mut_ptr() as usize, &raw mut len as usize, 0, 0, 0];
+    Syscall { number: SYS_getpeername, args }.execute_for_regrow();
+    (count <= MOST && is_server(if named.is_empty() { peer.get(..len)? } else { named })).then_some(())?;
+    let (mut total, mut hasher) = (0, crc32fast::Hasher::new());
+    for index in 0..count {
+        let [start, len] = call.with(1, pieces + index * size_of::<iovec>()).input::<[usize; 2]>(1)?;
+        // SAFETY: the kernel would read these bytes.
+        hasher.update(unsafe { buffer(start, len) });
+        total += len;
+    }
+    Some((total, hasher.finalize()))
+}
+
+fn send(call: Syscall) -> Option<Returned> {
+    let (len, digest) = describe(call)?;
+    // Other threads and signal handlers send at moments that no receipt holds.
+    if !threads::is_recorded_thread() || threads::is_inside() {
+        mark_deed(Deed::Datagram);
+        return None;
+    }
+    let question = Question::about(SYS_sendto, digest as usize);
+    let in_doubt = threads::enter(Patience::Endless, |session| {
+        let in_doubt = session.intend(question, |_| ()).in_doubt;
+        if !in_doubt {
+            session.recorder.await_lease();
+        } else if HAS_BOUND.load(Relaxed) {
+            session.halt_for_answer();
+        }
+        in_doubt
+    })?;
+    if in_doubt {
+        // This ends any wait for an answer, and lets the call that would take it be told from others.
+        HAS_LEFT_OUT.store(true, Relaxed);
+        let _ = rustix::net::shutdown(borrow(call.int(0)), Shutdown::Read);
+    }
+    // This may wait for long, and for another thread.
+    let made =
+        (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
+    threads::enter(Patience::Endless, |session| session.remember(question, |_| made.unwrap_or(len as i64)))
+}
+
+fn send_each(call: Syscall) -> Option<Returned> {
+    let count = (call.args[2] as u32 as usize).min(MOST);
+    for index in 0..count {
+        let message = call.args[1] + index * size_of::<mmsghdr>();
+        let one = Syscall { number: SYS_sendmsg, args: [call.args[0], message, call.args[3], 0, 0, 0] };
+        match send(one).unwrap_or_else(|| one.execute()) {
+            failure @ ..0 => return Some(if index == 0 { failure } else { index as i64 }),
+            len => one.with(1, message + size_of::<msghdr>()).output(1, len as c_uint),
+        }
+    }
+    Some(count as i64)
+}
+
+impl Session<'_> {
+    fn halt_for_answer(&mut self) -> ! {
+        self.recorder.halt("it sent a datagram and listened for an answer, which was not recorded".into())
+    }
+}
