@@ -191,11 +191,27 @@ fn what_a_child_of_fork_runs_is_compared_in_replay() {
     assert_halts_or(job, "replay went on with another command", |outcome| outcome.stdout == "there\n");
 }
 
-/// A known issue. Of a child of `vfork` that has tried `chdir` or `exec`, only the stores to the stack are recorded.
+#[test]
+fn a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten() {
+    for what in ["launch-and-store", "store-and-launch", "store-on-the-heap"] {
+        let mut job = loose_end(what);
+        job.wait_for_file("ready").kill_rank(0).tell("stop");
+        job.assert_halts(&["a child of `vfork`"]);
+    }
+}
+
+#[test]
+fn a_child_of_vfork_that_stores_only_to_the_stack_and_runs_a_command_is_replayed() {
+    let mut job = loose_end("store-on-the-stack");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().stdout, "1\n");
+}
+
+/// A known issue. Only the variables and the first heap are compared, since to read all memory would make each command wait.
 #[test]
 #[should_panic(expected = "the store was forgotten")]
-fn a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten() {
-    let mut job = loose_end("launch-and-store");
+fn a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten() {
+    let mut job = loose_end("store-in-an-array");
     job.wait_for_file("ready").kill_rank(0);
     assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
 }

@@ -231,6 +231,13 @@ int main(int argc, char **argv) {
         wait(NULL);
         gate();
         printf("%d\n", was_told);
+    } else if (!strncmp(what, "store-", 6)) {
+        volatile int local = 0, *place = is("store-on-the-stack") ? &local : &was_told;
+        if (is("store-on-the-heap") || is("store-in-an-array")) place = calloc(1, is("store-in-an-array") ? 1 << 26 : 4);
+        if (vfork() == 0) *place = 1, dup2(1, 2), _exit(execlp("true", "true", NULL));
+        wait(NULL);
+        gate();
+        printf("%d\n", *place);
     } else if (is("system-file")) {
         await("go");
         fclose(fopen("/usr/local/share/table", "r"));

@@ -13,6 +13,7 @@ mod inherited;
 pub mod pipes;
 mod printing;
 mod relay;
+mod variables;
 mod waiting;
 
 pub use inherited::use_shared_offset;
@@ -33,6 +34,7 @@ use printing::Diverted;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use variables::Variables;
 
 const START: i64 = SYS_clone;
 /// How long an exit after which a script goes on waits for another thread's turn to end.
@@ -53,6 +55,8 @@ pub struct Children {
     unreaped: BTreeMap<i32, Child>,
     starting: (Diverted, Lent),
     before_start: (Offsets, Frames),
+    /// Set while a child of the program's own call to `vfork` is being started.
+    variables: Option<Variables>,
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -119,11 +123,17 @@ pub fn start(call: Syscall, stack: usize) -> Start {
     if flags & CLONE_THREAD != 0 {
         return Start::Unrecorded;
     }
+    // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.
+    let is_programs = call.number == SYS_vfork && !crate::is_interpreter();
+    let places = is_programs.then(variables::places);
     loop {
         let start = |session: &mut Session| {
             (!IS_STARTING.load(Acquire)).then(|| {
                 HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
-                session.start_child(flags & CLONE_VFORK == 0, stack)
+                let start = session.start_child(flags & CLONE_VFORK == 0, stack);
+                session.outside.children.variables =
+                    places.clone().filter(|_| matches!(start, Start::Live)).map(Variables::now);
+                start
             })
         };
         match threads::enter(Patience::Endless, start) {
@@ -154,10 +164,15 @@ pub fn started(result: Returned) {
         let printed = diverted.end();
         let (offsets, frames) = std::mem::take(&mut session.outside.children.before_start);
         let has_given_up = HAS_GIVEN_UP.swap(false, Acquire);
-        if has_given_up && !HAS_TRIED_EXEC.load(Acquire) {
+        let variables = session.outside.children.variables.take();
+        // Another thread's stores cannot be told from the child's, and must not halt a program whose command has started.
+        let variables = variables.filter(|variables| has_given_up || variables.is_alone);
+        if has_given_up && !HAS_TRIED_EXEC.load(Acquire)
+            || variables.as_ref().is_some_and(Variables::have_changed)
+        {
             mark_deed(Deed::Vfork);
         }
-        let changes = if has_given_up { frames.changes() } else { Vec::new() };
+        let changes = if has_given_up || variables.is_some() { frames.changes() } else { Vec::new() };
         session.remember(Question::about(START, 1), |_| (result, changes));
         session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets) });
     });

@@ -200,8 +200,8 @@ impl Session<'_> {
             ),
             Deed::Signal => "it had handled a signal from another process, which cannot be replayed. Have the program \
                              look for a file instead".into(),
-            Deed::Vfork => "a child of `vfork` had exited without calling `exec`, and what it stored in the rank's \
-                            memory cannot be replayed. Use `fork`".into(),
+            Deed::Vfork => "a child of `vfork` had exited without calling `exec` or had changed the rank's variables, and \
+                            what it stored cannot be replayed. Use `fork`".into(),
             Deed::Trap => "its script had begun to act on a signal, and had not gone back to waiting for the program, \
                            so how far it got cannot be known".into(),
             Deed::Datagram => "it had sent a datagram from a second thread or a signal handler, which replay would \

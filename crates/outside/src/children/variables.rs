@@ -1,0 +1,99 @@
+//! Notices a store by a child of `vfork` in the rank's variables or its heap. Replay has no such child, and would lack it.
+
+use rustix::fs::{Mode, OFlags};
+use std::ffi::{CStr, c_int, c_void};
+use std::ops::Range;
+
+/// A longer place is not looked at, since every command would wait for that.
+const LONGEST: usize = 256 << 20;
+
+pub struct Variables {
+    places: Vec<Range<usize>>,
+    digest: u32,
+    /// Whether the rank has no other thread.
+    pub is_alone: bool,
+}
+
+impl Variables {
+    pub fn now(places: Vec<Range<usize>>) -> Variables {
+        let is_alone = rustix::fs::stat(c"/proc/self/task").is_ok_and(|tasks| tasks.st_nlink == 3);
+        Variables { digest: digest(&places), places, is_alone }
+    }
+
+    pub fn have_changed(&self) -> bool {
+        digest(&self.places) != self.digest
+    }
+}
+
+/// The kernel reads them, since another thread may have unmapped one.
+fn digest(places: &[Range<usize>]) -> u32 {
+    let memory = rustix::fs::open(c"/proc/thread-self/mem", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+    let (mut hasher, mut piece) = (crc32fast::Hasher::new(), vec![0; 64 << 10]);
+    for (memory, place) in memory.iter().flat_map(|memory| places.iter().map(move |place| (memory, place))) {
+        for at in place.clone().step_by(piece.len()) {
+            let room = piece.len().min(place.end - at);
+            let len = rustix::io::pread(memory, &mut piece[..room], at as u64).unwrap_or(0);
+            hasher.update(&piece[..len]);
+        }
+    }
+    hasher.finalize()
+}
+
+/// The heap, and the variables of the program and its libraries. What any call may change is left out: the variables of
+/// the C library, the loader and Regrow, and the tables that the loader fills at a function's first call.
+pub fn places() -> Vec<Range<usize>> {
+    const TABLE_SIZE: usize = 2;
+    const TABLE: usize = 3;
+
+    unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, places: *mut c_void) -> c_int {
+        // SAFETY: the loader describes an object that it has loaded, and `places` is the one below. A dynamic section
+        // is a list of tags and values that ends with a zero tag.
+        unsafe {
+            let (base, places) = ((*info).dlpi_addr as usize, &mut *places.cast::<Vec<Range<usize>>>());
+            let segments = std::slice::from_raw_parts((*info).dlpi_phdr, (*info).dlpi_phnum.into());
+            let range =
+                |it: &libc::Elf64_Phdr| base + it.p_vaddr as usize..base + (it.p_vaddr + it.p_memsz) as usize;
+            let loaded = || segments.iter().filter(|it| it.p_type == libc::PT_LOAD);
+            let is_ours = loaded().any(|it| range(it).contains(&(digest as *const () as usize)));
+            if is_ours
+                || base == _r_debug[LOADERS_BASE]
+                || CStr::from_ptr((*info).dlpi_name).to_bytes().ends_with(b"/libc.so.6")
+            {
+                return 0;
+            }
+            let dynamic = segments.iter().find(|it| it.p_type == libc::PT_DYNAMIC).map(|it| range(it).start);
+            let value = |wanted| {
+                let entries = (0..).map_while(|index| Some(*(dynamic? as *const [usize; 2]).add(index)));
+                entries
+                    .take_while(|&[tag, _]| tag != 0)
+                    .find(|&[tag, _]| tag == wanted)
+                    .map_or(0, |[_, value]| value)
+            };
+            // It has three words, and one for each relocation, of which each takes three.
+            let table = value(TABLE)..value(TABLE) + 24 + value(TABLE_SIZE) / 3;
+            for whole in loaded().filter(|it| it.p_flags & libc::PF_W != 0).map(range) {
+                places
+                    .extend([whole.start..whole.end.min(table.start), whole.start.max(table.end)..whole.end]);
+            }
+        }
+        0
+    }
+    const LOADERS_BASE: usize = 4;
+    unsafe extern "C" {
+        static _r_debug: [usize; 5];
+    }
+
+    let mut places = Vec::new();
+    // SAFETY: `visit` matches its argument, and this `sbrk` only asks.
+    let end_of_heap = unsafe {
+        libc::dl_iterate_phdr(Some(visit), (&raw mut places).cast());
+        libc::sbrk(0) as usize
+    };
+    let status = crate::script::read(crate::threads::real_pid() as u32, "stat");
+    // The start of the heap is the 47th field, and the second is a name in brackets.
+    let fields = String::from_utf8_lossy(&status);
+    let start = fields.rsplit(')').next().and_then(|rest| rest.split_whitespace().nth(44)?.parse().ok());
+    places.extend(start.map(|start| start..end_of_heap));
+    places.retain(|place| (1..=LONGEST).contains(&place.len()));
+    places
+}
