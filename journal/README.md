@@ -170,3 +170,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A loop that speeds up](bug-loop-speeds-up.md) | a timer was 10% short if most of its work came in the last second |
 | [A restore spoiled pending signals, and switched an interval timer off](bug-pending-signals.md) | only the set of signals was saved, and an expired timer reads as switched off |
 | [A late shutdown](bug-late-shutdown.md) | only a margin of time kept a job that SIGTERM had cut short from ending with 0 |
+| [Some clocks were not recorded](bug-clocks-that-were-not-recorded.md) | `CLOCK_TAI`, and processor time that was read by an id, differed in replay |

@@ -18,7 +18,9 @@ timers do, so a watchdog does not fire because the job was stopped for a day. A 
 during a capture.
 
 These waits used to block in the C library's own code, where `pthread_cancel` can unwind them. So the way in from a stub now has unwinding
-information. The stubs, and the first and last instructions of that way, have none, so a thread that is cancelled just as it enters or leaves a wait still skips its destructors.
+information. At first the stubs, and the first and last instructions of that way, had none, so a thread that was cancelled just as it entered or left a wait skipped its destructors.
+An unwinder finds rules only for a library's own code. So the stubs now lie in 128 KiB of Regrow's library, all laid out alike, and one rule finds the address in the C library
+that each stands for (`outside/src/patch/mod.rs`). If the two libraries are over 1 GiB apart, the stubs lie elsewhere as before, with no rule.
 
 A signal of the program's that comes within about a microsecond of parking's may fail to end a wait, as if it had come just before the
 call. That cannot happen to `sigsuspend`, or to a poll with a signal mask, which is how a program rules that race out.
@@ -34,5 +36,5 @@ One more system call for each wait with a timeout, and two for one with a signal
 
 `clocks::checkpoints_and_restores_end_no_wait_of_another_thread` and `clocks::checkpoints_end_no_transfer_of_another_thread`.
 An independent review sent signals and cancelled threads in thirteen kinds of wait, with ten checkpoints a second.
-`clocks::a_thread_can_be_cancelled_at_any_instruction_of_a_wait` is expected to fail, and shows what it found.
+`clocks::a_thread_can_be_cancelled_at_any_instruction_of_a_wait` shows what it found.
 A second compared 300 MiB that `writev` and `sendmsg` had moved in 64 pieces a call, with a checkpoint due every 0.1 s.

@@ -32,6 +32,13 @@ fn so_is_what_cxx_draws_from_its_random_device() {
 }
 
 #[test]
+fn so_are_atomic_time_and_the_processor_time_of_a_process_or_a_thread_that_is_named() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("other_clocks.c", ""));
+    job.wait_for_line("read").kill_rank(0);
+    assert_eq!(job.stop().stdout.lines().count(), 2);
+}
+
+#[test]
 fn time_goes_on_and_deadlines_hold_on_a_machine_whose_clocks_differ() {
     for ahead in [-30, 1_000_000] {
         let mut job = Job::init(&format!("{FIVE} 1s"), &Program::new("clocks.c", ""));
@@ -168,9 +175,7 @@ fn checkpoints_end_no_transfer_of_another_thread() {
     job.stop().assert_passed();
 }
 
-/// A known issue. The stubs, and the first and last instructions of the way in from them, have no unwinding information.
 #[test]
-#[should_panic(expected = "its destructors would not run")]
 fn a_thread_can_be_cancelled_at_any_instruction_of_a_wait() {
     let job = Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("cancelled.c", ""));
     let stdout = job.finish().stdout;

@@ -48,6 +48,11 @@ pub fn translate(mut call: Syscall) -> Option<Returned> {
     is_changed.then(|| call.execute())
 }
 
+/// Whether the caller has this id, or had it before a restore. Zero stands for the caller.
+pub fn is_own_thread(tid: i32) -> bool {
+    tid == 0 || present_tid(tid).unwrap_or(tid) == rustix::thread::gettid().as_raw_nonzero().get()
+}
+
 /// A tid from before a restore lives on in the id of a thread's CPU clock, and in the C library's timers.
 pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
     let takes_clock =
@@ -57,7 +62,11 @@ pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
     }
     // Such an id is the complement of the tid, followed by three bits that say what is measured.
     let clock = Some(call.int(0)).filter(|&clock| clock < 0);
-    let clock = clock.and_then(|clock| Some(!present_tid(!(clock >> 3))? << 3 | clock & 7));
+    let present = |id: i32, clock: i32| match id == PID.load(Relaxed) && clock & 4 == 0 {
+        true if threads::is_rank() => Some(real_pid()),
+        _ => present_tid(id),
+    };
+    let clock = clock.and_then(|clock| Some(!present(!(clock >> 3), clock)? << 3 | clock & 7));
     let event = (call.number == libc::SYS_timer_create).then(|| call.input::<libc::sigevent>(1)).flatten();
     let event =
         event.filter(|event| event.sigev_notify & libc::SIGEV_THREAD_ID != 0).and_then(|mut event| {

@@ -29,12 +29,11 @@ static RETURN_ADDRESS: AtomicUsize = AtomicUsize::new(0);
 /// Sets the zero flag if the caller has to make the system call after all. Otherwise rax is its result.
 ///
 /// A stub puts the address after the library's `syscall` in rcx. To an unwinder that is where this returns to, so a thread
-/// that is cancelled while it waits in here runs its destructors.
+/// that is cancelled while it waits in here runs its destructors. On the way in and out it unwinds through the stub.
 #[unsafe(naked)]
 pub unsafe extern "C" fn entry() {
     naked_asm!(
         ".cfi_startproc",
-        ".cfi_undefined rip",
         "cmp rax, {count}",
         "jae 3f",
         "lea r11, [rip + {watched}]",
@@ -50,7 +49,10 @@ pub unsafe extern "C" fn entry() {
         "jz 3f",
         "2:",
         "push rbp",
+        ".cfi_def_cfa_offset 16",
+        ".cfi_offset rbp, -16",
         "mov rbp, rsp",
+        ".cfi_def_cfa_register rbp",
         // These make a `Syscall`.
         "push r9", "push r8", "push r10", "push rdx", "push rsi", "push rdi", "push rax",
         "mov rdi, rsp",
@@ -71,7 +73,9 @@ pub unsafe extern "C" fn entry() {
         "mov eax, {state}",
         "xsave64 [rsp]",
         "call {divert}",
-        ".cfi_undefined rip",
+        ".cfi_def_cfa rbp, 16",
+        ".cfi_offset rbp, -16",
+        ".cfi_offset rip, -8",
         "movzx r11d, al",
         "xor edx, edx",
         "mov eax, {state}",
@@ -86,11 +90,14 @@ pub unsafe extern "C" fn entry() {
         "lea rsp, [rbp - 56]",
         "pop rax", "pop rdi", "pop rsi", "pop rdx", "pop r10", "pop r8", "pop r9",
         "pop rbp",
+        ".cfi_def_cfa rsp, 8",
+        ".cfi_restore rbp",
         "cmp ecx, {starts_child}",
         "je 4f",
         "test ecx, ecx",
         "ret",
         "4:",
+        ".cfi_undefined rip",
         "pop qword ptr [rip + {return_address}]",
         "lea rsp, [rsp + 128]",
         "syscall",
@@ -107,6 +114,7 @@ pub unsafe extern "C" fn entry() {
         "test rsp, rsp",
         "ret",
         "3:",
+        ".cfi_offset rip, -8",
         "xor ecx, ecx",
         "ret",
         ".cfi_endproc",

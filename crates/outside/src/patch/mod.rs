@@ -22,8 +22,45 @@ use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use sites::{JUMP_LEN, SYSCALL_LEN, Site};
 use std::ops::Range;
 
-/// Room for the longest stub.
-const STUB_LEN: usize = 96;
+/// All stubs are laid out alike, so that one rule unwinds them. Displaced instructions end at `SKIPS_AT`. The last word is
+/// the address in the library from which the stub seems to have been called.
+const STUB_LEN: usize = 128;
+const SKIPS_AT: usize = 40;
+const UNSKIPPED_AT: usize = 76;
+const CALLER_AT: usize = 120;
+/// How many stubs fit in this library's own code. An unwinder finds no rule for memory that belongs to no library.
+const OWN_ROOM: usize = 1024;
+
+std::arch::global_asm!(
+    ".pushsection .text.regrow_stubs, \"ax\", @progbits",
+    ".balign 4096",
+    ".globl regrow_stubs",
+    ".hidden regrow_stubs",
+    "regrow_stubs:",
+    ".cfi_startproc",
+    ".cfi_def_cfa_offset 0",
+    // The return address is stored at `(rip & -STUB_LEN) + CALLER_AT`.
+    ".cfi_escape 0x10, 16, 7, 0x80, 0, 0x09, 256 - {len}, 0x1a, 0x23, {caller_at}",
+    ".rept {count}",
+    ".fill {skipped_at}, 1, {trap}",
+    ".cfi_def_cfa_offset 128",
+    ".fill {unskipped_at} - {skipped_at}, 1, {trap}",
+    ".cfi_def_cfa_offset 0",
+    ".fill {len} - {unskipped_at}, 1, {trap}",
+    ".endr",
+    ".cfi_endproc",
+    ".popsection",
+    count = const OWN_ROOM,
+    len = const STUB_LEN,
+    skipped_at = const SKIPS_AT + SKIP_RED_ZONE.len(),
+    unskipped_at = const UNSKIPPED_AT,
+    caller_at = const CALLER_AT,
+    trap = const TRAP,
+);
+
+unsafe extern "C" {
+    static mut regrow_stubs: [u8; OWN_ROOM * STUB_LEN];
+}
 
 /// The process must have one thread. The error completes a sentence that ends in "because".
 pub fn install() -> Result<(), String> {
@@ -40,18 +77,21 @@ pub fn install() -> Result<(), String> {
 
     let len = (sites.len() + 1) * STUB_LEN;
     let access = ProtFlags::READ | ProtFlags::WRITE;
-    // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
-    let stubs = unsafe { mmap_anonymous(library.base as *mut _, len, access, MapFlags::PRIVATE) }
-        .map_err(|errno| format!("there is no memory for it ({errno})"))?;
-    if (stubs as usize).abs_diff(library.base) > 1 << 30 {
+    let is_near = |stubs: *mut std::ffi::c_void| (stubs as usize).abs_diff(library.base) <= 1 << 30;
+    let stubs = match (&raw mut regrow_stubs).cast() {
+        own if is_near(own) && sites.len() < OWN_ROOM => own,
+        // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
+        _ => unsafe { mmap_anonymous(library.base as *mut _, len, access, MapFlags::PRIVATE) }
+            .map_err(|errno| format!("there is no memory for it ({errno})"))?,
+    };
+    if !is_near(stubs) {
         return Err("there is no free memory near its C library".into());
     }
 
     let mut code = Assembler { bytes: Vec::with_capacity(len), origin: stubs as usize };
     let mut jumps: Vec<(Range<usize>, usize)> = Vec::new();
     for site in &sites {
-        jumps.push((site.displaced.clone(), code.here()));
-        code.stub(site, &library);
+        jumps.push((site.displaced.clone(), code.stub(site, &library)));
     }
     // This one answers without a system call, and the library calls it for itself too.
     jumps.push((library.clock_gettime..library.clock_gettime + JUMP_LEN, code.here()));
@@ -63,6 +103,7 @@ pub fn install() -> Result<(), String> {
     // SAFETY: the stubs fit in their mapping. Each jump replaces whole instructions that its stub
     // repeats, and no other thread exists that could be running them.
     unsafe {
+        mprotect(stubs, len, runnable | MprotectFlags::WRITE).map_err(forbidden)?;
         stubs.cast::<u8>().copy_from_nonoverlapping(code.bytes.as_ptr(), code.bytes.len());
         mprotect(stubs, len, runnable).map_err(forbidden)?;
         mprotect(text, text_len, runnable | MprotectFlags::WRITE).map_err(forbidden)?;
@@ -95,15 +136,19 @@ impl Assembler {
         self.origin + self.bytes.len()
     }
 
-    fn stub(&mut self, site: &Site, library: &Library) {
-        let Site { syscall, displaced } = site;
+    /// Returns the address at which it is entered.
+    fn stub(&mut self, site: &Site, library: &Library) -> usize {
+        let Site { syscall, displaced, keeps_frame } = site;
         let start = self.bytes.len();
+        self.bytes.resize(start + SKIPS_AT - (syscall - displaced.start), TRAP);
+        let entrance = self.here();
         self.bytes.extend(library.code(displaced.start..*syscall));
         self.bytes.extend(SKIP_RED_ZONE);
         self.bytes.extend(LOAD_RCX);
         self.bytes.extend((syscall + SYSCALL_LEN).to_le_bytes());
         self.far(FAR_CALL, entry::entry as *const () as usize);
         self.bytes.extend(UNSKIP_RED_ZONE);
+        assert_eq!(self.bytes.len() - start, UNSKIPPED_AT);
         if displaced.end == *syscall {
             self.bytes.extend([JUMP_IF_NOT_ZERO, JUMP_LEN as u8]);
             self.jump(*syscall);
@@ -113,7 +158,11 @@ impl Assembler {
             self.bytes.extend(library.code(*syscall..displaced.end));
             self.jump(displaced.end);
         }
-        assert!(self.bytes.len() - start <= STUB_LEN);
+        assert!(self.bytes.len() - start <= CALLER_AT);
+        self.bytes.resize(start + CALLER_AT, TRAP);
+        // Zero ends the unwinding.
+        self.bytes.extend(if *keeps_frame { syscall + SYSCALL_LEN } else { 0 }.to_le_bytes());
+        entrance
     }
 
     fn jump(&mut self, target: usize) {

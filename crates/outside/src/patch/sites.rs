@@ -15,6 +15,8 @@ pub struct Site {
     pub syscall: usize,
     /// The instructions that make way for the jump. They end at `syscall`, or else include it.
     pub displaced: Range<usize>,
+    /// Whether the function is unwound in the same way before and after each of them.
+    pub keeps_frame: bool,
 }
 
 /// The error is the address of a system call that may concern us, and has no room.
@@ -34,7 +36,9 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
         let syscall = all[index].ip() as usize;
         let free_from = sites.last().map_or(0, |last| last.displaced.end.max(last.syscall + SYSCALL_LEN));
         let displaced = function.room_at(index, free_from).ok_or(syscall)?;
-        sites.push(Site { syscall, displaced });
+        let mut moved = all.iter().filter(|it| displaced.contains(&(it.ip() as usize)));
+        let keeps_frame = !moved.any(changes_frame);
+        sites.push(Site { syscall, displaced, keeps_frame });
     }
     Ok(())
 }
@@ -85,6 +89,12 @@ impl Function<'_> {
     }
 }
 
+fn changes_frame(instruction: &Instruction) -> bool {
+    instruction.is_stack_instruction()
+        || instruction.op0_kind() == OpKind::Register
+            && matches!(instruction.op0_register(), Register::RSP | Register::RBP)
+}
+
 fn is_movable(instruction: &Instruction) -> bool {
     matches!(instruction.flow_control(), FlowControl::Next | FlowControl::Return)
         && !instruction.is_ip_rel_memory_operand()
@@ -103,7 +113,7 @@ mod tests {
     #[test]
     fn the_instruction_that_names_the_call_makes_way() {
         let write = [0xb8, 1, 0, 0, 0, 0x0f, 0x05, 0xc3];
-        assert_eq!(sites(&write), Ok(vec![Site { syscall: 105, displaced: 100..105 }]));
+        assert_eq!(sites(&write), Ok(vec![Site { syscall: 105, displaced: 100..105, keeps_frame: true }]));
     }
 
     #[test]
@@ -115,7 +125,7 @@ mod tests {
     #[test]
     fn a_call_that_a_loop_jumps_to_is_displaced_itself() {
         let retried = [0xb8, 24, 0, 0, 0, 0x0f, 0x05, 0x48, 0x85, 0xc0, 0x75, 0xf9, 0xc3];
-        assert_eq!(sites(&retried), Ok(vec![Site { syscall: 105, displaced: 105..110 }]));
+        assert_eq!(sites(&retried), Ok(vec![Site { syscall: 105, displaced: 105..110, keeps_frame: true }]));
     }
 
     #[test]

@@ -25,19 +25,21 @@ pub use timeline::{freeze, now_for_any_thread, thaw};
 pub use transfers::transfer_through_checkpoints;
 pub use waits::{length_of_wait, wait_through_checkpoints};
 
-use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
+use crate::{Session, identity};
 use readings::Source;
 use rustix::time::{ClockId, Timespec};
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-/// What the first incarnation's monotonic clocks showed when the job was created.
-static UPTIMES: OnceLock<[Duration; 3]> = OnceLock::new();
+/// What the first incarnation's monotonic clocks showed when the job was created, and how far its atomic time led the calendar.
+static UPTIMES: OnceLock<[Duration; 4]> = OnceLock::new();
 
+const OF_PROCESS: c_int = 2;
+const OF_THREAD: c_int = 6;
 const TICKS_PER_SECOND: u128 = 100;
 
 impl Session<'_> {
@@ -54,10 +56,17 @@ impl Session<'_> {
     pub(crate) fn set_clocks(&mut self) {
         let uptimes = self.remember(Question::about(libc::SYS_clock_gettime, 0), |_| {
             let clocks = [ClockId::Monotonic, ClockId::MonotonicRaw, ClockId::Boottime];
-            clocks.map(|clock| {
+            let [monotonic, raw, boot] = clocks.map(|clock| {
                 let now = timeline::now();
                 machine_clock(clock).saturating_sub(now)
-            })
+            });
+            // That is a whole number of seconds.
+            let calendar = machine_clock(ClockId::Realtime);
+            let mut atomic = Timespec::default();
+            let args = [libc::CLOCK_TAI as usize, &raw mut atomic as usize, 0, 0, 0, 0];
+            Syscall { number: libc::SYS_clock_gettime, args }.execute();
+            let lead = Duration::try_from(atomic).unwrap_or_default().saturating_sub(calendar).as_secs();
+            [monotonic, raw, boot, Duration::from_secs(lead)]
         });
         UPTIMES.get_or_init(|| uptimes);
     }
@@ -65,14 +74,23 @@ impl Session<'_> {
 
 /// What a clock measures, and what it shows when that is zero. A forked child keeps its parent's clocks.
 fn source_of(clock: c_int) -> Option<(Source, Duration)> {
-    let &[monotonic, raw, boot] = UPTIMES.get()?;
+    let &[monotonic, raw, boot, lead] = UPTIMES.get()?;
     match clock {
         libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => Some((Source::Calendar, timeline::created())),
+        libc::CLOCK_TAI => Some((Source::Calendar, timeline::created() + lead)),
         libc::CLOCK_MONOTONIC | libc::CLOCK_MONOTONIC_COARSE => Some((Source::Job, monotonic)),
         libc::CLOCK_MONOTONIC_RAW => Some((Source::Job, raw)),
         libc::CLOCK_BOOTTIME => Some((Source::Job, boot)),
         libc::CLOCK_PROCESS_CPUTIME_ID => Some((Source::Process, Duration::ZERO)),
         libc::CLOCK_THREAD_CPUTIME_ID => Some((Source::Thread, Duration::ZERO)),
+        // Such an id is the complement of a pid or a tid, followed by three bits that say what is measured.
+        ..0 if threads::is_rank() => match (!(clock >> 3), clock & 7) {
+            (pid, OF_PROCESS) if [0, identity::getpid(), threads::real_pid()].contains(&pid) => {
+                Some((Source::Process, Duration::ZERO))
+            }
+            (tid, OF_THREAD) if identity::is_own_thread(tid) => Some((Source::Thread, Duration::ZERO)),
+            _ => None,
+        },
         _ => None,
     }
 }
@@ -125,7 +143,23 @@ fn timeval(time: Duration) -> libc::timeval {
 pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
     let ticks = |time: Duration| (time.as_millis() * TICKS_PER_SECOND / 1000) as i64;
     match call.number {
-        libc::SYS_clock_gettime => call.output(1, timespec(read(call.int(0), Duration::ZERO, caller)?)),
+        libc::SYS_clock_gettime if let Some(now) = read(call.int(0), Duration::ZERO, caller) => {
+            call.output(1, timespec(now));
+        }
+        // Any other, such as the processor time of a second thread, is shown as the kernel has it.
+        libc::SYS_clock_gettime if source_of(call.int(0)).is_none() => {
+            let (result, now) = if_recorded(|session| {
+                session.remember(Question::about(call.number, 1), |_| {
+                    let mut now = [0i64; 2];
+                    let call = call.with(1, &raw mut now as usize);
+                    (identity::translate_thread(call).unwrap_or_else(|| call.execute()), now)
+                })
+            })?;
+            if result != 0 {
+                return Some(result);
+            }
+            call.output(1, now);
+        }
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
             match if_recorded(|session| session.read_usage(caller)) {
                 Some(usage) => call.output(1, usage),

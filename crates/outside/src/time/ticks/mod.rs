@@ -183,7 +183,12 @@ impl Ledger {
         let [then, truth_then] = std::mem::replace(&mut self.began, [now, truth]);
         let elapsed = now.saturating_sub(then).max(1);
         let rate = (truth.saturating_sub(truth_then) + elapsed / 2) / elapsed;
-        self.rate = if self.tick == 0 { 1 } else { rate.max(1).next_power_of_two() };
+        // Processor time comes in lumps, so a tick whose first reading came just before its end says nothing of the rate.
+        if self.tick == 0 {
+            self.rate = 1;
+        } else if elapsed >= self.tick / 2 {
+            self.rate = rate.max(1).next_power_of_two();
+        }
         self.last_holds = std::mem::take(&mut self.holds).max(1);
         let wanted = THRIFT * hold * self.last_holds;
         self.tick_wanted = wanted.clamp(SHORTEST_TICK, LONGEST_TICK).next_power_of_two();

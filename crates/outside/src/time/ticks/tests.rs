@@ -243,3 +243,29 @@ fn a_burst_of_readings_is_exact_and_the_budget_refills() {
         assert!((0..1000).filter(|_| is_spent(hold)).count() > 990);
     }
 }
+
+#[test]
+fn a_lump_of_processor_time_at_the_end_of_a_tick_does_not_widen_the_resolution() {
+    let mut ledger = Ledger::default();
+    let mut read = |now, truth| {
+        let (shown, unmoved, hold, resolution, must) = (0, 0, 100 * US, 1 << 26, Must::Nothing);
+        let (site, variant, sends, waited) = (0, 0, 0, 0);
+        ledger.advance(Reading {
+            now,
+            truth,
+            shown,
+            unmoved,
+            site,
+            variant,
+            sends,
+            hold,
+            waited,
+            resolution,
+            must,
+        });
+        ledger.resolution_wanted()
+    };
+    let (first, end) = (read(US, US), 1 << 30);
+    read(end - US, end - US);
+    assert_eq!(read(end, end + 4000 * US), first);
+}
