@@ -73,6 +73,7 @@ The [bugs](#bugs) follow the decisions.
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
+| [Suspicions about replay and storage](suspicions-replay-and-storage.md) | most were real and are fixed; the rest can cost time, but no data |
 
 ## Bugs
 
@@ -171,3 +172,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restore spoiled pending signals, and switched an interval timer off](bug-pending-signals.md) | only the set of signals was saved, and an expired timer reads as switched off |
 | [A late shutdown](bug-late-shutdown.md) | only a margin of time kept a job that SIGTERM had cut short from ending with 0 |
 | [Some clocks were not recorded](bug-clocks-that-were-not-recorded.md) | `CLOCK_TAI`, and processor time that was read by an id, differed in replay |
+| [The throttle took idle time for a slow link](bug-throttle-takes-idle-time.md) | short deposits were limited to their size over the interval |

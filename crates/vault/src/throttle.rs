@@ -30,7 +30,7 @@ pub struct Throttles(Mutex<HashMap<MachineId, Arc<Mutex<Limit>>>>);
 impl Throttles {
     pub fn join(&self, to: MachineId) -> Throttle {
         let limit = Arc::clone(self.0.lock().unwrap().entry(to).or_default());
-        limit.lock().unwrap().streams += 1;
+        limit.lock().unwrap().join();
         Throttle { limit, acknowledged: 0, applied: None }
     }
 
@@ -85,6 +85,12 @@ struct Period {
 }
 
 impl Limit {
+    fn join(&mut self) {
+        // The time between two checkpoints says nothing of the link.
+        self.period.take_if(|_| self.streams == 0);
+        self.streams += 1;
+    }
+
     fn observe(&mut self, now: Instant, bytes: u64, route: Route) {
         let Route { round_trip, least_round_trip: least, .. } = route;
         let fresh = || Period { start: now, bytes: 0, was_queued: true };
@@ -112,6 +118,21 @@ mod tests {
     use super::*;
 
     const CAPACITY: f64 = 100e6;
+
+    #[test]
+    fn the_time_between_short_deposits_is_not_taken_for_a_slow_link() {
+        let (throttles, start, round_trip) =
+            (Throttles::default(), Instant::now(), Duration::from_micros(100));
+        for round in 0..20 {
+            let throttle = throttles.join(MachineId(1));
+            let mut limit = throttle.limit.lock().unwrap();
+            for block in 0..4 {
+                let route = Route { round_trip, least_round_trip: round_trip, bytes_acknowledged: 0 };
+                limit.observe(start + Duration::from_millis(30_000 * round + block), 1 << 20, route);
+            }
+            assert!(limit.rate.is_none_or(|rate| rate > CAPACITY), "{:?}", limit.rate);
+        }
+    }
 
     /// The mean rate and queueing delay of a link that TCP would keep 20 ms full, after its first second.
     fn simulate(noise: Duration) -> (f64, f64) {
