@@ -173,3 +173,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A late shutdown](bug-late-shutdown.md) | only a margin of time kept a job that SIGTERM had cut short from ending with 0 |
 | [Some clocks were not recorded](bug-clocks-that-were-not-recorded.md) | `CLOCK_TAI`, and processor time that was read by an id, differed in replay |
 | [The throttle took idle time for a slow link](bug-throttle-takes-idle-time.md) | short deposits were limited to their size over the interval |
+| [A script that ran again saw its own writes, or halted for nothing](bug-script-sees-its-own-writes.md) | writes were not noted, and a missing log was taken for an empty one |
+| [A script could not end its rank](bug-script-ends-its-rank.md) | every death by a signal counted as a failure |
+| [A rank outlived its daemon](bug-rank-outlives-its-daemon.md) | the process between them did not die with its parent |
+| [An error in the dynamic loader was taken for a divergence](bug-loader-meets-an-outage.md) | its message and its exit were taken for the program's |

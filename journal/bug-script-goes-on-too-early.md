@@ -20,7 +20,7 @@ again. A successor that finds the mark halts.
 
 ## Cost
 
-A trap for any other signal, such as `TERM`, no longer runs while the program does: the rank is restarted instead. The board has one more word.
+A trap for any other signal, such as `TERM`, no longer runs while the program does: the rank is restarted instead ([`TERM` has since been added](bug-script-ends-its-rank.md)). The board has one more word.
 A failure while a script is in a trap for one of the three signals halts the job.
 
 ## Test

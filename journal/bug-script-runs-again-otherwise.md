@@ -38,5 +38,5 @@ An independent review ran some twenty common wrappers again. `[ -d out ] || mkdi
 `touch grid; [ -s grid ] || ...` still took a half-made file for a whole one. Hiding names and counting changes mended those.
 
 A second review ran 34 more. An `ln -s` with another target than the first time was told that it had succeeded, and the program got the old link. That now
-halts the job. Three tests are expected to fail: a look at a file that the script has opened and has yet to write, a machine with a copy of the job
+halts the job. Three cases [were mended later](bug-script-sees-its-own-writes.md): a look at a file that the script has opened and has yet to write, a machine with a copy of the job
 directory, and a hard link.

@@ -278,9 +278,7 @@ fn a_trap_that_asks_the_program_to_end_still_runs() {
     assert_eq!(signalled_within("asked", Signal::USR1).finish().read("log"), "done\n");
 }
 
-/// A known issue. The trap cannot be told from one that cleans up as the machine shuts down.
 #[test]
-#[should_panic(expected = "the request to end was lost")]
 fn a_trap_for_sigterm_that_asks_the_program_to_end_runs() {
     let mut job = signalled_within("terminated", Signal::TERM);
     let status = job.wait_to_see("its effect", |it| it.state == "finished" || it.ranks[0].incarnation > 0);

@@ -1,6 +1,7 @@
 //! What a script around the program does to files is done once, or the job halts.
 
-use regrow_tests::{Job, Program, repository, succeed};
+use regrow_tests::{Job, Process, Program, repository, succeed};
+use rustix::process::Signal;
 use std::path::Path;
 use std::process::Command;
 
@@ -554,9 +555,7 @@ fn a_script_that_runs_again_is_not_told_that_it_has_made_a_link_that_leads_elsew
     job.assert_halts(&["had changed", "/input the first time"]);
 }
 
-/// A known issue. The names that a script has changed are written down only in its own machine's job directory.
 #[test]
-#[should_panic(expected = "a half-made file was taken for a whole one")]
 fn a_script_that_runs_again_from_a_copy_of_the_job_directory_does_not_take_a_half_made_file() {
     let program = Program::new("loose_ends.c", "moved").through("wrappers.sh");
     let mut job = Job::init("-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h", &program);
@@ -568,9 +567,7 @@ fn a_script_that_runs_again_from_a_copy_of_the_job_directory_does_not_take_a_hal
     assert!(status.state == "halted" || is_whole, "a half-made file was taken for a whole one");
 }
 
-/// A known issue. Writes through a descriptor are not counted, so the name is no longer stale once it has been opened.
 #[test]
-#[should_panic(expected = "the script saw what it had yet to write")]
 fn a_script_that_runs_again_does_not_see_what_it_has_yet_to_write_to_an_open_file() {
     let mut job = wrapped("peeking");
     job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
@@ -579,23 +576,89 @@ fn a_script_that_runs_again_does_not_see_what_it_has_yet_to_write_to_an_open_fil
     assert!(status.state == "halted" || is_right(), "the script saw what it had yet to write");
 }
 
-/// A known issue. Only a directory and a symbolic link are recognised as what the script made the first time.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn a_script_that_makes_a_hard_link_runs_again() {
     let mut job = wrapped("doubled");
     job.wait_for_line("waiting").kill_rank(0).tell("go");
     job.stop();
 }
 
-/// A known issue. The second directory has another name, and the program would be told of the first.
 #[test]
-#[should_panic(expected = "the script could not run again")]
 fn a_script_that_makes_a_temporary_directory_runs_again() {
     let mut job = wrapped("temporary");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    let outcome = job.stop();
+    let names = std::fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("work.")).count(), 1);
+}
+
+#[test]
+fn a_script_that_reads_a_file_between_two_writes_runs_again() {
+    let mut job = wrapped("rereading");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    assert_eq!(job.stop().read("seen"), "deep\n");
+}
+
+#[test]
+fn a_script_that_runs_again_does_not_read_what_it_has_yet_to_write_through_the_same_descriptor() {
+    let mut job = wrapped("updating");
     job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/work."]);
-    panic!("the script could not run again");
+    job.assert_halts(&["had changed", "/notes the first time"]);
+}
+
+#[test]
+fn a_script_that_empties_its_lock_file_runs_again() {
+    let mut job = early("emptied-lock", "around.sh");
+    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
+    job.stop();
+}
+
+#[test]
+fn a_time_limit_around_the_program_ends_the_job() {
+    for (how, code) in [("timed", 124), ("timed-shell", 124), ("timed-hard", 137)] {
+        let mut job = wrapped(how);
+        let rank = job.wait_for_file("ready").process_of(0);
+        let line = std::iter::successors(Some(rank), |it| it.parent().and_then(Process::find));
+        // That is how `timeout` learns that the time is up.
+        line.take(3).find(|it| it.read("comm") == "timeout\n").unwrap().signal(Signal::ALARM);
+        let status = job.wait_to_see("its effect", |it| it.state != "running" || it.ranks[0].incarnation > 0);
+        assert_eq!(status.ranks[0].incarnation, 0, "{how}");
+        job.finish_with(code);
+    }
+}
+
+#[test]
+fn a_rank_under_two_scripts_ends_with_its_daemon() {
+    let program = Program::new("loose_ends.c", "nested").through("wrappers.sh");
+    let mut job = Job::init("-n 1 --machines 1", &program);
+    let rank = job.start_nodes(1).attach().wait_for_file("ready").process_of(0);
+    job.status().machines[0].pid.and_then(Process::find).unwrap().signal(Signal::KILL);
+    job.wait("the rank to end", |_| (!rank.is_alive()).then_some(()));
+}
+
+fn watched_by(watcher: &str) -> Job {
+    let mut job = Job::run("-n 2", &Program::new("loose_ends.c", watcher).through("wrappers.sh"));
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    job
+}
+
+#[test]
+fn a_rank_that_watches_a_script_by_its_id_waits_for_its_end() {
+    assert_eq!(watched_by("watched-by-rank").stop().stdout, "found\n");
+}
+
+/// A known issue. Nothing sees the calls of such a program.
+#[test]
+#[should_panic(expected = "it was told too early")]
+fn so_does_a_program_that_cannot_be_watched() {
+    assert!(watched_by("watched-unseen").stop().file("found").exists(), "it was told too early");
+}
+
+#[test]
+fn a_restored_rank_does_not_signal_whoever_has_its_scripts_id() {
+    let mut job = watched_by("signals-parent");
+    job.tell("stop");
+    job.assert_halts(&["sends a signal to the script"]);
 }
 
 #[test]

@@ -18,6 +18,7 @@ inside) mkdir -p inner; cd inner; (cd ..; "$@"); echo c >final ;;
 unlocks) exec 3>data; flock 3; "$@" 3>&-; exec 3>&-; flock -n data echo c >final ;;
 text) printf '"$@"\necho c >final\n' >data; bash -o pipefail data "$@" ;;
 unused) timeout 1h "$@" <<<1; echo c >final ;;
+emptied-lock) exec 9>lock; flock 9; "$@" ;;
 twice) "$@"; "$@" ;;
 fifo) mkfifo pipe; exec 3<>pipe; "$@" 3>&- ;;
 detached) (setsid sh -c 'until [ -e stop ] || [ ! -e "$PWD" ]; do sleep 0.1; done' &); "$@"; echo end ;;

@@ -121,7 +121,23 @@ int main(int argc, char **argv) {
         await("busy");
         usleep(100000);
         return 0;
-    } else if (is("watched")) {
+    } else if (is("signals-parent")) {
+        gate();
+        kill(getppid(), SIGUSR1);
+    } else if (is("watched-by-rank")) {
+        int script = getppid();
+        MPI_Bcast(&script, 1, MPI_INT, 0, MPI_COMM_WORLD);
+        if (rank == 0) gate();
+        MPI_Finalize();
+        if (rank == 0) return 0;
+        for (int is_there = 1; is_there; usleep(2000)) {
+            is_there = kill(script, 0) == 0;
+            if (is_there) put("asked", "w", "");
+        }
+        puts(access("part", F_OK) ? "missing" : "found");
+        put("asked", "w", "");
+        return 1;
+    } else if (is("watched") || is("watched-unseen")) {
         char pid[16];
         sprintf(pid, "%d\n", getppid());
         if (rank == 0) put("pid", "w", pid), gate();

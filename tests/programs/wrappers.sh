@@ -28,6 +28,20 @@ halves) [ -e grid ] || { echo north; await go; echo south; } >grid; exec "$@" ;;
 moved) [ -e grid ] || ! grep -qzx 'm[23]' /proc/$PPID/cmdline || { echo north; await go; echo south; } >grid; exec "$@" ;;
 chosen) [ -e newer ] && it=new || it=old; ln -s $it input; echo waiting; await go; "$@"; echo $it >used ;;
 peeking) exec 3>notes; [ -s notes ] && it=full || it=empty; echo note >&3; echo waiting; await go; "$@"; echo $it >seen ;;
+rereading) echo deep >input; it=$(<input); echo deep >input; echo waiting; await go; "$@"; echo $it >seen ;;
+updating) exec 3<>notes; read -r it <&3; echo note >&3; echo waiting; await go; "$@" ;;
+timed) timeout 1h "$@"; exit $? ;;
+timed-shell) timeout 1h bash -c 'trap "touch cleaned" EXIT; "$@"' - "$@"; exit $? ;;
+timed-hard) exec timeout -s KILL 1h "$@" ;;
+watched-by-rank) "$@" && { await asked; echo part >part; }; true ;;
+watched-unseen)
+    if "$@"; then
+        await asked; echo part >part
+    else
+        env -u LD_PRELOAD sh -c 'kill -0 "$(cat pid)" 2>/dev/null && touch found; touch asked'
+    fi
+    ;;
+signals-parent) trap : USR1; "$@"; true ;;
 doubled) : >input; ln input link; echo waiting; await go; exec "$@" ;;
 numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;
 emptied) python3 -c pass; echo waiting; await go; "$1" steps >out ;;

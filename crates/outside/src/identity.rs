@@ -34,6 +34,7 @@ pub fn translate(mut call: Syscall) -> Option<Returned> {
     let ids = match call.number {
         libc::SYS_getppid => return Some(PARENT.load(Relaxed).into()),
         libc::SYS_timer_create | libc::SYS_clock_getres => return None,
+        libc::SYS_kill if call.int(0) == PARENT.load(Relaxed) => return signal_parent(call),
         _ if shown == real => return None,
         // A thread learns that it is the main one by finding that its id is the process's.
         libc::SYS_gettid => return (call.execute() == real.into()).then_some(shown.into()),
@@ -51,6 +52,18 @@ pub fn translate(mut call: Syscall) -> Option<Returned> {
 /// Whether the caller has this id, or had it before a restore. Zero stands for the caller.
 pub fn is_own_thread(tid: i32) -> bool {
     tid == 0 || present_tid(tid).unwrap_or(tid) == rustix::thread::gettid().as_raw_nonzero().get()
+}
+
+/// The id of the first parent may be a stranger's by now.
+fn signal_parent(call: Syscall) -> Option<Returned> {
+    if crate::script::is_lost() && call.int(1) != 0 {
+        crate::script::halt(
+            "it sends a signal to the script that started it, which has no process between a failure and the end of \
+             the program. Use a file instead",
+        );
+    }
+    let parent = rustix::process::getppid()?;
+    Some(call.with(0, parent.as_raw_pid() as usize).execute())
 }
 
 /// A tid from before a restore lives on in the id of a thread's CPU clock, and in the C library's timers.

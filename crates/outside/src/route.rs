@@ -239,7 +239,9 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Sleep | Kind::Termination => None,
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
-        Kind::Identity => children::address(call).or_else(|| identity::translate(call)),
+        Kind::Identity => children::address(call)
+            .or_else(|| identity::translate(call))
+            .or_else(|| script::ids::check_in_rank(call, None)),
         Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
         Kind::Machine => None,
         Kind::Signal => crate::signals::set_action(call),
@@ -264,6 +266,7 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
                     translated = translated.with(argument, own.as_ptr() as usize);
                 }
             }
+            script::ids::check_in_rank(translated, Some(place));
             files::on_path(translated, place).or_else(|| (!paths.is_empty()).then(|| translated.execute()))
         }
     }

@@ -45,6 +45,8 @@ const COMPLAINT: u64 = CODE_SERVER_AT + LONGEST_PATH as u64;
 const HAS_LATE_INPUT: u64 = COMPLAINT + LONGEST_COMPLAINT as u64;
 const TERMINATOR: u64 = HAS_LATE_INPUT + 64;
 const IS_TERMINATED: u64 = TERMINATOR + 4;
+const ENDING_SIGNALS: u64 = IS_TERMINATED + 4;
+const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -170,6 +172,29 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_rank_left(&self) {
         self.set_word(HAS_RANK_LEFT, 1);
+    }
+
+    /// Whether the script has sent its rank a signal that is meant to end it, as `timeout` does.
+    pub fn is_script_ending_rank(&self) -> bool {
+        self.word(ENDING_SIGNALS) != 0
+    }
+
+    /// A death by such a signal is no failure.
+    pub fn has_script_sent(&self, signal: i32) -> bool {
+        (1..32).contains(&signal) && self.word(ENDING_SIGNALS) & 1 << signal != 0
+    }
+
+    pub fn note_ending_signal(&self, signal: i32) {
+        self.set_word(ENDING_SIGNALS, self.word(ENDING_SIGNALS) | 1 << signal);
+    }
+
+    /// When the job was made, if an earlier run of the script may have noted its changes in another job directory.
+    pub fn blind_since(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.long_word(BLIND_SINCE))).filter(|time| !time.is_zero())
+    }
+
+    pub fn set_blind_since(&self, time: Duration) {
+        self.set_long_word(BLIND_SINCE, time.as_nanos() as u64);
     }
 
     /// For a process of the script that has been restored: how its child ended, as `wait` would say.

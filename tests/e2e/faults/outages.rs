@@ -55,9 +55,7 @@ fn a_start_waits_for_the_working_directory() {
     cluster.finish_with(0);
 }
 
-/// A known issue. The loader does not try again, and what comes of that is taken for the program's own doing.
 #[test]
-#[should_panic(expected = "one error has halted the job")]
 fn a_start_outlasts_an_error_that_the_dynamic_loader_meets() {
     let program = Program::new("uninitialized.c", "").path.display().to_string();
     let mut job = Job::run("-n 1 --machines 5", &Program::new("unreadable.c", &program));

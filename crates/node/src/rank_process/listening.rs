@@ -20,6 +20,17 @@ pub struct News {
     pub proposals: Vec<Proposal>,
 }
 
+/// The line with which the dynamic loader gives up for an error of a file server. It has words for only one of those,
+/// and the others have numbers above 100.
+fn loaders_outage(stderr: &[u8]) -> Option<String> {
+    let is_outage = |line: &&str| {
+        let number = line.rsplit_once(": Error ").and_then(|(_, number)| number.parse::<u8>().ok());
+        line.contains(": error while loading shared libraries: ")
+            && (line.ends_with(": Input/output error") || number.is_some_and(|number| number > 100))
+    };
+    String::from_utf8_lossy(stderr).lines().find(is_outage).map(Into::into)
+}
+
 impl RankProcess {
     /// Whether `attend` has something to do that no further event will announce, and that cannot wait for a tick.
     pub fn has_news(&self) -> bool {
@@ -53,6 +64,10 @@ impl RankProcess {
             self.enter(Phase::Aborted(code));
         }
         let death = self.outwait_leftovers(death, news);
+        let death = death.map(|death| match death {
+            Death::Killed(signal) if self.board.has_script_sent(signal) => Death::Exited(128 + signal),
+            other => other,
+        });
         let with_output = death.is_some() || self.may_read();
         if let Err(Corrupt) = self.listen(with_output, now, news, registry) {
             tracing::warn!(
@@ -63,6 +78,8 @@ impl RankProcess {
         } else if lost_inner
             && !self.is_exiting
             && !self.board.has_rank_left()
+            // Then its parent ends the script if it has died of anything else.
+            && !self.board.is_script_ending_rank()
             && !matches!(self.phase, Phase::Aborted(_))
         {
             // Only its parent learns how it died. But a signal that has ended the script was most likely for both.
@@ -97,6 +114,15 @@ impl RankProcess {
             if let Some(process) = &mut self.process {
                 process.mute_pipes(is_resting, registry, tokens::of_rank(self.incarnation_id.rank));
             }
+        }
+        if self.phase == Phase::Starting
+            && self.incarnation_id.incarnation > 0
+            && let Some(reason) = loaders_outage(&output[1])
+        {
+            // Its predecessor did not print that, and the loader never tries again.
+            output[1].clear();
+            self.evict();
+            news.proposals.push(Proposal::Unfit { incarnation_id: self.incarnation_id, reason });
         }
         let missed = if with_output { self.link.missed() } else { 0 };
         let mut is_paused = false;

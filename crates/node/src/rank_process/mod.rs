@@ -32,7 +32,7 @@ use regrow_undo::outage::outlast;
 use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -175,6 +175,9 @@ impl RankProcess {
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
                 drop_stale_caches(&job, &launcher, blocking)?;
+                if checkpoint.is_none() && job.description().protection {
+                    note_beginning(&job, &board, blocking);
+                }
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input =
                     if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
@@ -356,6 +359,21 @@ pub fn cannot_start(incarnation_id: IncarnationId, job: &Job, error: &io::Error)
     Proposal::Unfit {
         incarnation_id,
         reason: format!("cannot start {}: {error}", job.description().program.display()),
+    }
+}
+
+/// A script that runs again learns from the job directory what it changed before. A copy of that directory lacks the
+/// notes of other machines, and shows it by lacking the marks of their incarnations. One that is missing is safe.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn note_beginning(job: &Job, board: &Board<File>, _: &Blocking) {
+    let marks = job.claims().join("begun");
+    let mark = |incarnation: u32| marks.join(format!("{}.{incarnation}", board.rank()));
+    let _ = [&job.claims(), &marks].map(|directory| rustix::fs::mkdir(directory, Mode::RWXU));
+    let _ = File::create(mark(board.incarnation()));
+    if (0..board.incarnation()).any(|earlier| outlast(|| fs::metadata(mark(earlier))).is_err()) {
+        board.set_blind_since(
+            job.description().created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
+        );
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Much that scripts do changes nothing the second time: `mkdir -p`, `ln -s`, or copying an input again.
 
-use super::{board, halt, turn, witness};
+use super::{board, halt, history, turn, witness};
 use crate::files::{Place, flags_of, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
@@ -21,15 +21,21 @@ pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
         (SYS_execve, _) if !is_first => check_program(call),
         (_, Some(place)) if is_a_file(call.path(place.argument)) => return check_path(call, place),
         (SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2, _) => check_write(call),
-        (SYS_ftruncate | SYS_fallocate, _) if !is_first => {
+        (SYS_ftruncate | SYS_fallocate | SYS_sendfile, _) if is_first => history::note_written(call.int(0)),
+        (SYS_copy_file_range | SYS_splice, _) if is_first => history::note_written(call.int(2)),
+        (SYS_ftruncate | SYS_fallocate, _) => {
             let size =
                 call.args[1] + if call.number == SYS_fallocate { call.args[2] + call.args[3] } else { 0 };
             if named_file(call.int(0)).is_some_and(|status| status.st_size as usize != size) {
                 refuse("resize", &path_of(call.int(0)));
             }
+            // `cp` ends a sparse file so. A length that is set first says nothing of the bytes.
+            if rustix::fs::tell(borrow(call.int(0).max(0))) == Ok(size as u64) {
+                history::note_filled(call.int(0));
+            }
         }
         // Whoever uses these falls back on reading and writing.
-        (SYS_sendfile | SYS_copy_file_range | SYS_splice, _) if !is_first => return Some(failure(EINVAL)),
+        (SYS_sendfile | SYS_copy_file_range | SYS_splice, _) => return Some(failure(EINVAL)),
         (SYS_ioctl, _) if !is_first && call.args[1] as u64 == FICLONE => return Some(failure(EOPNOTSUPP)),
         (SYS_mmap, _) if !is_first && is_shared_and_writable(call) && named_file(call.int(4)).is_some() => {
             refuse("map", &path_of(call.int(4)));
@@ -75,7 +81,7 @@ pub fn is_a_file(path: &[u8]) -> bool {
     !(is_device || path.starts_with(b"/proc/") || path.windows(11).any(|part| part == b"__pycache__"))
 }
 
-fn named_file(fd: RawFd) -> Option<Stat> {
+pub fn named_file(fd: RawFd) -> Option<Stat> {
     let status = (fd >= 0).then(|| rustix::fs::fstat(borrow(fd)).ok()).flatten()?;
     (is_regular(&status) && status.st_nlink > 0 && is_a_file(&path_of(fd))).then_some(status)
 }
@@ -117,8 +123,13 @@ fn check_open(call: Syscall, place: Place) -> Option<Returned> {
         (Turn::First, _) => {}
         (Turn::Repeated, Err(_)) if flags & O_CREAT != 0 => refuse("create", path),
         (_, Err(_)) => {}
-        (_, Ok(status)) if flags & O_TRUNC == 0 || status.st_size == 0 => {}
-        (Turn::Repeated, Ok(_)) if !super::history::has_emptied_before(call, place) => {}
+        (_, Ok(_)) if flags & O_TRUNC == 0 => {}
+        // Its time would move, and the rank would take that for a stranger's change to a file that it has locked.
+        (Turn::Repeated, Ok(status)) if status.st_size == 0 && call.number != SYS_creat => {
+            return Some(call.with(place.argument + 1, (flags & !O_TRUNC) as usize).execute());
+        }
+        (_, Ok(status)) if status.st_size == 0 => {}
+        (Turn::Repeated, Ok(_)) if !history::has_emptied_before(call, place) => {}
         // It was emptied the first time, and what it holds has been written since.
         (Turn::Repeated, Ok(_)) if call.number != SYS_creat => {
             return Some(call.with(place.argument + 1, (flags & !O_TRUNC) as usize).execute());
@@ -131,10 +142,9 @@ fn check_open(call: Syscall, place: Place) -> Option<Returned> {
 /// A write may repeat what the file holds. A filter on the rank's output may also go on from there.
 fn check_write(call: Syscall) {
     let fd = call.int(0);
-    if named_file(fd).is_none() {
-        return;
-    }
+    let Some(status) = named_file(fd) else { return };
     if turn() == Turn::First {
+        history::note_written(fd);
         return board().note_changed_files();
     }
     let bytes = crate::files::bytes_written_by(call);
@@ -149,6 +159,9 @@ fn check_write(call: Syscall) {
     let may_go_on = turn() == Turn::Repeated && board().rank_process().is_some();
     if !len.is_ok_and(|len| held[..len] == bytes[..len] && (len == bytes.len() || may_go_on)) {
         refuse("write other bytes to", &path_of(fd));
+    }
+    if at + bytes.len() as u64 >= status.st_size as u64 {
+        history::note_filled(fd);
     }
 }
 

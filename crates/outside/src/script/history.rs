@@ -4,31 +4,42 @@
 //! So a name that an earlier incarnation changed is *stale* until this one has changed it as often. A name that the
 //! script made is hidden from it until it makes that again. Any other look at a stale name halts the job, and so does
 //! reaching `MPI_Init` with one.
+//!
+//! What a file holds is judged apart from that. A script that runs again only repeats what is there, so it may look at a
+//! file that it has written exactly when it has begun that anew, and has come to its end.
 
-use super::changes::is_a_file;
+use super::changes::{is_a_file, named_file};
 use super::{board, halt};
 use crate::files::{Log, Name, Place, flags_of, parent, path_of, second_place, show};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use libc::*;
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// A script that has changed so much is not followed any further, and cannot run again.
-const LONGEST: u64 = 64 << 10;
+const LONGEST: u64 = 96 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Step {
     Begun,
     Failed,
-    /// A directory or a symbolic link.
+    /// A directory or a link.
     Made,
     /// Or created, as `cp` does the first time.
     Emptied,
     /// By an `open`.
     Created,
+    /// Through a descriptor, once or more.
+    Written,
+    /// A repeated write has reached the end of the file.
+    Filled,
+    /// In place of a path it has what `mktemp` was given.
+    Seed,
 }
 
 impl Step {
@@ -49,16 +60,71 @@ fn in_job_directory<T>(action: impl Fn(&Log) -> rustix::io::Result<T>) -> T {
         .unwrap_or_else(|errno| halt(&format!("its script cannot use the job directory: {errno}")))
 }
 
+fn entry(step: Step, path: &[u8]) -> Vec<u8> {
+    postcard::to_stdvec(&(board().incarnation(), step, path)).expect("a Vec has room")
+}
+
 fn note(step: Step, paths: &[Vec<u8>]) {
-    let entry = |path| postcard::to_stdvec(&(board().incarnation(), step, path)).expect("a Vec has room");
+    let _lifted = crate::lift_limits();
     let flags = OFlags::APPEND | if board().spans_hosts() { OFlags::SYNC } else { OFlags::empty() };
     in_job_directory(|log| {
         let file = log.open(&log_name(), flags)?;
         if rustix::fs::fstat(&file)?.st_size as u64 > LONGEST {
             return Ok(());
         }
-        log.write(file, &Vec::from_iter(paths.iter().flat_map(entry)))
+        log.write(file, &Vec::from_iter(paths.iter().flat_map(|path| entry(step, path))))
     });
+}
+
+/// The first time, before the script writes to a descriptor.
+pub fn note_written(fd: RawFd) {
+    /// The inode that this process has noted last.
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    if board().has_checkpoint() || named_file(fd).is_none_or(|it| LAST.swap(it.st_ino, Relaxed) == it.st_ino)
+    {
+        return;
+    }
+    // Any number of commands may print to one file.
+    let (path, _lifted) = (path_of(fd), crate::lift_limits());
+    let (bytes, _) = in_job_directory(|log| log.read(&log_name(), LONGEST)).unwrap_or_default();
+    let wanted = entry(Step::Written, &path);
+    if !bytes.windows(wanted.len()).any(|part| part == wanted) {
+        note(Step::Written, &[path]);
+    }
+}
+
+pub fn note_filled(fd: RawFd) {
+    if !board().has_checkpoint() && named_file(fd).is_some() {
+        note(Step::Filled, &[path_of(fd)]);
+    }
+}
+
+/// `getrandom` and `clock_gettime`. `mktemp` gets what it did the first time, so that it takes the same name. Any other
+/// program may be making a secret.
+pub fn repeat_seed(call: Syscall) -> Option<Returned> {
+    (is_command(&["mktemp"]) && !board().has_checkpoint()).then_some(())?;
+    let history = History::read();
+    let given_to = |incarnation| {
+        history.0.iter().filter(move |it| it.0 == incarnation && it.1 == Step::Seed).map(|it| &it.2)
+    };
+    let index = given_to(board().incarnation()).count();
+    let first = (0..board().incarnation()).find_map(|earlier| given_to(earlier).nth(index));
+    let (address, len, result) = match call.execute() {
+        failed @ ..0 => return Some(failed),
+        len if call.number == SYS_getrandom => (call.args[0], len as usize, len),
+        result => (call.args[1], size_of::<timespec>(), result),
+    };
+    // SAFETY: the kernel has just filled so much of the caller's buffer.
+    let bytes = unsafe { buffer(address, len) };
+    if let Some(first) = first.filter(|first| first.len() == len) {
+        bytes.copy_from_slice(first);
+    }
+    note(Step::Seed, &[bytes.to_vec()]);
+    Some(result)
+}
+
+fn is_command(names: &[&str]) -> bool {
+    rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
 }
 
 impl History {
@@ -94,14 +160,74 @@ impl History {
         earlier > own
     }
 
-    /// Whether the script's first change made this name, and this incarnation has not come so far.
-    fn is_hidden(&self, path: &[u8]) -> bool {
+    /// Whether the script's first change made this name.
+    fn is_made(&self, path: &[u8]) -> bool {
         let mut changes = 0;
-        let is_made = self.0.iter().filter(|entry| entry.2 == path).any(|&(_, step, _)| {
+        self.0.iter().filter(|entry| entry.2 == path).any(|&(_, step, _)| {
             changes += step.changes();
             changes == 1 && matches!(step, Step::Made | Step::Created)
-        });
-        is_made && matches!(self.tally(path, Step::changes), (1.., 0))
+        })
+    }
+
+    /// Whether it did, and this incarnation has not come so far.
+    fn is_hidden(&self, path: &[u8]) -> bool {
+        self.is_made(path) && matches!(self.tally(path, Step::changes), (1.., 0))
+    }
+
+    /// Whether the file holds just what this incarnation has written to it.
+    fn is_rewritten(&self, path: &[u8]) -> bool {
+        let own = self.0.iter().filter(|entry| entry.0 == board().incarnation() && entry.2 == path);
+        let own = Vec::from_iter(own.map(|entry| entry.1));
+        let is_begun_anew = own.contains(&Step::Emptied) || self.is_made(path) && own.contains(&Step::Begun);
+        let is_filled =
+            own.iter().rfind(|step| matches!(step, Step::Emptied | Step::Filled)) == Some(&Step::Filled);
+        let is_whole =
+            |it: rustix::fs::Stat| it.st_mode & S_IFMT == S_IFREG && (is_filled || it.st_size == 0);
+        is_begun_anew && rustix::fs::lstat(path).is_ok_and(is_whole)
+    }
+
+    /// Comes before a look at `name`, which leads to `target`.
+    fn refuse_look(&self, name: &[u8], target: Option<RawFd>, shows_contents: bool) {
+        let (place, status) = (target.map(path_of), target.and_then(|fd| rustix::fs::fstat(borrow(fd)).ok()));
+        let is_other_name = |path: &[u8]| {
+            let linked = status.filter(|it| it.st_nlink > 1 && it.st_mode & S_IFMT == S_IFREG);
+            linked.is_some_and(|one| {
+                rustix::fs::lstat(path).is_ok_and(|it| (it.st_dev, it.st_ino) == (one.st_dev, one.st_ino))
+            })
+        };
+        for (_, step, path) in &self.0 {
+            let is_meant = path == name || place.as_ref() == Some(path);
+            let is_ahead = match step {
+                Step::Written => shows_contents && (is_meant || is_other_name(path)),
+                _ => is_meant && self.is_stale(path),
+            };
+            if is_ahead && !self.is_rewritten(path) {
+                refuse(path);
+            }
+        }
+    }
+
+    /// The log lacks what earlier incarnations did, so whatever has changed `since` the job was made may be their doing.
+    fn refuse_new(&self, call: Syscall, place: Place, is_making: bool, since: Duration) {
+        let name = absolute(call, place);
+        let job = board().undo();
+        if self.tally(&name, Step::changes).1 > 0 || name.starts_with(&job[..=parent(&job).len()]) {
+            return;
+        }
+        let target =
+            open_target(place.directory, call.path(place.argument)).map(|it| path_of(it.as_raw_fd()));
+        let is_new = match is_newer(&name, since, false) {
+            Some(is_new) => is_new || target.is_ok_and(|it| is_newer(&it, since, false) == Some(true)),
+            // It may have been removed. `absolute` gives the root for a directory that is not there.
+            None => !is_making && parent(&name) != b"/" && is_newer(parent(&name), since, true) == Some(true),
+        };
+        let words = || super::read(crate::threads::real_pid() as u32, "cmdline");
+        if is_new && is_command(&["mkdir"]) && words().split(|&byte| byte == 0).any(|word| word == b"-p") {
+            // That does the same whether or not the directory is there.
+            note(Step::Begun, &[name]);
+        } else if is_new {
+            refuse_blindly(&name);
+        }
     }
 
     /// Whether the script has made or written this name. If it has removed it too, it cannot do that again, and halts.
@@ -130,6 +256,25 @@ fn refuse(path: &[u8]) -> ! {
     ))
 }
 
+fn refuse_blindly(path: &[u8]) -> ! {
+    halt(&format!(
+        "the script that starts it had to run again, and this machine's job directory does not show whether it had \
+         changed {} the first time. Share the job directory",
+        show(path)
+    ))
+}
+
+/// `None` if there is no such name. A directory counts from its birth, unless its `entries` are meant.
+fn is_newer(path: &[u8], since: Duration, entries: bool) -> Option<bool> {
+    let wanted = StatxFlags::TYPE | StatxFlags::CTIME | StatxFlags::BTIME;
+    let status =
+        rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC, wanted).ok()?;
+    let has_birth = status.stx_mask & StatxFlags::BTIME.bits() != 0;
+    let is_directory = u32::from(status.stx_mode) & S_IFMT == S_IFDIR;
+    let time = if is_directory && has_birth && !entries { status.stx_btime } else { status.stx_ctime };
+    Some(Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec) >= since && is_a_file(&[path, b"/"].concat()))
+}
+
 fn absolute(call: Syscall, place: Place) -> Vec<u8> {
     in_job_directory(|_| Name::of(place.directory, call.path(place.argument))).path()
 }
@@ -152,10 +297,22 @@ pub fn follow(
     place: Option<Place>,
     answer: impl FnOnce(Syscall) -> Option<Returned>,
 ) -> Option<Returned> {
-    if place.is_none() && call.number != SYS_getdents64 || board().has_checkpoint() {
+    // Opening a file to read and write it has counted as a change, and not as a look.
+    let reads_own = matches!(call.number, SYS_read | SYS_pread64 | SYS_readv)
+        && super::is_repeating()
+        && crate::undoing::calls::is_writable(call.int(0));
+    if place.is_none() && call.number != SYS_getdents64 && !reads_own || board().has_checkpoint() {
+        return answer(call);
+    }
+    if reads_own {
+        named_file(call.int(0)).inspect(|_| History::read().refuse_look(b"", Some(call.int(0)), true));
         return answer(call);
     }
     let Some(place) = place else {
+        let directory = || path_of(call.int(0));
+        if board().blind_since().is_some_and(|since| is_newer(&directory(), since, true) == Some(true)) {
+            refuse_blindly(&directory());
+        }
         return list(call, &History::read()).or_else(|| answer(call));
     };
     if call.path(place.argument).is_empty() || !is_a_file(call.path(place.argument)) {
@@ -168,6 +325,13 @@ pub fn follow(
         | SYS_renameat2 | SYS_truncate => true,
         _ => flags.is_some_and(|flags| flags & (O_ACCMODE | O_CREAT | O_TRUNC) != 0),
     };
+    if let Some(since) = board().blind_since() {
+        let removes = matches!(
+            call.number,
+            SYS_unlink | SYS_unlinkat | SYS_rmdir | SYS_rename | SYS_renameat | SYS_renameat2
+        );
+        history.refuse_new(call, place, is_change && !removes, since);
+    }
     let name = (!history.0.is_empty()).then(|| absolute(call, place));
     let is_hidden = name.as_ref().is_some_and(|name| history.is_hidden(name));
     let needs_name = matches!(call.number, SYS_unlink | SYS_unlinkat | SYS_rmdir | SYS_truncate)
@@ -183,10 +347,11 @@ pub fn follow(
         return Some(change(call, place, &history, || answer(made).unwrap_or_else(|| made.execute())));
     }
     // `cp` only chooses how to open its target. If it leaves that alone, the name stays stale.
-    if let Some(name) = name.filter(|_| rustix::thread::name().is_ok_and(|name| name.to_bytes() != b"cp")) {
-        let target =
-            open_target(place.directory, call.path(place.argument)).map(|file| path_of(file.as_raw_fd()));
-        history.refuse_stale(|path| path == name || target.as_deref() == Ok(path));
+    if let Some(name) = name.filter(|_| !is_command(&["cp"])) {
+        let target = open_target(place.directory, call.path(place.argument)).ok();
+        let is_stat = matches!(call.number, SYS_stat | SYS_lstat | SYS_newfstatat | SYS_statx);
+        let shows_contents = flags.is_some() || is_stat && !is_command(&["chmod", "chgrp", "ln"]);
+        history.refuse_look(&name, target.as_ref().map(AsRawFd::as_raw_fd), shows_contents);
     }
     answer(call)
 }
@@ -230,7 +395,7 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
     let paths = Vec::from_iter([Some(place), moved_to].into_iter().flatten().map(|it| absolute(call, it)));
     let (stale, is_mkdir) =
         (paths.iter().find(|path| history.is_stale(path)), matches!(call.number, SYS_mkdir | SYS_mkdirat));
-    let is_making = is_mkdir || matches!(call.number, SYS_symlink | SYS_symlinkat);
+    let is_making = is_mkdir || matches!(call.number, SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat);
     let (flags, found) =
         (flags_of(call, place), open_target(place.directory, call.path(place.argument)).map(drop));
     // `mkdir -p` tries every directory on its way.
@@ -240,9 +405,11 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
     note(Step::Begun, &paths);
     let mut result = make();
     // A link that the script would now make to something else is not the one that is there.
-    let is_same = || {
-        is_mkdir
-            || rustix::fs::readlink(&paths[0][..], Vec::new()).is_ok_and(|it| it.as_bytes() == call.path(0))
+    let file = |at: Place| in_job_directory(|_| Name::of(at.directory, call.path(at.argument))).file;
+    let is_same = || match second_place(call) {
+        _ if is_mkdir => true,
+        Some(source) => file(source) == file(place),
+        None => rustix::fs::readlink(&paths[0][..], Vec::new()).is_ok_and(|it| it.as_bytes() == call.path(0)),
     };
     if is_making && result == failure(EEXIST) && history.repeats(Step::Made, &paths[0]) && is_same() {
         result = 0;

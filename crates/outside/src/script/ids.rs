@@ -63,10 +63,15 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
         super::halt_by(
             board,
             &format!(
-                "its script or a child asks after process {pid}, which was the script of a rank that has been \
+                "it, its script or a child asks after process {pid}, which was the script of a rank that has been \
                  restarted, and has not finished. Wait with `kill -0`, or for a file"
             ),
         );
     }
     result
+}
+
+/// The same in the rank.
+pub fn check_in_rank(call: Syscall, place: Option<Place>) -> Option<Returned> {
+    (!crate::threads::is_inside()).then(|| check(&super::board(), call, place))?
 }

@@ -33,6 +33,10 @@ pub fn note_finalized() {
     HAS_FINALIZED.store(true, Relaxed);
 }
 
+pub fn is_lost() -> bool {
+    IS_LOST.load(Relaxed)
+}
+
 pub fn awaits_rank() -> bool {
     HAS_SCRIPT.load(Relaxed) && HAS_FINALIZED.load(Relaxed)
 }

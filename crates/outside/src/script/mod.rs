@@ -26,7 +26,7 @@ mod witness;
 pub use changes::{cannot_be_watched, may_change};
 pub use family::{link, read};
 pub use history::require_same_changes;
-pub use keeping::{Script, awaits_rank, leave_unrecorded, note_finalized};
+pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 
@@ -80,8 +80,12 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
+        SYS_getrandom | SYS_clock_gettime => history::repeat_seed(call),
         _ => {
             waiting::forestall(call, place);
+            if call.number == SYS_kill {
+                waiting::note_signal(call);
+            }
             if let Some(result) = ids::check(&board(), call, place) {
                 return Some(result);
             }

@@ -2,7 +2,7 @@
 //! rank keeps the image. If the rank is restored and then ends, the image is restored too, and its wait returns.
 
 use super::sharing::descriptors;
-use super::{TURN, board, end_incarnation, family};
+use super::{TURN, board, end_incarnation, family, witness};
 use crate::files::handlers::{Deed, mark_deed, unmark_deed};
 use crate::files::{Place, ProcessLocks};
 use crate::syscall::{Returned, Syscall};
@@ -10,6 +10,7 @@ use libc::*;
 use regrow_shm::fd;
 use regrow_snapshot::{Captured, Options, Staging};
 use rustix::fs::MemfdFlags;
+use rustix::process::{Pid, Signal};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -41,9 +42,10 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
     if board().has_rank_left() {
         return;
     }
-    // A trap for one of these signals is meant to act while the program runs, for example to ask it to end.
-    let is_trapped = |signal| ![SIG_DFL, SIG_IGN, handler_of(SIGVTALRM)].contains(&handler_of(signal));
-    if [SIGUSR1, SIGUSR2, SIGALRM].into_iter().any(is_trapped) {
+    if board().is_script_ending_rank() {
+        return mark_deed(Deed::Trap);
+    }
+    if has_trap() {
         let _ = rustix::thread::nanosleep(&SHUTDOWN.try_into().expect("it is short"));
         let own = crate::threads::real_pid() as u32;
         let is_below = |rank| !family::link(rank, "exe").is_empty() && family::ancestors(rank).contains(&own);
@@ -55,6 +57,35 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
         }
     }
     end_incarnation(&board())
+}
+
+/// A trap for one of these signals is meant to act while the program runs, for example to ask it to end.
+fn has_trap() -> bool {
+    let is_trapped = |signal| ![SIG_DFL, SIG_IGN, handler_of(SIGVTALRM)].contains(&handler_of(signal));
+    [SIGUSR1, SIGUSR2, SIGALRM, SIGTERM].into_iter().any(is_trapped)
+}
+
+/// Comes before `kill`. A rank that its own script ends has not failed, and must not be restarted.
+pub fn note_signal(call: Syscall) {
+    let (target, signal, own) = (call.int(0), call.int(1), crate::threads::real_pid());
+    let is_ending = [SIGHUP, SIGINT, SIGQUIT, SIGABRT, SIGKILL, SIGALRM, SIGTERM].contains(&signal);
+    let is_alive = |&rank: &u32| is_ending && !family::link(rank, "exe").is_empty();
+    let Some(rank) = board().rank_process().filter(is_alive) else { return };
+    let group = |pid: i32| rustix::process::getpgid(Pid::from_raw(pid)).ok().map(Pid::as_raw_pid);
+    let is_aimed = match target {
+        // That is how a shell dies of a signal that it has caught.
+        _ if target == own => false,
+        1.. => target as u32 == rank || family::ancestors(rank).contains(&(target as u32)),
+        0 => group(rank as i32) == group(own),
+        _ => group(rank as i32) == target.checked_neg(),
+    };
+    // Otherwise this is the trap for `EXIT` of a script that has been sent a signal itself.
+    let is_meant = CAPTURED_THREAD.load(Relaxed) != crate::threads::thread()
+        || has_trap()
+        || family::name(own as u32) == "timeout";
+    if is_aimed && is_meant {
+        board().note_ending_signal(signal);
+    }
 }
 
 fn has_effect(call: Syscall, place: Option<Place>) -> bool {
@@ -69,7 +100,8 @@ fn has_effect(call: Syscall, place: Option<Place>) -> bool {
 fn handler_of(signal: i32) -> usize {
     let mut action = [0usize; 4];
     let args = [signal as usize, 0, &raw mut action as usize, size_of::<u64>(), 0, 0];
-    Syscall { number: SYS_rt_sigaction, args }.execute();
+    let call = Syscall { number: SYS_rt_sigaction, args };
+    crate::signals::set_bare_action(call).unwrap_or_else(|| call.execute());
     action[0]
 }
 
@@ -96,8 +128,12 @@ pub fn wait(call: Syscall) -> Returned {
     let is_rank = board().rank_process() == Some(result as u32);
     let takes_rank_along = || CHILD_ABOVE_RANK.load(Relaxed) == result as i32 && !board().has_rank_left();
     if WIFSIGNALED(status) && (is_rank || takes_rank_along()) {
-        // The rank will be restarted, so what follows it in the script is not due yet.
-        end_incarnation(&board());
+        if !board().has_script_sent(WTERMSIG(status)) {
+            // The rank will be restarted, so what follows it in the script is not due yet.
+            end_incarnation(&board());
+        }
+        board().set_witness(Some(witness::UNRECORDED));
+        board().note_rank_left();
     } else if is_rank && WIFEXITED(status) {
         // It may have exited without the C library.
         board().note_rank_left();
@@ -138,6 +174,7 @@ fn leave_image() -> bool {
     let _lifted = crate::lift_limits();
     let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
+    die_with_parent();
     let published = match family::children(own)[..] {
         [child] => {
             // The capture makes calls of its own.
@@ -161,6 +198,11 @@ fn leave_image() -> bool {
     true
 }
 
+/// The rank and the first process do this too, so the whole line ends with a daemon that is killed.
+fn die_with_parent() {
+    let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+}
+
 fn refusal(reason: &str) -> Option<OwnedFd> {
     let file = rustix::fs::memfd_create(REFUSAL, MemfdFlags::CLOEXEC).ok()?;
     rustix::io::write(&file, reason.as_bytes()).ok().map(|_| file)
@@ -177,11 +219,12 @@ fn capture(child: i32, locks: ProcessLocks) -> Option<OwnedFd> {
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
+            die_with_parent();
             if let Err(reason) = locks.retake(&board()) {
                 super::halt(&format!("the script that started it cannot be brought back: {reason}"));
             }
             ENDED_CHILD.store(child, Relaxed);
-            let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::CHILD);
+            let _ = rustix::process::kill_process(rustix::process::getpid(), Signal::CHILD);
             None
         }
     }

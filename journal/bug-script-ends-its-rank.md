@@ -1,0 +1,25 @@
+# A script could not end its rank
+
+## How it showed
+
+When `timeout 1h ./model` fired, the rank was restarted and ran on. A trap for `TERM` that asked the program to end never ran.
+
+## Cause
+
+Every death by a signal counted as a failure. A captured script that acted was taken to be dying in a shutdown, unless it had a trap for one of three other signals.
+
+## Fix
+
+A script notes on the board a signal that it aims at its living rank, at a process above that, or at its group. A death by that signal is an exit, and the
+script goes on. A shell that dies of a signal itself, and kills the program from its trap for `EXIT`, notes nothing.
+
+`TERM` is a fourth signal whose trap may act. Its handler already waits for a shutdown to reach the daemon, and it leaves the same mark as the others.
+
+## Cost
+
+A script that has a trap for `TERM` and dies of a signal that was sent to it alone now runs its traps, and the job halts if the rank dies with it. Its rank
+used to be restarted. A restored rank has no `timeout` around it.
+
+## Test
+
+`scripts::a_time_limit_around_the_program_ends_the_job` and `loose_ends::a_trap_for_sigterm_that_asks_the_program_to_end_runs`.
