@@ -1,11 +1,13 @@
 """Checks the readings of MPI_Wtime that programs/regular.c left against the true times around each."""
 
+import bisect
 import itertools
 import struct
 from collections import defaultdict, namedtuple
 
 Reading = namedtuple("Reading", "number before shown after")
 RESOLUTION = 1e-6  # The program naps between readings, so they must be exact, whatever MPI_Wtick says.
+COARSEST = 2 ** 30 / 1e9  # The most that docs/limits.md allows MPI_Wtick to say.
 
 
 def incarnations(folder):
@@ -33,16 +35,27 @@ def errors(readings, origin):
         yield max(0, shown - (reading.after - origin.before), (reading.before - origin.after) - shown)
 
 
+def may_creep(predecessors):
+    """For how many readings a successor's clock may stay behind: those of about two seconds at its predecessors' best pace."""
+    times = sorted(reading.after for life in predecessors for reading in life)
+    return 32 * max(4, *(bisect.bisect(times, time + COARSEST / 16) - at for at, time in enumerate(times)))
+
+
+def judged(lives, place, resolution):
+    """The readings of one incarnation that must be true. A clock that ticks first creeps on for as long as a predecessor's may have."""
+    readings = fresh(lives[place], lives[:place])
+    if not place or resolution <= RESOLUTION:
+        return readings
+    first = errors(readings[:may_creep(lives[:place])], lives[0][0])
+    return readings[len(list(itertools.takewhile(lambda error: error > 1e-3, first))):]
+
+
 def complaints(lives, resolution=RESOLUTION):
     for place, life in enumerate(lives):
         for earlier, later in zip(life, life[1:]):
             if later.shown < earlier.shown:
                 yield f"reading {later.number:.0f} is {earlier.shown - later.shown:.6f} s before the last"
-        readings = fresh(life, lives[:place])
-        if place and resolution > RESOLUTION:
-            # A clock that ticks creeps on for as long as a predecessor's may have.
-            pairs = zip(readings, errors(readings, lives[0][0]))
-            readings = [reading for reading, _ in itertools.dropwhile(lambda pair: pair[1] > 1e-3, pairs)]
+        readings = judged(lives, place, resolution)
         for reading, error in zip(readings, errors(readings, lives[0][0])):
             if error > resolution:
                 yield f"reading {reading.number:.0f} of incarnation {place} is off by {error:.6f} s"

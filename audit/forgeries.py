@@ -148,6 +148,12 @@ FALSE_CLOCKS = {
     "jittery_clock": (lambda n: n + 0.02 * (n % 2), "is shown as"),
     "backward_clock": (lambda n: n - 2 * (n == 9), "before the last"),
 }
+# The readings between which each stands still. The rank is restarted at 3000.
+STANDSTILLS = {
+    "clock_that_stands_still": (1000, 2500),
+    "clock_that_stands_still_after_a_restart": (2990, 9000),
+    "clock_that_goes_on_late_after_a_restart": (2990, 6000),
+}
 
 
 def forgeries_caught(clean):
@@ -167,3 +173,8 @@ def false_clocks_caught():
     for name, (shown, complaint) in FALSE_CLOCKS.items():
         readings = [clock.Reading(n, n / 1e4, shown(n) / 1e4, n / 1e4) for n in range(1000)]
         yield name, any(complaint in text for text in clock.complaints([readings]))
+    # Each has a thousand readings a second, and the coarsest resolution.
+    for name, (since, until) in STANDSTILLS.items():
+        readings = [clock.Reading(n, n / 1e3, (since if since < n < until else n) / 1e3, n / 1e3) for n in range(9000)]
+        lives = [readings[:3000], readings[2000:]]
+        yield name, any("is off by" in text for text in clock.complaints(lives, clock.COARSEST))

@@ -35,9 +35,16 @@ def ticking_clock(job):
     job.advance(1000)
     job.kill_ranks(2, 5)
     job.advance(3000)
+
+    def would_show_a_standstill():
+        lasts = [clock.judged(lives, len(lives) - 1, clock.COARSEST) for lives in clock.incarnations(job.folder).values()]
+        return all(last and last[-1].before - last[0].after > 3 * clock.COARSEST for last in lasts)
+    while not would_show_a_standstill():
+        job.advance(1000)
     job.finish()
     ranks = clock.incarnations(job.folder)
     ticks = {rank: float((job.folder / f"{rank}.tick").read_text()) for rank in ranks}
+    require(max(ticks.values()) <= clock.COARSEST, f"MPI_Wtick is {max(ticks.values())} s", 32)
     found = [f"rank {rank}: {text}" for rank, lives in ranks.items() for text in clock.complaints(lives, ticks[rank])]
     require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
     if not any(error > 1e-3 for lives in ranks.values() for error in clock.errors(lives[0], lives[0][0])):

@@ -69,6 +69,11 @@ fn no_interval_is_off_by_more_than_the_resolution_even_with_the_option_that_once
 }
 
 #[test]
+fn nor_is_one_if_the_program_asks_for_the_resolution_only_at_its_end() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "late")).finish().assert_passed();
+}
+
+#[test]
 fn with_protection_off_no_clock_ticks() {
     Job::run("-n 2 --machines 2 --protection off", &Program::new("intervals.c", "exact"))
         .finish()

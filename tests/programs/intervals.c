@@ -1,6 +1,7 @@
 /* Holds each reading of a clock against the kernel's own, just before and just after it. No interval may be off by
  * more than the resolution that the clock reports: neither in a fast loop that sends, nor while the program spins.
- * No reading may be from the future, and no interval of the loop may be zero.
+ * No reading may be from the future or further behind than that, and no interval of the loop may be zero. With the
+ * argument `late` the program asks for the resolution only at its end, which lets that be 16 times as coarse.
  *
  * Some intervals may be off by a microsecond only: those of a program that seldom reads a clock, and with the argument
  * `exact` all of them. Even in a fast loop, a sleep or a spin must last as long as the program asked, and show it. */
@@ -12,6 +13,11 @@ enum { STEPS = 1000, SPINS = 20000, RARE = 10 };
 
 /* For the rounding of doubles. */
 static const double ROUNDING = 1e-8, EXACT = 1e-6;
+/* The resolutions that docs/limits.md gives. */
+static const double TICKING = (1 << 26) / 1e9, COARSEST = (1 << 30) / 1e9;
+
+/* The most by which any interval was off. */
+static double worst;
 
 typedef struct {
     double before, shown, after;
@@ -45,6 +51,8 @@ static Reading check(const char *name, double (*clock)(void), double resolution,
     REQUIRE(least - resolution - ROUNDING <= shown && shown <= most + resolution + ROUNDING,
             "%s shows %.3f us for %.3f to %.3f, and its resolution is %.3f", name, shown * 1e6, least * 1e6, most * 1e6,
             resolution * 1e6);
+    if (least - shown > worst) worst = least - shown;
+    if (shown - most > worst) worst = shown - most;
     return last;
 }
 
@@ -80,24 +88,40 @@ static void wait_in_a_fast_loop(int step) {
 /* `origin` is an exact reading. */
 static void examine(const char *name, double (*clock)(void), double resolution, Reading origin) {
     Reading reading = take(clock);
-    for (uint64_t step = 0, digest = 0; step < STEPS; step++) {
+    /* A clock that stood still would get three times too far behind. */
+    double until = reading.after + 3 * resolution;
+    int goes_on = 1;
+    for (uint64_t step = 1, digest = 0; goes_on; step++) {
         work(digest & 1 ? 300e-6 : 200e-6);
         Reading earlier = reading;
         reading = check(name, clock, resolution, reading);
         REQUIRE(reading.shown > earlier.shown, "%s shows an interval of %g s", name, reading.shown - earlier.shown);
         double ahead = reading.shown - origin.shown - (reading.after - origin.before);
         REQUIRE(ahead <= ROUNDING, "%s is %g s ahead", name, ahead);
+        double behind = reading.before - origin.after - (reading.shown - origin.shown);
+        REQUIRE(behind <= resolution + ROUNDING, "%s is %g s behind, and its resolution is %g", name, behind, resolution);
+        if (behind > worst) worst = behind;
         digest = pass_round(digest);
+        if (step % STEPS) continue;
+        goes_on = reading.before < until;
+        MPI_Bcast(&goes_on, 1, MPI_INT, 0, MPI_COMM_WORLD);
     }
     for (int spin = 0; spin < SPINS; spin++) reading = check(name, clock, resolution, reading);
 }
 
+static void ask_for_resolutions(double resolutions[2], double coarsest) {
+    struct timespec told;
+    clock_getres(CLOCK_MONOTONIC, &told);
+    resolutions[0] = seconds(told), resolutions[1] = MPI_Wtick();
+    for (int which = 0; which < 2; which++)
+        REQUIRE(resolutions[which] <= coarsest + 1e-12, "the resolution is %g s", resolutions[which]);
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "exact|ticking");
-    struct timespec resolution;
-    clock_getres(CLOCK_MONOTONIC, &resolution);
-    double coarsest = strcmp(argv[1], "exact") ? 0.07 : EXACT;
-    REQUIRE(seconds(resolution) <= coarsest && MPI_Wtick() <= coarsest, "the resolution is %g s", MPI_Wtick());
+    start(&argc, &argv, 1, "exact|ticking|late");
+    int is_late = !strcmp(argv[1], "late");
+    double resolutions[2] = {COARSEST, COARSEST};
+    if (!is_late) ask_for_resolutions(resolutions, strcmp(argv[1], "exact") ? TICKING : EXACT);
 
     Reading origins[2] = {take(monotonic), take(MPI_Wtime)};
     for (int operation = 0; operation < RARE; operation++) {
@@ -105,11 +129,15 @@ int main(int argc, char **argv) {
         for (int step = 0; step <= operation; step++) pass_round(0);
         check("one operation", MPI_Wtime, EXACT, first);
     }
-    examine("clock_gettime", monotonic, seconds(resolution), origins[0]);
-    examine("MPI_Wtime", MPI_Wtime, MPI_Wtick(), origins[1]);
+    examine("clock_gettime", monotonic, resolutions[0], origins[0]);
+    examine("MPI_Wtime", MPI_Wtime, resolutions[1], origins[1]);
     for (int step = 0; step < STEPS / 10; step++) {
         for (int more = 0; more < 10; more++) take_after_step(monotonic);
         wait_in_a_fast_loop(step);
     }
+    if (is_late) ask_for_resolutions(resolutions, COARSEST);
+    for (int which = 0; is_late && which < 2; which++)
+        REQUIRE(worst <= resolutions[which] + ROUNDING, "an interval was off by %g s, and the resolution is %g", worst,
+                resolutions[which]);
     return pass("intervals");
 }
