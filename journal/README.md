@@ -177,3 +177,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script could not end its rank](bug-script-ends-its-rank.md) | every death by a signal counted as a failure |
 | [A rank outlived its daemon](bug-rank-outlives-its-daemon.md) | the process between them did not die with its parent |
 | [An error in the dynamic loader was taken for a divergence](bug-loader-meets-an-outage.md) | its message and its exit were taken for the program's |
+| [Bounds on a machine's own files](bug-own-disk-bounds.md) | still open: a file beyond the first 65,536 is lost unnoticed, and a command's many deletions are not all counted |
+| [Machines that differ](bug-machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |

@@ -32,3 +32,12 @@ With a small store, checkpoints come more often and senders wait sooner. A full 
 `tuning::a_chosen_budget_fits_the_limits_of_the_daemons` and the three tests after it, `the_tails_of_all_that_the_logs_hold_fit_in_the_store` in `crates/job/src/tuning.rs`,
 and `a_log_spills_no_more_than_its_machine_has_room_for` in `crates/node/src/log/tests`.
 An independent review tried stores with no room at all, which showed the fault above, and limits on memory together with kills.
+
+## Still open
+
+Both have a test that is expected to fail, and no fix was tried.
+
+- With stores of 12 MiB and checkpoints of under 0.5 MiB, the whole tail of the least log does not fit. The job halts at a failure, and once did without one. With `--log-memory 1MiB` it survived a kill,
+  so a lower least budget would help: `limits/store-too-small-for-the-least-log`.
+- A log whose budget falls keeps what its receiver has yet to take, once `--log-spill` is used up. Only spilling beyond that option could give the memory back:
+  `tuning::a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still`.

@@ -24,3 +24,9 @@ Where answers really take a quarter of a second while logs are full, more checkp
 
 `a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped` and `nor_is_a_commit_waited_for_then` in `crates/protocol/tests/machine/checkpoint_replicator.rs`.
 An independent review read the change, and ran the simulator in all its modes with fresh seeds.
+
+## Still open
+
+`audit/frozen/check build bystanders-of-a-silent-rank` shows the wait that is left, and is expected to fail. With silences of 14 s it was 1.7 to 1.8 s three times, and 10.3 s once.
+With the default timeout it lasted until the verdict in 5 runs of 16. The documents allow a second and two deposits. The 10 s are those of a round that nobody is waiting for,
+so presumably the receiver had not learnt that its sender's log was full. That was not confirmed, and no fix was tried.

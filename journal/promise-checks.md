@@ -150,3 +150,27 @@ What such a process did to files, stdout or the messages of others is still judg
 
 **That filter has since been taken out,** so `ghosts-of-a-leg` is again exactly as strict as it was. It raises a false alarm in about one run of 20, when the old leg restarts a rank.
 A sound filter must know which leg each record came from.
+
+## 91cd4c9, with seed 271001
+
+This was one pass over all 78 scenarios, with `--minutes 0 --jobs 4`, in 8 minutes on four cores of a busy computer. Five runs were bad and none undecided:
+110 jobs, 819 faults, 15,775,718 messages and 1,241 incarnations. No message was lost, repeated, reordered or changed, and all 15 forgeries were caught.
+The five are those of a72a70a, for the same reasons, and they break P2, P3, P6, P7 and P18. P30, P57 and P58 held in part. `replay-stalls`, as it was frozen, held in ten more runs of 50 losses each.
+
+A new scenario, `bystanders-of-a-silent-rank`, also breaks P16: see [the silent vault](bug-silent-vault.md#still-open).
+
+### The checks are mended
+
+**"The port was still taken" was the checker's mistake.** A killed daemon's sockets stay open until its last thread has ended, for which that thread needs a core, and may have to come back from a disk.
+The checker saw only the first thread, and its own measure of the load stays low, since the kernel prefers a thread that mostly sleeps. With one thread of the daemon behind 900 busy loops,
+the old checker made that very complaint in 2 runs of 2, and measured a delay of 0.06 s. The two first cases left no record, so it is inferred that they were the same.
+The 2 s now count from when every killed process has ended. That held in 2 runs of 2, and a port that another process held for 4 s was still caught.
+
+**`ghosts-of-a-leg` knows each record's leg.** A record's name now has the session of its process, which is that of its daemon. Only the records of new processes in the old leg's sessions are set aside,
+and those processes must be gone. With the old leg's ranks killed to provoke it, all 45 runs held, with 6 such restarts. An extra record in the new leg was caught, though a claim of the old leg was forged to match.
+
+**The audit's `ticking-clock` would have passed a clock that stood still.** It excused a successor until its clock had caught up, and a run could be shorter than the resolution.
+A successor is now excused for the readings of about two seconds at most, each rank is judged for three times the coarsest resolution, and `MPI_Wtick` may not exceed that. Three clocks that stand still are among the forgeries.
+
+**`tests/programs/intervals.c`** allowed a resolution of 70 ms, compared only neighbouring readings, and always asked first. It now allows the 67.1 ms that the documents give, bounds how far a clock is behind,
+and has a second test that asks last, where the resolution may be 1,074 ms. Its first bound of 1 us still holds for rare readings, and with protection off. A ticking clock cannot meet it.

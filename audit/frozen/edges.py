@@ -443,3 +443,23 @@ def data_of_others(t):
     for description in earlier.glob("**/job.json"):
         description.unlink()
     t.expect("P9 P47", t.regrow("resume", earlier, "--check").returncode != 1, "beside a good archive, `resume --check` says that no job has been started")
+
+
+@scenario(25, recovers=False)
+def bystanders_of_a_silent_rank(t):
+    """Three groups never talk, and logs fill. Machines that have none of the first group's ranks or checkpoints fall silent in turn, each for 2 s."""
+    job = Job(t, 6, "--machines 6 --spares 6 --log-memory 32MiB --log-spill 1MiB --failure-timeout 60s", {"groups": 3, "mix": "n", "long": 2, "look": 16})
+    windows = []
+    for turn in range(8):
+        job.settle(checkpoints=job.latest["ranks"][0]["checkpoints"] + 2 if turn else 2)
+        needed = {job.host(rank) for rank in range(2)} | {path.parent.name for rank in range(2) for path in job.copies(rank)}
+        if names := sorted(set(job.up(busy=True)) - needed):
+            began, cure = now(), job.pause(t.random.choice(names))
+            sleep(2)
+            windows.append((began, now()))
+            cure()
+    job.finish()
+    if not windows:
+        raise Unfit("every machine with ranks holds something of the first group's")
+    gap = max(job.longest_gap(range(2), *window) for window in windows)
+    t.expect("P3 P6 P16", gap <= 1, f"ranks that need nothing from a silent machine stood still for {gap:.1f} s")

@@ -412,3 +412,16 @@ fn a_job_that_could_not_be_brought_back_is_not_stopped() {
     job.wait_for_line("under way").assert_refuses("stop job", "beside the rank");
     job.stop();
 }
+
+/// A known issue. The C library in an image holds pointers into the vdso, and nothing redirects them.
+#[test]
+#[should_panic(expected = "its kernel has another vdso")]
+fn a_job_is_resumed_under_a_kernel_with_another_vdso() {
+    let mut job = orphans("-n 5 --machines 5");
+    job.wait_for_progress().stop_with_archive();
+    job.resume_after_upgrade().tell("enough");
+    job.wait("its end", |job| job.has_ended().then_some(()));
+    let said = fs::read_to_string(job.path("console.err")).unwrap();
+    assert!(!said.contains("vdso"), "{said}");
+    job.finish();
+}

@@ -83,6 +83,15 @@ fn a_command_may_delete_thousands_of_the_ranks_files() {
     job.finish();
 }
 
+/// A known issue. The receipt lists 32 KiB of their paths, and the rest count as written for good.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job() {
+    let mut job = moved_while_doing("sweep");
+    job.tell("stop");
+    job.finish();
+}
+
 #[test]
 fn another_file_of_the_same_name_is_not_taken_for_it() {
     let mut job = doing("hold");

@@ -103,3 +103,28 @@ fn a_log_stays_within_a_small_store_in_memory() {
     cluster.wait_for_line("done 80%").kill_rank(1).wait_for_recovery();
     cluster.stop().assert_passed();
 }
+
+/// A known issue. What the receiver has yet to take may be neither dropped nor spilled.
+#[test]
+#[should_panic(expected = "the log is over its budget")]
+fn a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still() {
+    let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h --log-spill 16MiB";
+    let mut cluster = Cluster::init(options, &Program::new("flood.c", "slow 1000000"));
+    let leave = |cluster: &Cluster, mib: u64| {
+        cluster.shell(&format!("printf 'MemAvailable: %12d kB\\n' {} 1<>meminfo", mib << 10))
+    };
+    leave(&cluster, 1024);
+    for name in ["m0", "m1", "m2"] {
+        cluster.boot_after(name, "mount --bind meminfo /proc/meminfo");
+    }
+    cluster.attach().wait_until("a message", |status| status.ranks[1].deliveries > 0);
+    cluster.pause_rank(1);
+    cluster.wait_until("the log to fill", |status| status.ranks[0].log_bytes > 128 * MIB);
+    leave(&cluster, 0);
+    let lower = cluster.wait_until("a lower budget", |status| {
+        status.ranks[0].log_budget_bytes + 16 * MIB < status.ranks[0].log_bytes.max(128 * MIB)
+    });
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let held = cluster.status().ranks[0].log_bytes;
+    assert!(held <= lower.ranks[0].log_budget_bytes + MIB, "the log is over its budget");
+}

@@ -1,6 +1,6 @@
 //! A machine that is another computer, as far as a rank can tell.
 
-use crate::{Job, repository};
+use crate::{Job, repository, shared_library};
 use std::process::Command;
 
 impl Job {
@@ -8,6 +8,13 @@ impl Job {
     pub fn resume_after_reboot(&mut self) -> &mut Job {
         let mut command = self.workspace.command(repository().join("tests/programs/elsewhere.sh"));
         command.arg("0").arg(self.workspace.build.join("bin/regrow")).args(["resume", "job"]);
+        self.resume_by(command)
+    }
+
+    /// Like `resume`, as if the kernel had been upgraded: every process has another vdso.
+    pub fn resume_after_upgrade(&mut self) -> &mut Job {
+        let mut command = self.workspace.regrow("resume job");
+        command.env("LD_PRELOAD", shared_library("other_vdso.c"));
         self.resume_by(command)
     }
 

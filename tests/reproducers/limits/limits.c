@@ -150,6 +150,24 @@ static void watch(void) {
     exit(0);
 }
 
+static void exchange(void) {
+    static long out[8192], in[8192];
+    for (long step = 0, is_over = 0; !is_over; step++) {
+        for (int at = 0; at < 8192; at++) out[at] = random() << 33 ^ random();
+        MPI_Sendrecv(out, 8192, MPI_LONG, !rank, 0, in, 8192, MPI_LONG, !rank, 0, WORLD, MPI_STATUS_IGNORE);
+        if (step % 64) continue;
+        is_over = !rank && !access("stop", F_OK);
+        MPI_Bcast(&is_over, 1, MPI_LONG, 0, WORLD);
+    }
+}
+
+static void keep_open(void) {
+    int file = open("mounted/log", O_WRONLY);
+    write(file, "one\n", 4);
+    say("ready"), await("go");
+    write(file, "two\n", 4);
+}
+
 static void small_limit(void) { printf("%d\n", system("ulimit -f 1; rm -rf many")); }
 
 static void ignore(int signal) {}
@@ -168,7 +186,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &rank);
 #define CASE(name) if (!strcmp(argv[1], #name)) name();
     CASE(diverge) CASE(wild) CASE(spin) CASE(flood) CASE(threads) CASE(few_descriptors) CASE(large_messages) CASE(watch)
-    CASE(small_limit) CASE(reset_handler)
+    CASE(exchange) CASE(keep_open) CASE(small_limit) CASE(reset_handler)
     MPI_Finalize();
     return !strcmp(argv[1], "watch") ? 9 : 0;
 }

@@ -218,3 +218,20 @@ impl Session<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue. Nothing notes that there were more files than are remembered.
+    #[test]
+    #[should_panic(expected = "no trace of the result")]
+    fn a_file_that_is_written_among_very_many_still_counts_when_those_have_been_deleted() {
+        let mut disk = OwnDisk::default();
+        let many = Vec::from_iter((0..MOST_REMEMBERED).map(|at| format!("/many.{at}").into_bytes()));
+        many.iter().for_each(|path| disk.remember(path.clone(), 1));
+        disk.remember(b"/result".into(), 1);
+        many.iter().for_each(|path| disk.forget(path));
+        assert!(!disk.written.is_empty(), "there is no trace of the result");
+    }
+}
