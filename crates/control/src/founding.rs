@@ -1,16 +1,17 @@
 //! Before the start, when machines know each other only by name and address.
 //!
 //! The job's description fixes a few founders as Raft's first voters. Every founder says hello to them,
-//! and their leader proposes the start. Three things keep a restarted daemon from voting as its
+//! and their leader proposes the start. Four things keep a restarted daemon from voting as its
 //! predecessor, whose promises it has forgotten:
 //!
 //! 1. Only a `first_life` takes up a founding vote.
 //! 2. Each voter binds a founding vote to the first daemon that claims it, and hears no other.
 //! 3. Nobody who has heard that the job is under way proposes a start, and a start needs a hello from
 //!    every founder or a long wait, in which any running member says so.
+//! 4. A start needs most of all the founders in their first life, which each has only once.
 //!
 //! A window remains if a marker of a first life is wiped: before the start, towards voters that never
-//! heard the predecessor; or afterwards, if a majority of the founding voters restart so while no
+//! heard the predecessor; or afterwards, if a majority of all the founders restart so while no
 //! member can be reached. Either could start the job twice. The two would differ in lineage, and so
 //! ignore each other.
 
@@ -27,6 +28,8 @@ pub(crate) struct Founding {
     votes: Vec<Vote>,
     /// The latest daemon to say hello under each founder's name.
     arrivals: BTreeMap<String, (MachineId, Machine)>,
+    /// The founders that have said hello in their first life.
+    first_lives: BTreeSet<String>,
     /// Ticks since a new founder arrived.
     quiet: u64,
     /// Ticks since this machine started.
@@ -46,7 +49,14 @@ impl Founding {
         let founders = config.founders.iter().map(|founder| (founder, founder.rack.as_str())).collect();
         let vote = |founder: &Founder| Vote { founder: founder.clone(), holder: None, silence: 0 };
         let votes = spread(founders, voters_for(config.k)).into_iter().map(vote).collect();
-        let mut founding = Founding { votes, arrivals: BTreeMap::new(), quiet: 0, age: 0, under_way: false };
+        let mut founding = Founding {
+            votes,
+            arrivals: BTreeMap::new(),
+            first_lives: BTreeSet::new(),
+            quiet: 0,
+            age: 0,
+            under_way: false,
+        };
         founding.arrive(config, config.id, config.machine.clone(), config.first_life);
         founding
     }
@@ -77,6 +87,7 @@ impl Founding {
         let vote = self.votes.iter_mut().find(|vote| vote.founder.name == machine.name);
         let free = vote.filter(|vote| first_life && vote.holder.is_none());
         let has_bound = free.map(|vote| vote.holder = Some(Peer { id, address: machine.address })).is_some();
+        self.first_lives.extend(first_life.then(|| machine.name.clone()));
         self.arrivals.insert(machine.name.clone(), (id, machine));
         has_bound
     }
@@ -104,9 +115,16 @@ impl Founding {
             && self.votes.iter().any(|vote| vote.silence < pace::FAILURE)
     }
 
+    /// The founders that have not come in their first life, if they are too many. The job may be under way on them.
+    pub fn too_many_missing<'a>(&self, config: &'a Config) -> Option<Vec<&'a str>> {
+        let names = config.founders.iter().map(|founder| founder.name.as_str());
+        (2 * self.first_lives.len() <= config.founders.len())
+            .then(|| names.filter(|&name| !self.first_lives.contains(name)).collect())
+    }
+
     /// The start, once all founders have come, or the rest are no longer worth waiting for.
     pub fn berths(&self, config: &Config) -> Option<Vec<Berth>> {
-        if self.under_way || self.quiet < self.patience(config) {
+        if self.under_way || self.quiet < self.patience(config) || self.too_many_missing(config).is_some() {
             return None;
         }
         let berth = |(founder, ranks): (&Founder, _)| {

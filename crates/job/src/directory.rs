@@ -1,6 +1,7 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
 use crate::{Description, Error, FORMAT, files, legs, ownership};
+use regrow_control::{Event, What};
 use regrow_transport::{Credentials, Key};
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
@@ -227,7 +228,7 @@ impl JobDir {
     /// True only the first time that a daemon starts under `name`.
     ///
     /// A mark that cannot be made for certain counts as not the first. The daemon then joins as a
-    /// spare, which is always safe.
+    /// spare, which is always safe. So it does if the job is under way, since the marks may have been deleted.
     pub fn claim(&self, name: &str) -> bool {
         let directory = self.leg_path.join(STARTED);
         files::private_directory(&directory)
@@ -235,6 +236,13 @@ impl JobDir {
             .and_then(|mark| mark.sync_all())
             .and_then(|()| files::sync_directory(&directory))
             .is_ok()
+            && !self.is_under_way()
+    }
+
+    /// Whether a console has noted the start of this leg, as of each before it.
+    fn is_under_way(&self) -> bool {
+        let is_start = |event: &&Event| matches!(event.what, What::Started { .. } | What::Resumed { .. });
+        self.history(&[]).iter().filter(is_start).count() > self.leg as usize
     }
 
     /// False only if the file system can say that it is not.

@@ -92,6 +92,15 @@ fn a_name_has_one_first_life() {
 }
 
 #[test]
+fn and_none_once_the_job_is_under_way_though_its_mark_is_gone() {
+    use regrow_control::{Event, What};
+    let (_scratch, heard) = job();
+    let what = What::Started { ranks: 1, machines: 1 };
+    heard.keep_history(&[Event { number: 1, unix_ms: 1, what }]).unwrap();
+    assert!(!heard.claim("m0"));
+}
+
+#[test]
 fn announced_addresses_follow_the_founders() {
     let (_scratch, job) = job();
     let (founder, joiner) = (job.description().hosts[0].address, "[::1]:20001".parse().unwrap());

@@ -39,6 +39,8 @@ pub struct NodeOptions {
     pub address: Option<SocketAddr>,
     pub rack: Option<String>,
     pub store: Option<PathBuf>,
+    /// This process has been a daemon of the job before, whatever the job directory says.
+    pub has_served: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -110,7 +112,7 @@ pub fn start(
     let machine =
         roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
     let notify_of_view = notify.clone();
-    let mut config = description.config(me, machine, job.claim(&name));
+    let mut config = description.config(me, machine, job.claim(&name) && !options.has_served);
     config.contacts = job.addresses().split_off(description.hosts.len());
     let member =
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;

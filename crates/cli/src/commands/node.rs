@@ -100,8 +100,13 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
         .with_writer(move || writer.clone())
         .with_ansi(io::stderr().is_terminal())
         .init();
-    let options =
-        NodeOptions { name: args.name.clone(), address: Some(address), rack: args.rack.clone(), store };
+    let options = NodeOptions {
+        name: args.name.clone(),
+        address: Some(address),
+        rack: args.rack.clone(),
+        store,
+        has_served: restart.served_leg().is_some(),
+    };
     let code = regrow_node::run(&job, options);
     log.drain();
     // The daemon that made the claim is most likely still there.

@@ -146,6 +146,17 @@ impl Control {
     fn report_no_quorum(&self, seconds: f64) -> String {
         let me = &self.config.machine.name;
         if let Some(founding) = &self.founding {
+            // Only a voter hears the founders.
+            if let Some(missing) =
+                founding.too_many_missing(&self.config).filter(|_| self.consensus.is_some())
+            {
+                return format!(
+                    "{me} could not start or join the job in {seconds} s. A start needs most of its machines, \
+                     with daemons that have not run in it before (not {}).\nCheck that `regrow node` runs on \
+                     them, and that they can reach each other by both TCP and UDP.",
+                    list(missing.into_iter()),
+                );
+            }
             let silent: Vec<&str> = founding.silent_voters().filter(|name| name != me).collect();
             let missing =
                 if silent.is_empty() { String::new() } else { format!(" (not {})", list(silent.iter())) };

@@ -82,9 +82,8 @@ fn restarted_voters_never_found_a_second_job() {
     }
 }
 
-/// A known issue. The cluster notices the second start by its different first roster.
+/// The cluster notices a second start by its different first roster.
 #[test]
-#[should_panic(expected = "disagrees about version 1")]
 fn wiped_voters_that_are_cut_off_do_not_found_a_second_job() {
     let mut cluster = Cluster::new(1, 9, 1, 3).started();
     cluster.isolate(&[0, 1, 2]);
@@ -93,6 +92,26 @@ fn wiped_voters_that_are_cut_off_do_not_found_a_second_job() {
     }
     cluster.run(70 * SECOND);
     assert!((0..3).all(|voter| cluster.machines[voter].view.roster.version == 0));
+}
+
+#[test]
+fn nor_do_they_after_a_power_cut_that_has_left_the_others_their_disks() {
+    let mut cluster = Cluster::new(1, 9, 1, 3).started();
+    (0..9).for_each(|machine| cluster.power_off(machine));
+    (0..9).for_each(|machine| cluster.boot_as(machine, machine < 4));
+    cluster.until(200 * SECOND, |cluster| cluster.running().is_empty());
+    let Standing::CutOff(end) = &cluster.machines[0].view.standing else { panic!("{}", cluster.describe()) };
+    assert!(end.report.contains("(not m4, m5, m6, m7, m8)"), "{}", end.report);
+}
+
+/// A known issue. These know exactly what they would know at a first start to which two machines never came.
+#[test]
+#[should_panic(expected = "disagrees about version 1")]
+fn nor_do_most_of_all_founders() {
+    let mut cluster = Cluster::new(1, 5, 1, 3).started();
+    cluster.isolate(&[0, 1, 2]);
+    (0..3).for_each(|machine| cluster.boot_as(machine, true));
+    cluster.run(70 * SECOND);
 }
 
 #[test]
