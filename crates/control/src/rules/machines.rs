@@ -77,6 +77,19 @@ impl Ledger {
         self.live().filter(move |(_, other)| is_namesake(other)).map(|(id, _)| id)
     }
 
+    /// Whether a namesake keeps a daemon out for now. One at the same address has given up its port, and so is dead.
+    /// One elsewhere may be alive, and would come back to oust the newcomer in its turn.
+    pub(super) fn is_name_held(&self, machine: &Machine, born: u64) -> bool {
+        self.namesakes(machine).any(|other| {
+            if self.roster.machines[&other].address == machine.address {
+                // A request may outlive its daemon, and must not oust the one that came after.
+                self.births.get(&other) > Some(&born)
+            } else {
+                !self.suspects.contains(&other) || self.protected && self.would_expose(&[other].into())
+            }
+        })
+    }
+
     pub(super) fn join(&mut self, id: MachineId, machine: &Machine, born: u64) {
         let predecessors = self.namesakes(machine).collect();
         self.revise();

@@ -39,7 +39,7 @@ const EVENTS_KEPT: usize = 4096;
 pub enum Command {
     /// Starts the job on the founders that have come.
     Start(Vec<Berth>),
-    /// Adds a spare. Any member with its name or address is dead, unless that was born later.
+    /// Adds a spare. A member with its address is dead, unless that was born later. So is a silent one with its name.
     Join {
         id: MachineId,
         machine: Machine,
@@ -184,9 +184,7 @@ impl Ledger {
             Command::Start(_) => self.has_started(),
             _ if !self.has_started() => true,
             Command::Join { id, machine, born } => {
-                // A request may outlive its daemon, and must not oust the one that came after.
-                self.roster.machines.contains_key(id)
-                    || self.namesakes(machine).any(|other| self.births.get(&other) > Some(born))
+                self.roster.machines.contains_key(id) || self.is_name_held(machine, *born)
             }
             Command::Silence(silence) => !self.is_news(silence),
             Command::Propose(proposal) => !self.is_open(proposal),

@@ -43,6 +43,16 @@ fn a_machine_that_has_returned_is_the_last_spare_to_be_used() {
 }
 
 #[test]
+fn a_daemon_at_another_address_gets_a_name_only_once_its_holder_is_silent() {
+    let mut job = Job::on(6);
+    let twin = || Machine { address: machine(99, 0).address, ..machine(2, 0) };
+    assert!(job.join(10, twin()).lost().is_empty() && job.0.roster().machines.len() == 6);
+    job.decide(Command::Silence(Silence { suspects: ids([2]), ..Silence::default() }));
+    assert_eq!(job.join(10, twin()).repair().lost(), [2]);
+    assert_eq!(job.join(11, machine(2, 0)).lost(), [2], "the first has woken, and starts again");
+}
+
+#[test]
 fn without_a_spare_ranks_are_packed_evenly_until_k_machines_are_left() {
     let mut job = Job::on(6);
     assert_eq!(job.silence([0]).repair().can_lose(), 2);
