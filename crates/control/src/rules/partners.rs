@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// With fewer, every set has k members in one rack.
 pub(super) const ENOUGH_RACKS: usize = 3;
 
+/// A machine is full once it is in this many times the usual number of sets.
+const MOST_LOAD: usize = 2;
+
 pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
 
 /// Spreads each rack evenly along a line, so that any short stretch has as many racks as it can.
@@ -107,9 +110,14 @@ impl Pool {
         set.iter().filter(|&&member| self.machines[member].rack == self.machines[machine].rack).count()
     }
 
+    fn most_load(&self) -> usize {
+        MOST_LOAD * (2 * self.k - 1)
+    }
+
     fn is_ideal(&self, set: &[usize]) -> bool {
         let is_first_of_rack = |&i: &usize| self.rack_mates(&set[..i], set[i]) == 0;
         set.len() == self.width
+            && set.iter().skip(1).all(|&member| self.machines[member].load <= self.most_load())
             && set.iter().all(|&member| self.rack_mates(set, member) <= self.rack_limit)
             && (0..self.k.min(set.len())).filter(is_first_of_rack).count() == self.k.min(self.racks)
     }
@@ -124,12 +132,19 @@ impl Pool {
                 let mates = self.rack_mates(&set, machine);
                 let Candidate { doubted, load, .. } = self.machines[machine];
                 let old_place = kept.iter().position(|&member| member == machine).unwrap_or(usize::MAX);
-                let cost = (wants_new_rack && mates > 0, old_place, doubted, load, mates);
+                let cost =
+                    (load >= self.most_load(), wants_new_rack && mates > 0, old_place, doubted, load, mates);
                 (mates < self.rack_limit && !set.contains(&machine)).then_some((cost, machine))
             };
             let best =
                 (1..count).filter_map(|step| rate((owner + step) % count)).min_by_key(|&(cost, _)| cost);
-            set.push(best.expect("the width is what the racks allow").1);
+            let ((is_full, ..), best) = best.expect("the width is what the racks allow");
+            // The few machines of a small rack would otherwise log for the whole job. A set that is one short
+            // survives as many losses, and only has one stand-in fewer.
+            if is_full && set.len() >= (2 * self.k - 2).max(self.k) {
+                break;
+            }
+            set.push(best);
         }
         set.iter().for_each(|&member| self.machines[member].load += 1);
         set

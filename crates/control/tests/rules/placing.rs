@@ -105,6 +105,25 @@ fn a_joiner_improves_short_sets_and_sets_poor_in_racks() {
     assert_eq!(job.join(15, machine(15, 3)).rank(0).sets.len(), 1, "a good set is left alone");
 }
 
+#[test]
+fn no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_lost_meanwhile() {
+    for (k, racks) in [(2, 3), (3, 3), (4, 3), (4, 4), (5, 5)] {
+        let (size, usual) = (24, 2 * k - 1);
+        let mut job = Job::in_racks(k, &vec![size; racks]);
+        job.decide(Command::Silence(Silence::overdue((0..size).map(MachineId)))).repair();
+        for id in 0..size {
+            assert_eq!(job.join(1000 + id, machine(id, 0)).repair().can_lose() as usize, k - 1);
+            let most = job.loads().into_values().max().unwrap();
+            assert!(most <= 2 * usual + 1, "k = {k}, {racks} racks: a machine is in {most} sets");
+            let mut trial = Job(job.0.clone());
+            trial.decide(Command::Silence(Silence::overdue((size..2 * size).map(MachineId))));
+            assert!(trial.0.roster().is_lost(MachineId(size)) && trial.0.roster().end.is_none());
+        }
+        let ranks = 0..job.0.roster().ranks.len() as Rank;
+        assert!(ranks.into_iter().all(|rank| job.set(rank).len() == usual), "k = {k}, {racks} racks");
+    }
+}
+
 /// Also prints the figures in `journal/replica-sets.md`.
 #[test]
 #[expect(clippy::disallowed_macros, reason = "the journal quotes these figures")]
