@@ -97,6 +97,11 @@ impl Inquests {
         self.open.get_mut(&machine).map(|inquest| inquest.refused.get_or_insert(inquest.age)).is_some()
     }
 
+    /// Its daemon is alive, so it gets as long as any silent machine.
+    pub fn disregard_refusal(&mut self, machine: MachineId) {
+        self.open.entry(machine).and_modify(|inquest| inquest.refused = None);
+    }
+
     pub fn adjourn(&mut self, ticks: u64) {
         self.adjourned = self.adjourned.max(ticks);
     }

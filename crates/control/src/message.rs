@@ -105,6 +105,9 @@ pub(crate) enum Body {
     Decisions(Vec<Decision>),
     /// The whole state as of the header's `index`, for a machine that is too far behind.
     Ledger(Box<Ledger>),
+
+    /// Tells a voter that the sender hears nobody. If its port refuses, that is a firewall's doing.
+    Deaf,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

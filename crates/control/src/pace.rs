@@ -27,8 +27,10 @@ pub const RUMOUR: u64 = 5;
 pub const HELLO: u64 = 5;
 /// An inquest this old makes a suspect, which `regrow status` shows and the rules avoid.
 pub const SUSPECT: u64 = 10;
-/// A machine whose port refuses connections has this long to answer by some other path.
-pub const REFUSED: u64 = 3;
+/// A machine whose port refuses connections has this long to answer by some other path, or to say that it is `DEAF`.
+pub const REFUSED: u64 = DEAF + 2;
+/// A machine that has received nothing for this long has missed all answers to a heartbeat.
+pub const DEAF: u64 = BEAT + 1;
 /// The first voter stands for election after this long without a leader, and the others a beat apart.
 pub const ELECTION: u64 = 10;
 /// Without a pulse for this long, a machine may itself be the one that is cut off.

@@ -63,6 +63,10 @@ impl Watch {
         self.neighbours.iter().filter(|(_, has_answered)| !**has_answered).map(|(&id, _)| id)
     }
 
+    pub fn has_reached_all(&self) -> bool {
+        self.strangers().next().is_none()
+    }
+
     fn has_reached(&self, machine: MachineId) -> bool {
         self.neighbours.get(&machine) == Some(&true)
     }

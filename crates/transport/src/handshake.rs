@@ -19,7 +19,7 @@ use snow::HandshakeState;
 use std::io::Read;
 
 /// Raise this when any message between daemons, or from clients, changes.
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 
 const MAGIC: &[u8; 6] = b"regrow";
 const PATTERN: &str = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";

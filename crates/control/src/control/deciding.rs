@@ -170,7 +170,7 @@ impl Control {
         } else if std::mem::replace(&mut self.agenda.led_term, group.term()) != group.term() {
             self.beat();
             // Its inquests may have aged while nobody could hear it. Now that some can, it asks once more.
-            self.inquests.adjourn(pace::REFUSED);
+            self.inquests.adjourn(pace::RETRY);
         }
         for (index, batch) in progress.committed {
             self.history.commit(index, batch);

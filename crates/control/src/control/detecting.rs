@@ -76,6 +76,15 @@ impl Control {
         if self.tick.is_multiple_of(pace::KEEP_WARM) {
             self.keep_paths_warm();
         }
+        // After the failure timeout it is lost either way. And at a large job's start, when all paths are cold, all would call.
+        if (pace::DEAF..pace::FAILURE + pace::SUSPECT).contains(&(self.tick - self.last_heard))
+            && self.watch.has_reached_all()
+        {
+            self.ledger()
+                .voting_machines()
+                .into_iter()
+                .for_each(|voter| self.send_to_member(voter, &Body::Deaf));
+        }
         let is_news = |(machine, evidence): &(MachineId, Evidence)| {
             *evidence == Evidence::Testimony || !self.ledger().suspects().contains(machine)
         };

@@ -55,6 +55,8 @@ pub struct Control {
     swim: Swim,
     watch: Watch,
     inquests: Inquests,
+    /// The tick in which it last received anything.
+    last_heard: u64,
     /// How many pings it has sent.
     pings: u64,
     /// The tick at which each broken connection was reported, for as long as repeats are ignored.
@@ -95,6 +97,7 @@ impl Control {
             neighbours: Neighbours::default(),
             watch: Watch::default(),
             inquests: Inquests::default(),
+            last_heard: 0,
             pings: 0,
             hints: Vec::new(),
             outputs: VecDeque::new(),
@@ -119,6 +122,7 @@ impl Control {
         if header.pulse.started || self.founding.is_some() {
             self.contact.hear(header.pulse);
         }
+        self.last_heard = self.tick;
         let from = header.from;
         match body {
             Body::Hello { machine, first_life, born } => self.greet(from, machine, first_life, born),
@@ -138,6 +142,7 @@ impl Control {
             }
             Body::Vouch { target, asked } => self.take_answer(target, asked, false),
             Body::Report(findings) => self.take_report(from.id, &findings),
+            Body::Deaf => self.inquests.disregard_refusal(from.id),
             Body::Raft(bytes) => self.take_raft(from.id, &bytes),
             Body::Submit { commands, hops } => self.take_submission(commands, hops),
             Body::Fetch => self.serve(from, header.index),

@@ -39,6 +39,41 @@ fn a_killed_daemon_is_lost_within_a_second_even_if_it_led() {
     });
 }
 
+/// A firewall rejects what `cut` cuts off from one machine, for most of the failure timeout and then for good.
+fn rejected(cut: fn(&mut Cluster, &[usize])) {
+    for_seeds(60, |seed| {
+        let mut cluster = Cluster::new(seed, 8, 1, 3).started();
+        let delay = cluster.random_time(2 * SECOND);
+        cluster.run(delay);
+        let victim = seed as usize % 8;
+        let reject = |cluster: &mut Cluster| {
+            cut(cluster, &[victim]);
+            cluster.rejecting.insert(victim);
+            cluster.break_connection((victim + 1) % 8, victim);
+        };
+        reject(&mut cluster);
+        cluster.run(2 * SECOND);
+        cluster.cuts.clear();
+        cluster.rejecting.clear();
+        cluster.run(5 * SECOND);
+        assert!(cluster.lost().is_empty(), "a healthy machine was replaced");
+        reject(&mut cluster);
+        cluster.until(5 * SECOND, |cluster| cluster.lost() == [victim].into());
+    });
+}
+
+#[test]
+fn a_machine_whose_firewall_rejects_what_comes_in_gets_the_whole_failure_timeout() {
+    rejected(Cluster::deafen);
+}
+
+/// A known issue. Nothing tells this machine from one whose daemon has died.
+#[test]
+#[should_panic(expected = "a healthy machine was replaced")]
+fn so_does_one_whose_firewall_lets_nothing_out_either() {
+    rejected(Cluster::isolate);
+}
+
 #[test]
 fn any_rack_may_be_lost() {
     for (machines, racks) in [(18, 3), (40, 4), (96, 8)] {

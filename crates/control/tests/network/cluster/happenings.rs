@@ -102,9 +102,10 @@ impl Cluster {
             }
             Output::Knock { at, address } => {
                 let to = index(address);
-                if self.machines[to].refuses
-                    && !self.cuts.contains(&(from, to))
-                    && !self.cuts.contains(&(to, from))
+                if self.rejecting.contains(&to)
+                    || self.machines[to].refuses
+                        && !self.cuts.contains(&(from, to))
+                        && !self.cuts.contains(&(to, from))
                 {
                     self.schedule(arrival, from, Happening::Refused(at));
                 }

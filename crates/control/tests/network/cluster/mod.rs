@@ -32,6 +32,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(usize, usize)>,
     /// These get datagrams, and no frames.
     pub firewalled: BTreeSet<usize>,
+    /// A firewall refuses connections to these, whatever else is cut.
+    pub rejecting: BTreeSet<usize>,
     /// Of what these send, only datagrams arrive.
     pub narrow: BTreeSet<usize>,
     /// A digest of everything sent.
@@ -97,6 +99,7 @@ impl Cluster {
             cold_path: Duration::ZERO,
             cuts: BTreeSet::new(),
             firewalled: BTreeSet::new(),
+            rejecting: BTreeSet::new(),
             narrow: BTreeSet::new(),
             trace: DefaultHasher::new(),
             founders: (0..machines).map(founder).collect(),
@@ -158,7 +161,12 @@ impl Cluster {
     pub fn kill(&mut self, machine: usize) {
         self.power_off(machine);
         self.machines[machine].refuses = true;
-        let (id, witness, now) = (self.id(machine), self.any(), self.now);
+        let witness = self.any();
+        self.break_connection(witness, machine);
+    }
+
+    pub fn break_connection(&mut self, witness: usize, machine: usize) {
+        let (id, now) = (self.id(machine), self.now);
         self.machines[witness].control.as_mut().unwrap().handle_unreachable(now, id);
         self.collect(witness);
     }

@@ -1,0 +1,25 @@
+# A firewall that rejected packets cost a machine at once
+
+## How it showed
+
+With `--failure-timeout 30s`, a firewall rejected all that came to one machine for 5 s. The machine was replaced.
+
+## Cause
+
+A refused connection shortened the voters' inquest to three ticks, and a firewall refuses just as a kernel does for a daemon that has died.
+
+## Fix
+
+A daemon that has received nothing for three ticks tells the voters so, on every tick. They then disregard the refusal, and it gets the whole timeout.
+A refusal now takes five ticks to count, so that this word comes in time.
+
+If the firewall lets nothing out either, the voters see exactly what they see of a dead daemon. Only giving every killed daemon the whole timeout would cure that.
+That was not done: it would lengthen each such recovery by nearly `--failure-timeout`, to save a rare restart.
+
+## Cost
+
+A killed daemon is found two ticks later, which is 0.2 s by default. The protocol has one more message.
+
+## Test
+
+`a_machine_whose_firewall_rejects_what_comes_in_gets_the_whole_failure_timeout` in `crates/control/tests/network/failures.rs`. The one after it is expected to fail.
