@@ -38,6 +38,11 @@ impl Links {
         self.bad.retain(|&peer, _| seems_alive(peer, view));
     }
 
+    /// A link that has mended starts afresh. Short frames prove nothing, since some links lose only large packets.
+    pub fn tick(&mut self, now: Time, mut proves_sound: impl FnMut(MachineId) -> bool) {
+        self.bad.retain(|&peer, &mut (_, latest)| now < latest + MENDED_AFTER && !proves_sound(peer));
+    }
+
     pub fn handle_failure(&mut self, failure: &Failure, view: &View, now: Time) -> Option<Proposal> {
         let peer = failure.peer.filter(|&peer| seems_alive(peer, view))?;
         self.judge(peer, failure, now)
@@ -51,7 +56,6 @@ impl Links {
             self.bad.remove(&peer);
             return None;
         }
-        self.bad.retain(|_, &mut (_, latest)| now < latest + MENDED_AFTER);
         let (first, latest) = self.bad.entry(peer).or_insert((now, now));
         *latest = now;
         let urgency = match now - *first {
@@ -91,6 +95,11 @@ mod tests {
     #[test]
     fn a_link_that_is_always_reset_before_a_frame_gets_through_is_bad() {
         assert_eq!(after_resets(|_| false), Some(Urgency::Overdue));
+    }
+
+    #[test]
+    fn the_frame_that_tries_a_link_is_no_message() {
+        assert!(regrow_protocol::message::Message::decode(&[0xfe; 64]).is_none());
     }
 
     #[test]

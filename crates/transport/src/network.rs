@@ -70,6 +70,9 @@ pub trait DataNetwork {
     /// The bytes that were posted for `peer`, and have not left.
     fn queued(&self, peer: MachineId) -> usize;
 
+    /// Tries the connection to `peer` with large packets. Ask again until they have got through.
+    fn proves_sound(&mut self, peer: MachineId) -> bool;
+
     /// Takes note of an event of the caller's poll, or gives false if it is not the network's.
     fn ready(&mut self, event: &Event) -> bool;
 
@@ -121,6 +124,10 @@ impl DataNetwork for Mesh {
 
     fn queued(&self, peer: MachineId) -> usize {
         Mesh::queued(self, peer)
+    }
+
+    fn proves_sound(&mut self, peer: MachineId) -> bool {
+        Mesh::proves_sound(self, peer)
     }
 
     fn ready(&mut self, event: &Event) -> bool {

@@ -114,6 +114,19 @@ fn so_is_one_end_of_a_link_that_every_large_packet_resets() {
     cluster.stop().assert_passed();
 }
 
+/// Each cut lasts until the connection has timed out, and the two failures are over 10 s apart.
+#[test]
+fn a_link_that_works_between_two_short_cuts_costs_no_machine() {
+    let mut cluster = Cluster::run_orphans(SEVEN);
+    for _ in 0..2 {
+        cluster.drop_between(&["m5"], &["m6"], "meta l4proto tcp");
+        std::thread::sleep(std::time::Duration::from_secs(7));
+        cluster.heal("m5").wait_for_progress();
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
+    cluster.end_orphans();
+}
+
 #[test]
 fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
     assert_eq!(bad_links(&["m0", "m1", "m2", "m3", "m4", "m6"], "meta l4proto tcp"), [5]);

@@ -99,6 +99,7 @@ impl EventLoop {
         self.lanes.tick(&mut self.machine, now, world!(self));
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
+        self.links.tick(now, |peer| self.peers.proves_sound(peer));
         self.clients.tick(&self.view, now);
         self.state.most_logger_bytes = self.state.most_logger_bytes.max(self.machine.logger_bytes());
         let interval = self.state.job.description().first_interval();

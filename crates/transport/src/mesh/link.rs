@@ -18,6 +18,11 @@ const WRITE_AT: usize = 128 << 10;
 /// A frame is long from this size. Some links carry only shorter ones.
 const LONG: usize = 1 << 10;
 
+/// Longer than any network's packets.
+const TRIAL: usize = 64 << 10;
+/// No message between daemons begins with a run of these.
+const FILLING: u8 = 0xfe;
+
 pub(super) struct Link {
     pub peer: MachineId,
     pub stream: TcpStream,
@@ -120,6 +125,15 @@ impl Link {
     pub fn has_carried_long(&self) -> Option<bool> {
         let (len, end) = self.longest;
         (len >= LONG).then(|| end + self.queued() as u64 + unacknowledged(&self.stream) <= self.total)
+    }
+
+    /// Whether it has had a frame that was as long as a trial.
+    pub fn is_tried(&self) -> bool {
+        self.longest.0 >= TRIAL
+    }
+
+    pub fn queue_trial(&mut self) -> bool {
+        self.queue(|frame| frame.bytes.resize(frame.bytes.len() + TRIAL, FILLING))
     }
 
     pub fn stop_lingering(&mut self) -> bool {

@@ -287,6 +287,16 @@ impl Mesh {
         self.peers.contains_key(&peer)
     }
 
+    /// Whether the connection to `peer` has brought a frame, and has delivered its longest.
+    /// If that is not very long, the peer is first sent one that is. It is all 0xfe, and the peer must ignore it.
+    pub fn proves_sound(&mut self, peer: MachineId) -> bool {
+        let Some(slot) = self.peers.get(&peer).and_then(|pair| pair.only()) else { return false };
+        if !self.link(slot).is_tried() && self.link_mut(slot).queue_trial() {
+            self.unflushed.push(slot);
+        }
+        self.link(slot).has_worked && self.link(slot).has_carried_long() == Some(true)
+    }
+
     /// How many descriptors it holds, for connections and for calls under way.
     pub fn sockets(&self) -> usize {
         self.slots.len()
