@@ -2,13 +2,15 @@
 //!
 //! Gossip clears a machine that answers by any path, and payloads have only one. Such a link would stall
 //! the job for ever, so it is put to the consensus group, ever more urgently as it stays bad.
+//!
+//! So is a machine whose vault can connect to no other, though its data connections are old and work.
 
 use regrow_control::View;
 use regrow_job::Description;
 use regrow_protocol::roster::{Proposal, Urgency};
 use regrow_protocol::{MachineId, Time};
 use regrow_transport::{Error, Failure};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ const MENDED_AFTER: Duration = Duration::from_secs(15);
 /// The other ends of a machine's bad links get this long to report theirs, before the worst one is chosen.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 const FAILURE_TIMEOUTS: u32 = 3;
+/// A vault whose calls all fail, each within 10 s, tries again sooner than this.
+const TRANSFER_RETRIED_WITHIN: Duration = Duration::from_secs(30);
 
 pub struct Links {
     me: MachineId,
@@ -25,17 +29,27 @@ pub struct Links {
     wait_for_machines: Duration,
     /// The first and the latest of each unbroken run of failures.
     bad: BTreeMap<MachineId, (Time, Time)>,
+    stranded: Option<Stranded>,
+}
+
+/// Transfers of checkpoints that have failed, with no call to any vault answered in between.
+struct Stranded {
+    calls_answered: u64,
+    first: Time,
+    latest: Time,
+    peers: BTreeSet<MachineId>,
 }
 
 impl Links {
     pub fn new(me: MachineId, job: &Description) -> Links {
         let patience = LEAST_PATIENCE.max(job.failure_timeout * FAILURE_TIMEOUTS);
-        Links { me, patience, wait_for_machines: job.wait_for_machines, bad: BTreeMap::new() }
+        Links { me, patience, wait_for_machines: job.wait_for_machines, bad: BTreeMap::new(), stranded: None }
     }
 
     /// Silence that gossip knows of is for gossip to judge.
     pub fn handle_view(&mut self, view: &View) {
         self.bad.retain(|&peer, _| seems_alive(peer, view));
+        self.stranded.take_if(|it| !it.peers.iter().all(|&peer| seems_alive(peer, view)));
     }
 
     /// A link that has mended starts afresh. Short frames prove nothing, since some links lose only large packets.
@@ -46,6 +60,41 @@ impl Links {
     pub fn handle_failure(&mut self, failure: &Failure, view: &View, now: Time) -> Option<Proposal> {
         let peer = failure.peer.filter(|&peer| seems_alive(peer, view))?;
         self.judge(peer, failure, now)
+    }
+
+    /// A checkpoint could not be sent to `peer`, or fetched from it. The rank would halt the job after `wait_for_machines`
+    /// at the soonest, and until then little is lost by waiting.
+    pub fn handle_failed_transfer(
+        &mut self,
+        peer: MachineId,
+        calls_answered: u64,
+        view: &View,
+        now: Time,
+    ) -> Vec<Proposal> {
+        if peer == self.me || !seems_alive(peer, view) {
+            return Vec::new();
+        }
+        self.stranded
+            .take_if(|it| it.calls_answered != calls_answered || now > it.latest + TRANSFER_RETRIED_WITHIN);
+        let run = self.stranded.get_or_insert(Stranded {
+            calls_answered,
+            first: now,
+            latest: now,
+            peers: BTreeSet::new(),
+        });
+        run.latest = now;
+        run.peers.insert(peer);
+        if now < run.first + self.patience.max(self.wait_for_machines / 2) {
+            return Vec::new();
+        }
+        // All are noted before any is judged, so that this end is seen to have the most.
+        let complaints = |urgency| {
+            let me = self.me;
+            run.peers
+                .iter()
+                .map(move |&peer| Proposal::BadLink { ends: [me.min(peer), me.max(peer)], urgency })
+        };
+        complaints(Urgency::Noted).chain(complaints(Urgency::Overdue)).collect()
     }
 
     fn judge(&mut self, peer: MachineId, failure: &Failure, now: Time) -> Option<Proposal> {
@@ -80,7 +129,8 @@ mod tests {
     /// The most urgent complaint after a minute of resets, once a second.
     fn after_resets(had_worked: impl Fn(u64) -> bool) -> Option<Urgency> {
         let (patience, wait_for_machines) = (LEAST_PATIENCE, Duration::from_secs(600));
-        let mut links = Links { me: MachineId(1), patience, wait_for_machines, bad: BTreeMap::new() };
+        let mut links =
+            Links { me: MachineId(1), patience, wait_for_machines, bad: BTreeMap::new(), stranded: None };
         let complaints = (0..60).filter_map(|second| {
             let error = Error::Io(ErrorKind::ConnectionReset.into());
             let failure =

@@ -292,6 +292,7 @@ impl Store {
             Some(machine),
             patience.min(ANSWER),
         )?;
+        self.calls.answered.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         connection.stop_pacing_within_computer();
         Ok(Channel::new(connection, patience, &self.calls))
     }

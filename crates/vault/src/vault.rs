@@ -162,6 +162,11 @@ impl Vault {
         self.0.store.calls.hang_up(on);
     }
 
+    /// How many connections it has made to other vaults.
+    pub fn calls_answered(&self) -> u64 {
+        self.0.store.calls.answered.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Ends in one [`Event::Fetched`] or one [`Event::FetchFailed`].
     pub fn fetch(&self, id: CheckpointId, from: Place) {
         let inner = Arc::clone(&self.0);

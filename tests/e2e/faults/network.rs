@@ -133,6 +133,16 @@ fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
 }
 
 #[test]
+fn so_is_one_that_keeps_its_connections_but_can_open_no_new_one() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1 --wait-for-machines 30s");
+    cluster.expect_to_lose(&["m2"]).forbid_calls("m2");
+    cluster.wait_until("its rank to move", |status| status.ranks[2].incarnation > 0);
+    cluster.heal("m2");
+    let outcome = cluster.end_orphans();
+    assert!(outcome.stderr.contains("cannot connect"), "{}", outcome.stderr);
+}
+
+#[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
     let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");
     let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5", &torrent);

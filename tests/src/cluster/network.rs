@@ -41,6 +41,13 @@ impl Cluster {
         self.apply_rules()
     }
 
+    /// The machine keeps its connections, and accepts others, but can open none.
+    pub fn forbid_calls(&mut self, name: &str) -> &mut Cluster {
+        let rule = format!("ip saddr {} tcp flags & (syn|ack) == syn drop", self.machines[name].ip);
+        self.rules.push((name.into(), rule));
+        self.apply_rules()
+    }
+
     /// Answers every large TCP packet between two machines by a reset.
     pub fn reset_large_between(&mut self, one: &str, other: &str) -> &mut Cluster {
         let ends = format!("{{ {}, {} }}", self.machines[one].ip, self.machines[other].ip);

@@ -12,6 +12,13 @@ use regrow_transport::Channel;
 
 impl EventLoop {
     pub(super) fn handle_notice(&mut self, notice: Notice, now: Time) {
+        if let Notice::Vault(VaultEvent::DepositFailed { to: peer, .. })
+        | Notice::Fetch { from: Some(peer), outcome: Err(_), .. } = notice
+        {
+            let complaints =
+                self.links.handle_failed_transfer(peer, self.state.vault.calls_answered(), &self.view, now);
+            complaints.into_iter().for_each(|complaint| self.state.member.propose(complaint));
+        }
         match notice {
             Notice::Accepted(connection) if connection.channel() == Channel::Data => {
                 self.peers.adopt(*connection)

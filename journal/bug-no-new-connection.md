@@ -1,0 +1,23 @@
+# One machine that could open no connection halted the job
+
+## How it showed
+
+A firewall let one machine keep its connections, and open no new one. The job halted with `its checkpoint cannot be stored`, with a spare idle.
+
+## Cause
+
+Each transfer of a checkpoint makes a new connection, and only failures of data connections were put to the consensus group.
+
+## Fix
+
+If a machine's transfers to live peers keep failing for half of `--wait-for-machines`, and none of its calls is answered, it reports those links as bad (`node/src/links.rs`).
+It has the most, so it is replaced, and shunned for an hour. Restarting only the rank was rejected: that would leave the machine looking like a spare, and would go on for ever if every disk were full.
+As for other bad links, this needs one of those peers to have ranks. Otherwise the job still halts.
+
+## Cost
+
+If no machine can connect for that long, some are replaced to no avail, ever more seldom.
+
+## Test
+
+`faults::network::so_is_one_that_keeps_its_connections_but_can_open_no_new_one`.
