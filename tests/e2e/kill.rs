@@ -32,6 +32,17 @@ fn a_rank_a_silent_machine_and_a_rack_are_taken_out_and_the_files_are_right() {
 }
 
 #[test]
+fn a_job_can_lose_no_machine_while_a_rank_cannot_be_restored() {
+    let program = Program::new("orphans.c", "0").through("pipe.sh");
+    let mut job = Job::run("-n 5 --machines 5 --checkpoint-every 200ms", &program);
+    job.wait_for_checkpoints(2);
+    job.order("kill job --machine m2").is_refused_for("may not come back");
+    assert_eq!(job.status().can_lose, 0);
+    job.tell("enough");
+    job.finish();
+}
+
+#[test]
 fn more_than_the_job_can_lose_is_killed_only_by_force() {
     let mut job = Job::run("-n 5 --machines 5 --wait-for-machines 1s", &Program::new("limits.c", "hold"));
     job.wait_for_line("under way").order("kill job --machine m0,m1,m2").is_refused_for("could not survive");

@@ -2,7 +2,7 @@
 
 use crate::args::JobOptions;
 use crate::contact::address;
-use crate::launch::describe::{create, describe, warn_of_one_machine};
+use crate::launch::describe::{create, describe, warn_of_layout};
 use crate::launch::{checks, input};
 use crate::random;
 use crate::words::Result;
@@ -16,6 +16,6 @@ pub fn init(path: &Path, options: &JobOptions) -> Result<i32> {
     let input = input::read()?;
     let job = create(path, description, &input)?;
     input.give_up_rest(&job)?;
-    warn_of_one_machine(job.description());
+    warn_of_layout(job.description());
     Ok(0)
 }

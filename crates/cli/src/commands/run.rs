@@ -32,7 +32,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let _directory = Litter(is_throwaway.then(|| path.clone()));
     let _receiver = input.receive_rest(&job);
     if !is_throwaway {
-        describe::warn_of_one_machine(job.description());
+        describe::warn_of_layout(job.description());
         if run.job.is_none() {
             say(format_args!("the job directory is {}", path.display()));
         }

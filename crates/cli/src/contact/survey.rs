@@ -25,7 +25,7 @@ const PATIENCE_AFTER_END: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Survey {
-    /// The newest view, with a `state` and a `can_lose` that also allow for farewells and silence.
+    /// The newest view, with a `state` and a `can_lose` that also allow for farewells, silence and ranks that cannot move.
     pub view: View,
     pub end: Option<End>,
     pub reports: HashMap<IncarnationId, RankReport>,
@@ -99,6 +99,13 @@ impl Survey {
         let unsuspected = roster.machines.iter().filter(|(id, it)| !it.lost && !suspects.contains(id));
         let missed = unsuspected.filter(|&(&id, _)| survey.has_missed(id)).count();
         survey.view.can_lose = survey.view.can_lose.saturating_sub(missed as u32);
+        // Only its own daemon knows that a rank could not be restored on another machine.
+        let is_current = |id: &IncarnationId| {
+            survey.view.roster.placement(id.rank).is_some_and(|it| it.incarnation == id.incarnation)
+        };
+        if survey.reports.iter().any(|(id, report)| report.rooted.is_some() && is_current(id)) {
+            survey.view.can_lose = 0;
+        }
         Ok(survey)
     }
 

@@ -121,10 +121,24 @@ pub fn default_store(leg: &Path, random: u64, is_on_loopback: bool) -> PathBuf {
     if is_on_loopback { JobDir::store_in(leg) } else { format!("/var/tmp/regrow-{random:016x}").into() }
 }
 
-pub fn warn_of_one_machine(description: &Description) {
+pub fn warn_of_layout(description: &Description) {
     if description.hosts.len() == 1 && description.protection {
         say("on a single machine k is 1: the job survives a crashed rank, but not the loss of the machine");
     }
+    rack_too_large(description).into_iter().for_each(|text| say(format_args!("warning: {text}")));
+}
+
+/// Three racks are meant to be enough to lose any, but k machines must be left.
+pub fn rack_too_large(job: &Description) -> Option<String> {
+    let mut sizes = BTreeMap::<&str, usize>::new();
+    job.hosts.iter().for_each(|host| *sizes.entry(&host.rack).or_default() += 1);
+    let (rack, size) = sizes.iter().max_by_key(|&(_, size)| size)?;
+    let (left, k) = (job.hosts.len() - size, job.k as usize);
+    (job.protection && sizes.len() >= 3 && left < k).then(|| {
+        format!(
+            "the loss of rack {rack} would halt the job, since k is {k} and the other racks have only {left} machines. Add machines to those."
+        )
+    })
 }
 
 pub fn absolute(path: &Path) -> Result<PathBuf> {

@@ -124,3 +124,16 @@ fn sizes_that_no_machine_has() {
     assert_refused(&sandbox, "regrow init job --hosts hosts -- true", "4294967295 ranks");
     assert_refused(&sandbox, "regrow init job --log-memory 256TiB -- true", "too large");
 }
+
+#[test]
+fn a_rack_that_is_too_large_to_lose_is_warned_of() {
+    for (racks, is_too_large) in [("big big big big big b c", true), ("big big big big b b c", false)] {
+        let sandbox = Sandbox::new();
+        let host = |(at, rack)| format!("127.78.0.{at} rack={rack}\n");
+        std::fs::write(sandbox.path("hosts"), String::from_iter((1..).zip(racks.split(' ')).map(host)))
+            .unwrap();
+        let outcome = sandbox.run("regrow init job --hosts hosts --store store -- true");
+        assert_eq!(outcome.code, Some(0), "{outcome:?}");
+        assert_eq!(outcome.stderr.contains("the loss of rack big would halt"), is_too_large, "{outcome:?}");
+    }
+}

@@ -30,7 +30,7 @@ pub struct Reading {
 }
 
 pub fn text(reading: &Reading) -> String {
-    let families = [of_machine(reading), of_lateness(&reading.lateness), of_job(&reading.view)].concat();
+    let families = [of_machine(reading), of_lateness(&reading.lateness), of_job(reading)].concat();
     TextEncoder::new().encode_to_string(&families).expect("no family is empty")
 }
 
@@ -135,7 +135,8 @@ fn of_lateness(it: &Lateness) -> Vec<MetricFamily> {
 }
 
 /// Every machine has these, as it sees them.
-fn of_job(view: &View) -> Vec<MetricFamily> {
+fn of_job(Reading { view, ranks, .. }: &Reading) -> Vec<MetricFamily> {
+    let can_lose = if ranks.iter().any(|rank| rank.rooted.is_some()) { 0 } else { view.can_lose };
     let state = GaugeVec::new(options("job_state", "1 for the state that the job is in."), &["state"]);
     let state = state.expect(VALID);
     for each in STATES {
@@ -152,11 +153,7 @@ fn of_job(view: &View) -> Vec<MetricFamily> {
             "When the newest archive was cut, or 0.",
             archived_ms as f64 / 1000.0,
         ),
-        gauge(
-            "job_can_lose",
-            "How many more machines may fail now, whichever they are.",
-            view.can_lose.into(),
-        ),
+        gauge("job_can_lose", "How many more machines may fail now, whichever they are.", can_lose.into()),
         gauge("job_machines", "Machines in the job, spares included.", live as f64),
         gauge("job_machines_suspect", "Those that seem silent.", view.suspects.len() as f64),
         gauge("job_has_quorum", "1 if this machine is in touch with a quorum.", view.has_quorum.into()),

@@ -185,13 +185,13 @@ impl RankProcess {
             Record::Held(hold) => self.held_time.begin(hold),
             Record::Stamp(written) => self.unsaved.stamp(written),
             Record::Paused => {
-                (self.flaw, self.rooted) = (None, None);
+                (self.flaw, self.rooting) = (None, None);
                 news.events.extend(self.link.end_isolation().then_some(RankEvent::UsedOutside));
             }
             Record::LeftUnsynced => self.has_left_unsynced = true,
             Record::Flawed(flaw) => self.flaw = Some(flaw),
             Record::Rooted(reason) => {
-                self.rooted = Some(reason.clone());
+                self.rooting = Some(reason.clone());
                 news.events.push(RankEvent::Rooted(reason));
             }
             Record::Resumed { after } => self.pauses.add(after),
@@ -205,6 +205,7 @@ impl RankProcess {
             Record::Captured { unreplayed, deliveries, image_len } => {
                 let capture = Capture { taken: std::mem::take(&mut self.taken), unreplayed, deliveries };
                 (self.is_capturing, self.warming) = (false, None);
+                self.rooted = self.rooting.take();
                 if let Some(inherited) = self.inherited.take() {
                     // The rank keeps the file open.
                     let _ = inherited.set_len(0);

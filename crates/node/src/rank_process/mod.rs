@@ -77,6 +77,8 @@ pub struct RankProcess {
     pub held_time: HeldTime,
     /// Why its latest capture could not be restored on another machine.
     pub rooted: Option<String>,
+    /// The same for the capture that is under way.
+    rooting: Option<String>,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
     pub staging: Arc<LargeFile>,
@@ -214,6 +216,7 @@ impl RankProcess {
             unsaved: Unsaved::default(),
             held_time: HeldTime::default(),
             rooted: None,
+            rooting: None,
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
             pinned: checkpoint.map(Fetched::pin),

@@ -130,6 +130,9 @@ fn check_layout(job: &Description, findings: &mut Findings) {
     if racks < 3 {
         findings.warn(Topic::Job, "the loss of a rack would halt the job. Spread it over three or more.");
     }
+    if let Some(text) = crate::launch::describe::rack_too_large(job) {
+        findings.warn(Topic::Job, text);
+    }
     if job.archive_every.is_none() {
         findings.note(Topic::Job, "without --archive-every, a halt or a power cut costs the whole run");
     }

@@ -73,7 +73,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         return Ok(0);
     }
     unlock_once_running(lock, job.clone());
-    describe::warn_of_one_machine(job.description());
+    describe::warn_of_layout(job.description());
     launch(&job, &options.on, options.tag_output, Manner::Regrow, &Signals::catch()?)
 }
 
