@@ -126,6 +126,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A stop after a recovery](bug-stop-after-a-recovery.md) | the rank was captured behind its own output, or with writes held back |
 | [A silent standstill](bug-silent-standstill.md) | a recovery that stood still said `running`, and not what it waited for |
 | [Large packets that are lost](bug-large-packets.md) | the complaints about a link needed that link, and a leader that could commit nothing stayed in office |
+| [A launcher that was cut off ended a healthy job](bug-launcher-cut-off.md) | it signalled its daemons on a guess from silence |
 | [Tolerance was claimed that did not exist](bug-tolerance-overstated.md) | `can_lose` knew nothing of ranks that cannot be restored, nor `doctor` of uneven racks |
 | [One machine that could open no connection halted the job](bug-no-new-connection.md) | only data connections were complained of |
 | [Two short cuts of one link cost a machine](bug-two-short-cuts.md) | nothing but a reset ended a run of failures |

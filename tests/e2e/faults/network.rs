@@ -143,6 +143,16 @@ fn so_is_one_that_keeps_its_connections_but_can_open_no_new_one() {
 }
 
 #[test]
+fn a_launcher_that_is_cut_off_leaves_the_job_running() {
+    let mut cluster =
+        Cluster::launch("-n 5 --machines 5 --wait-for-machines 5s", &Program::new("orphans.c", "0"));
+    cluster.wait_for_progress();
+    assert_eq!(cluster.outlast_console(), Some(70));
+    cluster.attach();
+    cluster.end_orphans();
+}
+
+#[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
     let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");
     let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5", &torrent);

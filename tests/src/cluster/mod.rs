@@ -59,6 +59,15 @@ impl Cluster {
         cluster
     }
 
+    /// `regrow run` starts the daemons, so the test can only fault the network.
+    pub fn launch(options: &str, program: &Program) -> Cluster {
+        let mut job = Job::new(&staged_build(), options);
+        job.workspace.namespaces = Some(Namespaces::new());
+        let mut run = job.describe("run --job job", options, program);
+        job.console = Some(job.workspace.spawn("console", &mut run));
+        Cluster { job, machines: BTreeMap::new(), rules: Vec::new(), gates: Vec::new(), boots: 0 }
+    }
+
     /// No machine is on yet.
     pub fn init(options: &str, program: &Program) -> Cluster {
         let mut job = Job::new(&staged_build(), options);

@@ -41,6 +41,13 @@ impl Cluster {
         self.apply_rules()
     }
 
+    /// Cuts the console off until it gives up, and gives its exit code.
+    pub fn outlast_console(&mut self) -> Option<i32> {
+        self.rules.push(("console".into(), "ip saddr 127.0.0.1 drop".into()));
+        self.apply_rules().wait("the console to give up", |job| job.has_ended().then_some(()));
+        self.heal("console").job.console.take().unwrap().wait().unwrap().code()
+    }
+
     /// The machine keeps its connections, and accepts others, but can open none.
     pub fn forbid_calls(&mut self, name: &str) -> &mut Cluster {
         let rule = format!("ip saddr {} tcp flags & (syn|ack) == syn drop", self.machines[name].ip);

@@ -23,9 +23,9 @@ impl Console {
         self.despite_outage(&mut is_patient, signals, Console::catch_up);
         // A guess gives way to a farewell that has only now been written.
         let last = self.job.last_farewell();
-        let Ending { end, committed } = match &last {
-            Some(Farewell { end, committed: true, .. }) => Ending { end: end.clone(), committed: true },
-            _ => ending,
+        let (end, committed) = match &last {
+            Some(Farewell { end, committed: true, .. }) => (end.clone(), true),
+            _ => (ending.end, ending.committed),
         };
         let code = end.code;
         self.narrator.tell(&self.verdict.view().events).iter().for_each(|line| self.printer.say(line));

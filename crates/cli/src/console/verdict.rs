@@ -1,7 +1,7 @@
 //! Deciding that the job is over, from what its machines say or fail to say. Pure.
 //!
 //! An end that the consensus group committed is certain. Any other is a guess, on which `regrow run`
-//! ends its daemons, so it is made only after a quorum has had time to contradict it.
+//! may end its daemons, so it is made only after a quorum has had time to contradict it.
 
 use crate::words::HALTED;
 use regrow_control::{Standing, View};
@@ -23,6 +23,8 @@ const QUORUM_LASTS: Duration = Duration::from_millis(2500);
 pub struct Ending {
     pub end: End,
     pub committed: bool,
+    /// Nothing but silence speaks for it, so this machine may be the one that is cut off.
+    pub is_from_silence: bool,
 }
 
 pub struct Verdict {
@@ -106,7 +108,7 @@ impl Verdict {
     /// `all_gone` if nothing listens at the address of any machine that could still be in the job.
     pub fn judge(&mut self, now: Time, all_gone: bool) -> Option<Ending> {
         if let Some(end) = &self.committed {
-            return Some(Ending { end: end.clone(), committed: true });
+            return Some(Ending { end: end.clone(), committed: true, is_from_silence: false });
         }
         let started = self.started?;
         self.gone_since = all_gone.then(|| self.gone_since.unwrap_or(now));
@@ -119,6 +121,7 @@ impl Verdict {
 
         let halt = |report: String| End { code: HALTED, halted: true, report };
         let waited = humantime::format_duration(self.wait_for_machines);
+        let mut is_from_silence = false;
         let end = match lone {
             Some((_, end)) if all_gone || leaderless >= SEARCH_FOR => end.clone(),
             _ if self.gone_since.is_some_and(|since| now - since >= REFUSED_FOR) => halt(
@@ -126,17 +129,20 @@ impl Verdict {
                  Their logs may say why."
                     .to_owned(),
             ),
-            _ if silent >= patience => halt(format!(
-                "no machine has answered for {waited}. Either they are all lost, or this one is cut off from them. \
+            _ if silent >= patience => {
+                is_from_silence = true;
+                halt(format!(
+                    "no machine has answered for {waited}. Either they are all lost, or this one is cut off from them. \
                  If the job may still be running, try `regrow attach` from another machine."
-            )),
+                ))
+            }
             // The daemons halt by themselves well before this.
             _ if leaderless >= 2 * patience.max(START_WITHIN) => {
                 halt(format!("for more than {waited}, too few machines have answered to decide anything."))
             }
             _ => return None,
         };
-        Some(Ending { end, committed: false })
+        Some(Ending { end, committed: false, is_from_silence })
     }
 
     fn note_lone_end(&mut self, version: u64, end: End) {

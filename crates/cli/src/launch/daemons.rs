@@ -166,6 +166,28 @@ impl Daemons {
         self.wait(LEAVE_WITHIN, is_member);
     }
 
+    /// Leaves the daemons to themselves, as if this process had been killed. Says whether any may be running.
+    ///
+    /// One that is stopped runs no job, and would never leave. So it is still for [`end`](Self::end) to end.
+    pub fn let_go(&mut self) -> bool {
+        self.reap();
+        let is_stopped = |daemon: &Started| {
+            let stat = fs::read_to_string(format!("/proc/{}/stat", daemon.process.id())).unwrap_or_default();
+            matches!(daemon.kind, Kind::Local(_))
+                && stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T'))
+        };
+        let mut any = false;
+        for mut daemon in self.running.extract_if(.., |daemon| !is_stopped(daemon)) {
+            any = true;
+            // It would wait long for a machine that is dead, and one that lives does not need it.
+            if matches!(daemon.kind, Kind::Ssh(_)) {
+                let _ = daemon.process.kill();
+                let _ = daemon.process.wait();
+            }
+        }
+        any
+    }
+
     fn wait(&mut self, patience: Duration, is_awaited: impl Fn(&Started) -> bool) {
         let deadline = Instant::now() + patience;
         self.reap();

@@ -48,7 +48,7 @@ pub fn launch(
     signals: &Signals,
 ) -> Result<i32> {
     // A default store is this leg's alone, and of no use once its daemons are gone.
-    let _store = OwnStore(job);
+    let store = OwnStore(job);
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).for_each(|it| it.warn());
     let mut console = Console::new(job, tag_output)?;
@@ -58,6 +58,13 @@ pub fn launch(
     console.hang_up();
     if ending.committed {
         daemons.see_off(&console.view().roster);
+    }
+    // Daemons that have no quorum halt by themselves. Those that have one are running a healthy job.
+    if ending.is_from_silence
+        && (manner == Manner::Regrow || job.description().hosts.len() > 1)
+        && daemons.let_go()
+    {
+        std::mem::forget(store);
     }
     // They go first, because they may leave output as they go.
     daemons.end();
@@ -124,7 +131,11 @@ fn interrupted(signal: i32) -> Ending {
     let report = format!(
         "interrupted by signal {signal}. The machines did not agree on it in time, so their daemons were ended one by one."
     );
-    Ending { end: End { code: 128 + signal, halted: false, report }, committed: false }
+    Ending {
+        end: End { code: 128 + signal, halted: false, report },
+        committed: false,
+        is_from_silence: false,
+    }
 }
 
 /// A directory that is removed when `run` returns. If `run` is killed it stays, and so does the job.
