@@ -3,7 +3,7 @@
 //! Lines are only ever appended, and may repeat or be torn. Reading puts that right.
 
 use crate::JobDir;
-use regrow_control::Event;
+use regrow_control::{Event, What};
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -24,6 +24,22 @@ impl JobDir {
         }
         let path = self.path().join(HISTORY);
         OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(&lines)
+    }
+
+    /// Whether the machine `name` has been declared lost after all that it has `known`, and nobody has said since that the job is over.
+    pub fn goes_on_without(&self, name: &str, known: &[Event]) -> bool {
+        let is_relevant = |event: &Event| match &event.what {
+            What::MachineLost { machine, .. } | What::MachineJoined { machine, .. } => machine == name,
+            what => matches!(what, What::Started { .. } | What::Resumed { .. } | What::Ended(_)),
+        };
+        self.history(&[]).into_iter().rfind(is_relevant).is_some_and(|last| {
+            // A copy of the directory may have been taken just after a predecessor was lost.
+            matches!(last.what, What::MachineLost { .. })
+                && known
+                    .last()
+                    .is_none_or(|known| (known.unix_ms, known.number) < (last.unix_ms, last.number))
+                && self.last_farewell().is_none_or(|it| !it.committed && !it.view.events.contains(&last))
+        })
     }
 
     /// All that has been kept, together with `latest`: oldest first, and each once.

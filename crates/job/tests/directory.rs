@@ -101,6 +101,22 @@ fn and_none_once_the_job_is_under_way_though_its_mark_is_gone() {
 }
 
 #[test]
+fn the_history_tells_a_machine_only_of_a_loss_that_is_news_in_a_job_that_goes_on() {
+    use regrow_control::{Event, What};
+    let (_scratch, job) = job();
+    let event = |number, what| [Event { number, unix_ms: 1, what }];
+    let (machine, rack) = (String::from("m1"), String::from("r0"));
+    let joined = event(3, What::MachineJoined { machine: machine.clone(), rack: rack.clone() });
+    job.keep_history(&event(2, What::MachineLost { machine, rack, reason: String::new(), silent_ms: 0 }))
+        .unwrap();
+    assert!(job.goes_on_without("m1", &[]));
+    assert!(!job.goes_on_without("m0", &[]) && !job.goes_on_without("m1", &joined));
+    let end = regrow_protocol::roster::End { code: 70, halted: true, report: String::new() };
+    job.keep_history(&event(3, What::Ended(end))).unwrap();
+    assert!(!job.goes_on_without("m1", &[]));
+}
+
+#[test]
 fn announced_addresses_follow_the_founders() {
     let (_scratch, job) = job();
     let (founder, joiner) = (job.description().hosts[0].address, "[::1]:20001".parse().unwrap());

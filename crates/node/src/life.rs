@@ -58,8 +58,12 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 
-    let parting = serve(&mut event_loop, &signal)?;
+    let mut parting = serve(&mut event_loop, &signal)?;
     event_loop.state.rank_processes.values_mut().for_each(RankProcess::evict);
+    let has_served = options.has_served || event_loop.view.roster.version > 0;
+    if matches!(parting, Parting::CutOff(_)) && has_served && is_outlived(&mut event_loop, &signal)? {
+        parting = Parting::Lost;
+    }
     let code = match parting {
         Parting::Ended(end) => {
             linger(&mut event_loop, &end)?;
@@ -205,6 +209,24 @@ fn serve_until(
         })?;
     }
     Ok(())
+}
+
+/// Whether the job has gone on without this machine, as far as the job directory tells. If it does not answer, this
+/// machine is most likely cut off from that too, and the next daemon looks again when it does.
+fn is_outlived(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<bool> {
+    let (job, name) = (event_loop.state.job.clone(), event_loop.state.name.clone());
+    let known = event_loop.view.events.clone();
+    let patience = crate::watchdog::patience(job.description().failure_timeout);
+    let looking = event_loop
+        .state
+        .workers
+        .run("lookout", move |blocking| Ok(job.directory(blocking).goes_on_without(&name, &known)));
+    let mut found = None;
+    serve_until(event_loop, Instant::now() + patience, signal, |_| {
+        found = looking.poll();
+        found.is_some()
+    })?;
+    Ok(signal.load(Ordering::Relaxed) == 0 && found.is_none_or(|found| found.unwrap_or(false)))
 }
 
 fn say_farewell(

@@ -39,6 +39,22 @@ fn it_returns_though_regrow_itself_was_out_of_reach() {
 }
 
 #[test]
+fn it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited() {
+    let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
+    cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 3);
+    cluster.heal("m1").wait_for_repair();
+    cluster.end_orphans();
+}
+
+/// A known issue. Nothing tells the machine that the job has gone on, and the daemons of one that has halted must leave.
+#[test]
+#[should_panic(expected = "the daemon of m1 has exited")]
+fn so_it_does_with_no_console() {
+    let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
+    cluster.lose_console().expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
+}
+
+#[test]
 fn it_gives_up_as_a_machine_that_is_cut_off_does() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 20s"));
     return_without(&mut cluster, "job");

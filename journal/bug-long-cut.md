@@ -1,0 +1,24 @@
+# A machine that was cut off for long never came back
+
+## How it showed
+
+A machine was cut off for longer than `--wait-for-machines`. Its daemon exited and logged that no rank could be recovered, while the job went on without it.
+
+## Cause
+
+A daemon without a quorum cannot tell from the network whether the job has halted or gone on, and it assumed the first.
+
+## Fix
+
+It now looks in the job directory first. If the history says that it was declared lost, and nobody has left a farewell since, it starts again as a spare, and looks again after each further wait.
+So it does if the directory hangs.
+
+**Still open** with no console, with a copy of the job directory, or with a file server that gives errors. Such a machine knows no more than the last survivor of a job that has halted, which must leave no process behind.
+
+## Cost
+
+If the whole job later dies without a farewell, that daemon stays until the job is resumed or its directory is replaced or removed.
+
+## Test
+
+`faults::returning::it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited`. `so_it_does_with_no_console` is expected to fail.
