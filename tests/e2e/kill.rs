@@ -51,3 +51,30 @@ fn more_than_the_job_can_lose_is_killed_only_by_force() {
     job.order("kill job --machine m0,m1,m2 --force").ends_with(0);
     job.finish_with(70);
 }
+
+/// Kills m2, and gives the files that are in its store after the job.
+fn left_in_store(mut job: Job) -> usize {
+    job.wait_for_checkpoints(1).wait_until("two machines to be expendable", |status| status.can_lose == 2);
+    job.order("kill job --machine m2").ends_with(0);
+    job.wait_until("its rank to move", |status| status.ranks[2].incarnation > 0);
+    job.tell("enough");
+    let store = job.path("store/m2");
+    let _outcome = job.finish_with(0);
+    std::fs::read_dir(store).map_or(0, Iterator::count)
+}
+
+const STORING: &str = "-n 5 --machines 5 --checkpoint-every 200ms";
+
+#[test]
+fn the_launcher_clears_the_store_of_a_daemon_that_was_killed_on_its_machine() {
+    assert_eq!(left_in_store(Job::run(STORING, &Program::new("orphans.c", "0"))), 0);
+}
+
+/// A known issue. Nothing of the job is left on such a machine.
+#[test]
+#[should_panic(expected = "checkpoints are left")]
+fn so_does_somebody_where_there_is_no_launcher() {
+    let mut job = Job::init(STORING, &Program::new("orphans.c", "0"));
+    job.start_nodes(5).attach();
+    assert_eq!(left_in_store(job), 0, "checkpoints are left");
+}

@@ -39,6 +39,11 @@ pub fn clear_store(store: &Path) {
     let _ = receiver.recv_timeout(Duration::from_secs(1));
 }
 
+/// Does for a daemon that was killed what it would have done as it left. It may wait for the disk.
+pub fn clear_store_after_daemon(store: &Path) {
+    regrow_vault::Vault::clear(store, || clear_store(store));
+}
+
 /// Keeps what can be known before anything runs: Regrow, the program, and the libraries that it is linked with.
 /// A copy of the job directory then has them too. All else is kept when a rank first uses it.
 pub fn keep_build(job: &JobDir) -> io::Result<()> {

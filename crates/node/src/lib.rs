@@ -71,7 +71,7 @@ mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 
-pub use code::{check_build, keep_build, other_command, start as start_rank};
+pub use code::{check_build, clear_store_after_daemon, keep_build, other_command, start as start_rank};
 pub use life::run;
 pub use linkage::{Linkage, inspect};
 pub use process::restore;

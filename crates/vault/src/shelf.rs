@@ -76,6 +76,18 @@ impl Shelf {
         }
     }
 
+    /// Deletes what a vault that was killed has left, if no other can be using the directory. `also` runs first.
+    pub fn clear(path: &Path, also: impl FnOnce()) {
+        let Some(directory) =
+            path.is_dir().then(|| claim(path).ok()).flatten().filter(|it| it.try_lock().is_ok())
+        else {
+            return;
+        };
+        also();
+        let (path, directory) = (path.into(), Mutex::new(directory));
+        Shelf { path, directory, serial: 0.into(), closed: false.into(), blanks: Blanks::default() }.close();
+    }
+
     pub fn is_closed(&self) -> bool {
         self.closed.load(SeqCst)
     }

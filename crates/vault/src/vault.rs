@@ -63,6 +63,11 @@ impl Vault {
         Vault::open_with_patience(dir, credentials, PATIENCE, on_event)
     }
 
+    /// Deletes what a vault that was killed has left in `dir`, and calls `also`, unless another may be using it.
+    pub fn clear(dir: &Path, also: impl FnOnce()) {
+        Shelf::clear(dir, also);
+    }
+
     /// A deposit fails if one block takes `patience`, and a fetch if one takes a quarter of it, or a third
     /// on this machine's own disk.
     pub fn open_with_patience(

@@ -30,6 +30,8 @@ const INTERRUPT_WITHIN: Duration = Duration::from_secs(4);
 /// A second signal means "do not wait", unless it comes this soon: `timeout` sends each one twice.
 const ECHO: Duration = Duration::from_millis(300);
 const PROPOSE_EVERY: Duration = Duration::from_millis(250);
+/// A store may have hung, which may be why its daemon was killed.
+const CLEAR_WITHIN: Duration = Duration::from_secs(5);
 const SLOW_START: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -153,5 +155,16 @@ struct OwnStore<'a>(&'a JobDir);
 impl Drop for OwnStore<'_> {
     fn drop(&mut self) {
         self.0.remove_own_store();
+        // A store that the user chose stays. But a daemon that was killed here has left its checkpoints in it.
+        let job = self.0.description();
+        let local = job.hosts.iter().filter(|host| crate::contact::address::is_local(host.address.ip()));
+        let stores =
+            Vec::from_iter(local.filter(|_| !job.has_own_store).map(|host| job.store_of(&host.name, None)));
+        let (done, wait) = std::sync::mpsc::channel::<()>();
+        let _ = std::thread::Builder::new().spawn(move || {
+            stores.iter().for_each(|store| regrow_node::clear_store_after_daemon(store));
+            drop(done);
+        });
+        let _ = wait.recv_timeout(CLEAR_WITHIN);
     }
 }
