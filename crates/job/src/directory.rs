@@ -222,7 +222,7 @@ impl JobDir {
 
     /// Credentials for this job under a new random identity.
     pub fn credentials(&self) -> Credentials {
-        Credentials::fresh(self.key(), self.description.encrypt)
+        Credentials { job: self.description.id, ..Credentials::fresh(self.key(), self.description.encrypt) }
     }
 
     /// True only the first time that a daemon starts under `name`.

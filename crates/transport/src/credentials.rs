@@ -51,13 +51,15 @@ pub struct Credentials {
     pub me: MachineId,
     /// The address to dial from. `None` leaves it to the routing table.
     pub source: Option<IpAddr>,
+    /// The same in all legs of a job, whose keys differ. It is no secret, and only explains a refusal.
+    pub job: u64,
 }
 
 impl Credentials {
     /// Credentials under a new random identity, as a client or a starting daemon needs.
     pub fn fresh(key: Key, encrypt: bool) -> Credentials {
         let me = MachineId(u64::from_le_bytes(random()).max(1));
-        Credentials { key, encrypt, me, source: None }
+        Credentials { key, encrypt, me, source: None, job: 0 }
     }
 }
 

@@ -24,6 +24,11 @@ pub enum Error {
          Use the same job directory on every machine, and a different port for each job"
     )]
     WrongKey,
+    /// The key is wrong too, and the other end does not even claim to be of this job.
+    #[error(
+        "the other end has a different key, and belongs to another job. Use a different port for each job"
+    )]
+    AnotherJob,
     #[error("only one end has encryption on. Use the same job directory on every machine")]
     EncryptionDiffers,
     #[error("daemon {expected:?} is gone: {found:?} now answers at its address")]
@@ -58,7 +63,14 @@ impl Error {
 
     /// Whether something answered that is not part of this job. Trying again will not help.
     fn is_mismatch(&self) -> bool {
-        matches!(self, Error::NotRegrow | Error::Version { .. } | Error::WrongKey | Error::EncryptionDiffers)
+        matches!(
+            self,
+            Error::NotRegrow
+                | Error::Version { .. }
+                | Error::WrongKey
+                | Error::AnotherJob
+                | Error::EncryptionDiffers
+        )
     }
 }
 

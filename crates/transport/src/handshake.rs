@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! greeting  -> | "regrow" | version: u16 | Noise: channel, encrypt, dialler's id, expected id or 0 |
-//! reply     <- | "regrow" | version: u16 | Noise: encrypt, listener's id |   or zeros, for a wrong key
+//! reply     <- | "regrow" | version: u16 | Noise: encrypt, listener's id |   or a mark of the job, for a wrong key
 //! proof     -> | HMAC of the transcript, under the new session's key |
 //! ```
 //!
@@ -47,6 +47,7 @@ pub(crate) struct Dialler {
     channel: Channel,
     encrypt: bool,
     expect: Option<MachineId>,
+    mark: hmac::Tag,
 }
 
 impl Dialler {
@@ -60,14 +61,29 @@ impl Dialler {
         let request = [&[channel as u8, credentials.encrypt.into()], ids.as_flattened()].concat();
         let mut greeting = blank();
         noise.write_message(&request, &mut greeting[PREAMBLE..]).expect("the greeting fits");
-        (Dialler { noise, channel, encrypt: credentials.encrypt, expect }, greeting)
+        (
+            Dialler {
+                noise,
+                channel,
+                encrypt: credentials.encrypt,
+                expect,
+                mark: mark(credentials, &greeting),
+            },
+            greeting,
+        )
     }
 
     /// The proof is left in the session's outbox. If it is never sent, the listener forgets the call.
     pub fn finish(&mut self, reply: &[u8; REPLY]) -> Result<Session, Error> {
         check_preamble(reply)?;
         let mut response = [0; RESPONSE];
-        self.noise.read_message(&reply[PREAMBLE..], &mut response).map_err(|_| Error::WrongKey)?;
+        self.noise.read_message(&reply[PREAMBLE..], &mut response).map_err(|_| {
+            if reply[PREAMBLE..].starts_with(self.mark.as_ref()) {
+                Error::WrongKey
+            } else {
+                Error::AnotherJob
+            }
+        })?;
         let peer = id(&response[1..]);
         if let Some(expected) = self.expect.filter(|&expected| expected != peer) {
             return Err(Error::Replaced { expected, found: peer });
@@ -98,6 +114,8 @@ impl Answerer {
         if check_preamble(greeting).is_err()
             || noise.read_message(&greeting[PREAMBLE..], &mut request).is_err()
         {
+            let mark = mark(credentials, greeting);
+            reply[PREAMBLE..][..mark.as_ref().len()].copy_from_slice(mark.as_ref());
             return (reply, None);
         }
         let encrypt = u8::from(credentials.encrypt);
@@ -153,6 +171,11 @@ pub(crate) fn blank<const N: usize>() -> [u8; N] {
     message[..MAGIC.len()].copy_from_slice(MAGIC);
     message[MAGIC.len()..PREAMBLE].copy_from_slice(&VERSION.to_le_bytes());
     message
+}
+
+/// Lets a dialler that knows the job's id tell another leg of that job from another job, and tells nobody else anything.
+fn mark(credentials: &Credentials, greeting: &[u8; GREETING]) -> hmac::Tag {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &credentials.job.to_le_bytes()), greeting)
 }
 
 fn check_preamble(message: &[u8]) -> Result<(), Error> {
@@ -249,7 +272,8 @@ mod tests {
             let credentials = Credentials::fresh(Key::generate(), false);
             greeting[..PREAMBLE].copy_from_slice(&blank::<PREAMBLE>());
             reply[..PREAMBLE].copy_from_slice(&blank::<PREAMBLE>());
-            prop_assert!(matches!(Answerer::reply(&credentials, &greeting), (reply, None) if reply == blank()));
+            let refusal = [&blank::<PREAMBLE>()[..], mark(&credentials, &greeting).as_ref(), &[0; REPLY]].concat();
+            prop_assert!(matches!(Answerer::reply(&credentials, &greeting), (reply, None) if refusal.starts_with(&reply)));
             prop_assert!(Dialler::greet(&credentials, Channel::Data, None).0.finish(&reply).is_err());
         }
     }

@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// Completes a sentence that starts with the daemon.
 pub fn explain(error: &Error) -> Option<String> {
     match error {
-        Error::WrongKey => Some(
+        Error::WrongKey | Error::AnotherJob => Some(
             "has a different key. Either this directory is not the one that the job was started from, or the job \
              is gone and another has its port. Use the job's own directory, or a fresh copy."
                 .into(),

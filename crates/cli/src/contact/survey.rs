@@ -37,14 +37,23 @@ pub struct Survey {
     pub failed: HashMap<SocketAddr, bool>,
     /// The daemons that would not talk to this command, and why.
     mismatches: BTreeMap<SocketAddr, String>,
+    ignores_other_jobs: bool,
     /// How many addresses were called.
     called: usize,
 }
 
 impl Survey {
     pub fn take(job: &JobDir) -> Result<Survey> {
-        let started = Instant::now();
-        let mut survey = Survey::default();
+        Survey::default().fill(job)
+    }
+
+    /// For a job that is expected to be gone, and whose ports others may have taken.
+    pub fn take_among_other_jobs(job: &JobDir) -> Result<Survey> {
+        Survey { ignores_other_jobs: true, ..Survey::default() }.fill(job)
+    }
+
+    fn fill(self, job: &JobDir) -> Result<Survey> {
+        let (mut survey, started) = (self, Instant::now());
         let addresses = job.addresses();
         if job.committed_end().is_none() {
             survey.ask(job, &addresses, started, PATIENCE)?;
@@ -238,7 +247,9 @@ impl Survey {
     fn note_failures(&mut self, client: &mut Client) {
         for failure in client.mesh.drain_failures() {
             self.failed.extend(failure.address.map(|address| (address, failure.error.is_refusal())));
-            self.mismatches.extend(failure.address.zip(mismatch::explain(&failure.error)));
+            if !(self.ignores_other_jobs && matches!(failure.error, regrow_transport::Error::AnotherJob)) {
+                self.mismatches.extend(failure.address.zip(mismatch::explain(&failure.error)));
+            }
             let hung_up = failure.peer.filter(|peer| !self.answered.contains_key(peer));
             if let Some(machine) = hung_up.and_then(|peer| self.view.roster.machines.get(&peer)) {
                 self.failed.insert(machine.address, true);

@@ -36,14 +36,15 @@ fn strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged()
     let mut strangers = Vec::new();
     for (host, code) in job.description().hosts.iter().zip([1, 1, 2]) {
         let listener = Listener::bind(host.address).unwrap();
-        strangers.push(listener.serve(Credentials::fresh(Key::generate(), false), drop).unwrap());
+        // They pass themselves off as another leg of this job.
+        let credentials = Credentials { key: Key::generate(), ..job.credentials() };
+        strangers.push(listener.serve(credentials, drop).unwrap());
         assert_eq!(sandbox.run("regrow resume --check job").code, Some(code), "{}", strangers.len());
     }
 }
 
-/// A known issue. Their answer cannot be told from that of a later leg, which runs from another copy of the directory.
+/// These are of another job.
 #[test]
-#[should_panic(expected = "has a different key")]
 fn nor_do_strangers_at_half_of_them() {
     use regrow_transport::{Credentials, Key, Listener};
     let sandbox = Sandbox::new();

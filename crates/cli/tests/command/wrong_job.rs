@@ -119,9 +119,21 @@ fn a_directory_of_another_version() {
 fn a_daemon_with_another_key() {
     let (sandbox, job) = job();
     let listener = Listener::bind(job.description().hosts[0].address).unwrap();
+    let later_leg = Credentials { key: Key::generate(), ..job.credentials() };
+    let _serving = listener.serve(later_leg, |_| panic!("it got in")).unwrap();
+    assert_all_refuse(&sandbox, "has a different key");
+}
+
+#[test]
+fn a_daemon_of_another_job() {
+    let (sandbox, job) = job();
+    let listener = Listener::bind(job.description().hosts[0].address).unwrap();
     let _serving =
         listener.serve(Credentials::fresh(Key::generate(), false), |_| panic!("it got in")).unwrap();
-    assert_all_refuse(&sandbox, "has a different key");
+    for (command, _) in COMMANDS {
+        let words = if command == "resume job" { "archive" } else { "has a different key" };
+        assert_refused(&sandbox, command, words);
+    }
 }
 
 /// Every version starts its reply with "regrow" and its number.

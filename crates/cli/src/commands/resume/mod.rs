@@ -49,7 +49,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     })?;
     // Another may have begun a leg before the lock was had.
     let last = JobDir::open_own(&options.job)?;
-    let survey = Survey::take(&last)?;
+    let survey = Survey::take_among_other_jobs(&last)?;
     let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     let description = describe(options, &last)?;
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
@@ -91,7 +91,7 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
         }
         job => job?,
     };
-    match judge(&job, &Survey::take(&job)?)? {
+    match judge(&job, &Survey::take_among_other_jobs(&job)?)? {
         Ok(choice) => {
             choice.check_build(&job, false)?;
             choice.check_files(&job, on_doubt)?;
