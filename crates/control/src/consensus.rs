@@ -12,6 +12,7 @@ use raft::eraftpb::{
 };
 use raft::storage::MemStorage;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
+use std::collections::BTreeMap;
 
 const ENTRIES_KEPT: u64 = 64;
 /// In ticks.
@@ -61,6 +62,8 @@ pub(crate) struct Consensus {
     stalled_for: u64,
     /// For how many more ticks it does not stand for election.
     aside_for: u64,
+    /// For how many ticks this leader has trained each learner, and then has passed it over.
+    training: BTreeMap<VoterId, u64>,
 }
 
 impl Consensus {
@@ -96,7 +99,15 @@ impl Consensus {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
-        Consensus { node, voters, learners: Vec::new(), snapshot: None, stalled_for: 0, aside_for: 0 }
+        Consensus {
+            node,
+            voters,
+            learners: Vec::new(),
+            snapshot: None,
+            stalled_for: 0,
+            aside_for: 0,
+            training: BTreeMap::new(),
+        }
     }
 
     pub fn id(&self) -> VoterId {
@@ -137,7 +148,25 @@ impl Consensus {
         raft.prs().get(voter).is_some_and(|it| it.recent_active && it.matched == raft.raft_log.last_index())
     }
 
+    /// The machines that this leader has tried in vain to train. Others may reach them, so they are not suspect.
+    pub fn passed_over(&self) -> impl Iterator<Item = VoterId> {
+        self.training.iter().filter(|(_, age)| **age >= pace::STUCK).map(|(&learner, _)| learner)
+    }
+
+    fn tick_training(&mut self) {
+        let is_leader = self.is_leader();
+        for &learner in &self.learners {
+            self.training.entry(learner).or_default();
+        }
+        self.training.retain(|id, age| {
+            *age += 1;
+            let is_remembered = self.learners.contains(id) || *age > pace::STUCK;
+            is_leader && is_remembered && !self.voters.contains(id) && *age < pace::PASSED_OVER
+        });
+    }
+
     pub fn tick(&mut self) {
+        self.tick_training();
         // Heartbeats are short, and get through where a long entry does not. Another voter may have better links.
         self.stalled_for = if self.is_leader() && !self.is_idle_leader() { self.stalled_for + 1 } else { 0 };
         if self.stalled_for >= pace::STALLED {

@@ -29,6 +29,11 @@ pub(crate) fn next_change(ledger: &Ledger, group: &Consensus) -> Option<Change> 
         .filter(|(voter, machine)| voters.contains(voter) || !ledger.suspects().contains(machine))
         .map(|(voter, machine)| (voter, ledger.roster().machines[&machine].rack.as_str()))
         .collect();
+    // One that has been passed over is still better than none.
+    let is_promising = |(voter, _): &(VoterId, &str)| group.passed_over().all(|other| other != *voter);
+    if candidates.iter().filter(|it| is_promising(it)).count() >= ledger.voters().wanted {
+        candidates.retain(is_promising);
+    }
     candidates
         .sort_by_key(|(voter, _)| (*voter != group.id(), !voters.contains(voter), !learners.contains(voter)));
     let wanted = spread(candidates, ledger.voters().wanted);

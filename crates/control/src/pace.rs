@@ -41,6 +41,8 @@ pub const STUCK: u64 = 10 * FAILURE;
 /// A leader that is heard, and has got nothing committed for this long, makes way for another. Then it stays out of
 /// elections for as long.
 pub const STALLED: u64 = 3 * FAILURE;
+/// A learner that has been `STUCK` makes way for others, until this long after its training began.
+pub const PASSED_OVER: u64 = 20 * STUCK;
 /// Before a request is repeated.
 pub const RETRY: u64 = 3;
 

@@ -126,3 +126,18 @@ fn a_job_starts_though_its_first_leader_loses_large_packets() {
         assert_eq!(cluster.machines[1].view.roster.end, None);
     });
 }
+
+#[test]
+fn a_learner_that_only_the_leader_cannot_reach_makes_way_for_another() {
+    for reachable in 5..8 {
+        let mut cluster = Cluster::new(0, 8, 1, 3).started();
+        let leader = cluster.leader();
+        for other in (5..8).filter(|&other| other != reachable) {
+            cluster.cuts.extend([(leader, other), (other, leader)]);
+        }
+        let victim = (leader + 1) % 5;
+        cluster.power_off(victim);
+        cluster.until(100 * SECOND, Cluster::is_whole);
+        assert!(cluster.voters().contains(&reachable) && cluster.lost() == [victim].into());
+    }
+}
