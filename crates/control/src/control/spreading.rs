@@ -32,6 +32,9 @@ impl Control {
         if self.founding.is_some() {
             self.enter();
         }
+        // The ledger's time never goes back. Under a leader whose clock is behind it would stand still.
+        let at_zero = self.ledger().unix_ms().saturating_sub(self.now.as_millis() as u64);
+        self.unix_ms_at_zero = self.unix_ms_at_zero.max(at_zero);
         (self.spread.next_fetch, self.spread.futile) = (0, 0);
         self.agenda.review_voters = true;
         if self.member(self.config.id).is_none() && self.ledger().roster().end.is_none() {

@@ -223,6 +223,11 @@ impl Ledger {
         }
     }
 
+    /// When the latest decision was made.
+    pub(crate) fn unix_ms(&self) -> u64 {
+        self.unix_ms
+    }
+
     pub(crate) fn lineage(&self) -> Option<MachineId> {
         self.lineage
     }

@@ -206,3 +206,21 @@ fn a_cut_that_heals_one_machine_at_a_time_loses_none_of_them() {
         assert!(cluster.lost().is_empty(), "{}", cluster.describe());
     });
 }
+
+#[test]
+fn time_goes_on_in_the_history_after_a_leader_whose_clock_was_ahead() {
+    let mut cluster = Cluster::new(0, 8, 1, 3);
+    cluster.skew = 86_400 * SECOND;
+    cluster.boot(0);
+    cluster.skew = Duration::ZERO;
+    cluster.boot_all(1..8);
+    cluster.until_whole();
+    assert_eq!(cluster.leader(), 0);
+    for victim in [0, 7] {
+        cluster.kill(victim);
+        cluster.run(20 * SECOND);
+    }
+    let losses = cluster.view().events.iter().filter(|event| matches!(event.what, What::MachineLost { .. }));
+    let times = Vec::from_iter(losses.map(|event| event.unix_ms));
+    assert!((19_000..21_000).contains(&(times[1] - times[0])), "{times:?}");
+}

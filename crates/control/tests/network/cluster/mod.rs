@@ -36,6 +36,8 @@ pub struct Cluster {
     pub rejecting: BTreeSet<usize>,
     /// Of what these send, only datagrams arrive.
     pub narrow: BTreeSet<usize>,
+    /// How far the wall clock of the next machine to boot is ahead.
+    pub skew: Duration,
     /// A digest of everything sent.
     pub trace: DefaultHasher,
     founders: Vec<Founder>,
@@ -101,6 +103,7 @@ impl Cluster {
             firewalled: BTreeSet::new(),
             rejecting: BTreeSet::new(),
             narrow: BTreeSet::new(),
+            skew: Duration::ZERO,
             trace: DefaultHasher::new(),
             founders: (0..machines).map(founder).collect(),
             queue: BTreeMap::new(),
@@ -137,7 +140,8 @@ impl Cluster {
             wait_for_machines: self.wait_for_machines,
             ..Config::new(id, described, self.ranks, self.k, self.founders.clone())
         };
-        let control = Control::new(config, self.rng.random(), self.now, self.now.as_millis() as u64);
+        let control =
+            Control::new(config, self.rng.random(), self.now, (self.now + self.skew).as_millis() as u64);
         self.machines[machine] = Slot { id: Some(id), control: Some(control), ..Slot::default() };
         self.collect(machine);
     }
