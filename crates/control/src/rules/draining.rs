@@ -31,7 +31,10 @@ impl Ledger {
         } else if self.roster.archives.is_stopping {
             return Err("the job is stopping".into());
         }
-        if let Some(shortage) = self.shortage(&(&self.draining() | machines), &self.failing(), is_forced) {
+        // The machines that are failing may be lost, or may answer again.
+        let drained = &self.draining() | machines;
+        let shortage = |failing| self.shortage(&drained, &failing, is_forced);
+        if let Some(shortage) = shortage(self.failing()).or_else(|| shortage(BTreeSet::new())) {
             return Err(shortage);
         }
         self.orders_mut().may_give_up_racks = is_forced;

@@ -124,3 +124,11 @@ fn a_rehearsal_hits_one_incarnation_and_is_no_repeated_crash() {
     }
     assert_eq!(job.0.roster().end, None);
 }
+
+#[test]
+fn a_suspect_is_not_drained_if_the_job_would_need_its_kind_once_it_answers() {
+    let odd = |id| Machine { platform: u64::from(id < 3), ..machine(id, 0) };
+    let mut job = Job::of(Ledger::new(3, true), (0..10).map(odd));
+    job.decide(Command::Silence(regrow_control::Silence { suspects: ids([0]), ..Default::default() }));
+    assert!(job.drain([0]).is_some_and(|reason| reason.contains("CPU features")));
+}
