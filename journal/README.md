@@ -126,6 +126,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A stop after a recovery](bug-stop-after-a-recovery.md) | the rank was captured behind its own output, or with writes held back |
 | [A silent standstill](bug-silent-standstill.md) | a recovery that stood still said `running`, and not what it waited for |
 | [Large packets that are lost](bug-large-packets.md) | the complaints about a link needed that link, and a leader that could commit nothing stayed in office |
+| [The healthy end of a bad link was replaced again and again](bug-healthy-end-replaced-again.md) | nothing remembered which end had been there each time |
 | [Draining a suspect could lower `can_lose`](bug-drain-of-a-suspect.md) | the drain was judged as if the suspect were gone already |
 | [Time stood still in the history after a leader whose clock was ahead](bug-history-stands-still.md) | the ledger only kept its time from going back |
 | [A learner that the leader could not reach kept the voters one short](bug-learner-never-promoted.md) | a leader never gave up on a learner |

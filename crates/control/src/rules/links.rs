@@ -41,6 +41,8 @@ pub(super) struct Links {
     next_turn: u64,
     /// The machines that took over ranks from those lost for expired links, since the trouble began.
     heirs: BTreeSet<MachineId>,
+    /// The machines that were kept when the other end of their link was lost, since the trouble began.
+    spared: BTreeSet<MachineId>,
     /// Until when, by name: a daemon that is lost comes straight back, behind the same links.
     shunned: BTreeMap<String, u64>,
 }
@@ -54,7 +56,7 @@ impl Links {
         self.reviews += 1;
         self.bad.retain(|_, (_, noted)| self.reviews < *noted + LAPSE);
         if self.bad.is_empty() && self.reviews >= self.next_turn + LAPSE {
-            (self.losses, self.heirs) = (0, BTreeSet::new());
+            (self.losses, self.heirs, self.spared) = Default::default();
         }
     }
 
@@ -93,7 +95,9 @@ impl Ledger {
             Urgency::Expired if self.suspects.is_empty() => self.purge(ends),
             Urgency::Overdue | Urgency::Expired if self.links.reviews >= self.links.next_turn => {
                 if let Some(lost) = self.scapegoat(ends) {
-                    let other = self.roster.name(ends[usize::from(ends[0] == lost)]);
+                    let other = ends[usize::from(ends[0] == lost)];
+                    self.links.spared.insert(other);
+                    let other = self.roster.name(other);
                     let reason = match self.links.counts()[&lost] - 1 {
                         0 => format!("it cannot connect to {other}"),
                         more => format!("it cannot connect to {other} and {more} more"),
@@ -122,7 +126,8 @@ impl Ledger {
             let silent = &*self.suspects | &[end].into();
             counts[&end] == greater && self.can_do_without(&silent) && !self.would_expose(&silent)
         };
-        ends.into_iter().filter(can_go).min_by_key(|end| ranks[end])
+        // If replacing the other end did not help, this one is the cause.
+        ends.into_iter().filter(can_go).min_by_key(|end| (!self.links.spared.contains(end), ranks[end]))
     }
 
     /// The last resort but halting. It is not tried again on hosts for a link that has followed ranks to their new machine.

@@ -79,6 +79,16 @@ fn the_end_with_the_most_bad_links_is_lost() {
 }
 
 #[test]
+fn the_end_that_was_spared_is_lost_if_the_trouble_stays_with_it() {
+    let mut job = Job::on(8);
+    job.join(8, machine(8, 0)).join(9, machine(9, 0));
+    assert_eq!(job.bad_link([1, 5], Urgency::Overdue).repair().lost(), [1]);
+    (1..=5).for_each(|review| _ = job.decide(Command::ReviewLinks(review)));
+    let heir = job.rank(2).machine.0;
+    assert_eq!(job.bad_link([heir, 5], Urgency::Overdue).lost(), [1, 5]);
+}
+
+#[test]
 fn a_bad_link_to_a_spare_is_put_up_with_for_longer_and_then_costs_the_spare() {
     let mut job = Job::on(6);
     assert_eq!(job.join(6, machine(6, 0)).bad_link([1, 6], Urgency::Overdue).lost(), [0; 0]);
