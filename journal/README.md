@@ -38,6 +38,7 @@ The [bugs](#bugs) follow the decisions.
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
 | [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
 | [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
+| [Suspicions about membership and placement](suspicions-control.md) | what became of each |
 | [Cold paths](cold-paths.md) | fixed neighbours, whose word a verdict needs; many bad links cost few machines |
 | [The roster's size](roster-size.md) | runs of ranks, shared between copies; trees that a loss barely moves |
 | [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
