@@ -194,3 +194,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An error in the dynamic loader was taken for a divergence](bug-loader-meets-an-outage.md) | its message and its exit were taken for the program's |
 | [Bounds on a machine's own files](bug-own-disk-bounds.md) | still open: a file beyond the first 65,536 is lost unnoticed, and a command's many deletions are not all counted |
 | [Machines that differ](bug-machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |
+| [A rank that has diverged can write a file before the halt](bug-diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |

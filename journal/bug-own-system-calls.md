@@ -12,12 +12,13 @@ Only the C library's instructions are diverted.
 
 ## What was tried
 
-A trial diverted the instructions of the program and of the libraries that it is linked with, in the same way as the C library's, if they concern files.
-It made both cases right. To halt at the mere sight of such an instruction would halt programs that never reach it.
+A fix exists, and is not merged. It diverts the file calls of the program, of its libraries and of those that `dlopen` loads, where the bytes are proved to be code.
+Other calls, such as libgomp's futexes, go on where they were. It makes both cases right. To halt at the mere sight of such an instruction would halt programs that never reach it.
 
-The trial was not kept, because it blinds the checks. The recorders of both audits, and about ten test programs, use such instructions on purpose, to
-write down what each incarnation really did. Five tests failed with the trial for that reason. Those programs must first hide their calls in another way,
-such as in code that they generate, and an independent review must find them as strict as before.
+It cannot hold together with a recorder that uses such instructions to write down what each incarnation really did, as the audits' do, and copies of them that
+are kept outside this project. The recorder opens a file named after its real process id and appends to it. That is the very call that the fix must record, so replay finds another
+name in it, and halts the job as diverged. Nothing in the instruction tells a recorder from a model. The project's own recorders can move their instruction out of
+every function, which the fix does for them. Any other copy has to do the same first.
 
 ## Test
 

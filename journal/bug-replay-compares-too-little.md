@@ -17,7 +17,11 @@ A question now has both paths, the target of a link, and the flags, modes, owner
 put their words in a receipt. The result of `connect` on a stream socket is a receipt: replay repeats a failure, and halts at a success. The sockets
 and ports of name services are left out.
 
-What a child of `fork` or `vfork` runs is decided in that child, which replay does not have, so it is still not compared.
+What a child of `fork` or `vfork` runs is decided in that child, which replay does not have. So the child notes the address and the digest of each word on the board. The words that
+the rank finds in its own memory when it waits become a receipt, and replay must have the same there (`outside/src/children/words.rs`). The caller's frames are compared as they were at the fork.
+
+Still open: a word that the child puts together itself is nowhere in the rank, and the heap of Python or of a rank with threads need not be the same in replay, so it is left out.
+To compare those, replay would have to run the child as far as its `exec`, with every call before that made harmless. That has not been tried.
 
 A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
 is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
@@ -34,6 +38,7 @@ In `unrecorded`: `a_replay_that_would_have_made_another_change_or_run_another_co
 `a_server_that_was_not_there_is_not_there_in_replay`.
 
 An independent review tried name lookups, and commands with process ids, times and temporary names, which all survive a failure. One with the id of the
-process group or the session halts, since those are not recorded. `what_a_child_of_fork_runs_is_compared_in_replay` is expected to fail.
+process group or the session halts, since those are not recorded. For children of `fork`: `what_a_child_of_fork_runs_is_compared_in_replay`.
+`so_is_a_command_that_the_child_puts_together` is expected to fail.
 
 For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_does_a_datagram_from_a_second_thread`.

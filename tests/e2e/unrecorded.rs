@@ -182,13 +182,29 @@ fn assert_halts_or(mut job: Job, wrong: &str, is_right: impl FnOnce(&Outcome) ->
     assert!(status.state == "halted" || is_right(&job.finish_with(0)), "{wrong}");
 }
 
-/// A known issue. The words are chosen in the child, which replay does not have.
+#[test]
+fn what_a_child_of_fork_runs_is_compared_in_replay() {
+    for what in ["random-fork", "random-vfork", "random-fork-from-the-heap"] {
+        let mut job = loose_end(what);
+        job.wait_for_file("ready").kill_rank(0).tell("stop");
+        job.assert_halts(&["gave a child another command"]);
+    }
+}
+
+/// A known issue. The words are put together in the child, which replay does not have.
 #[test]
 #[should_panic(expected = "replay went on with another command")]
-fn what_a_child_of_fork_runs_is_compared_in_replay() {
-    let mut job = loose_end("random-fork");
+fn so_is_a_command_that_the_child_puts_together() {
+    let mut job = loose_end("random-child");
     job.wait_for_file("ready").kill_rank(0);
     assert_halts_or(job, "replay went on with another command", |outcome| outcome.stdout == "there\n");
+}
+
+#[test]
+fn a_rank_whose_threads_are_busy_on_the_heap_survives_a_command_that_vfork_could_not_run() {
+    let mut job = loose_end("launch-beside-a-thread");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().stdout, "127\n");
 }
 
 #[test]

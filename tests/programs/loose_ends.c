@@ -38,6 +38,10 @@ static void *run_commands(void *unused) {
     for (;;) system("touch busy; sleep 0.5");
 }
 
+static void *count_for_ever(void *count) {
+    for (;; usleep(1000)) ++*(volatile long *)count;
+}
+
 static volatile int was_told;
 
 static void tell(int signal) {
@@ -164,9 +168,13 @@ int main(int argc, char **argv) {
         if (is("random-popen")) pclose(popen(text, "r"));
         if (is("random-spawn")) posix_spawnp(&child, "true", NULL, NULL, words, environ), wait(NULL);
         if (is("random-fork") && fork() == 0) _exit(execlp("touch", "touch", text + 5, NULL));
-        if (is("random-fork")) wait(NULL);
+        if (is("random-vfork") && vfork() == 0) _exit(execlp("touch", "touch", text + 5, NULL));
+        char *copy = strdup(text + 5), own[64];
+        if (is("random-fork-from-the-heap") && fork() == 0) _exit(execlp("touch", "touch", copy, NULL));
+        if (is("random-child") && fork() == 0) _exit(execlp("touch", "touch", strcpy(own, copy), NULL));
+        wait(NULL);
         gate();
-        if (is("random-fork")) puts(access(text + 5, F_OK) ? "missing" : "there");
+        if (is("random-child")) puts(access(text + 5, F_OK) ? "missing" : "there");
     } else if (is("frozen")) {
         put("log", "a", "last\n");
         gate();
@@ -239,6 +247,16 @@ int main(int argc, char **argv) {
         /* This is what Python's `subprocess` does when it is given a directory that is not there. */
         int status;
         if (vfork() == 0) _exit(chdir("missing") ? 255 : execlp("true", "true", NULL));
+        wait(&status);
+        gate();
+        printf("%d\n", WEXITSTATUS(status));
+    } else if (is("launch-beside-a-thread")) {
+        int status;
+        pthread_t thread;
+        volatile long *count = calloc(1, sizeof *count);
+        pthread_create(&thread, NULL, count_for_ever, (void *)count);
+        while (!*count) {}
+        if (vfork() == 0) usleep(100000), execl("missing", "missing", NULL), _exit(127);
         wait(&status);
         gate();
         printf("%d\n", WEXITSTATUS(status));

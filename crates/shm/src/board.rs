@@ -47,6 +47,10 @@ const TERMINATOR: u64 = HAS_LATE_INPUT + 64;
 const IS_TERMINATED: u64 = TERMINATOR + 4;
 const ENDING_SIGNALS: u64 = IS_TERMINATED + 4;
 const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
+/// Each of the latest families has room here for the words of its command.
+const WORDS: u64 = HAS_LATE_INPUT + 1024;
+const FAMILIES: u64 = 16;
+pub const MOST_WORDS: usize = 63;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -354,6 +358,25 @@ impl<F: AsFd> Board<F> {
         let mut padded = text.as_bytes().to_vec();
         padded.resize(LONGEST_COMPLAINT, 0);
         self.write_despite_limit(&padded, COMPLAINT);
+    }
+
+    /// What a child has noted of each word of its command, unless a later family has taken its room.
+    pub fn words(&self, family: u64) -> Option<[[u64; 2]; MOST_WORDS]> {
+        let mut note = [[[0; 8]; 2]; MOST_WORDS + 1];
+        let _ = rustix::io::pread(
+            &self.0,
+            note.as_flattened_mut().as_flattened_mut(),
+            WORDS + family % FAMILIES * 1024,
+        );
+        let [head, words @ ..] = note.map(|pair| pair.map(u64::from_ne_bytes));
+        (head[0] == family).then_some(words)
+    }
+
+    pub fn set_words(&self, family: u64, words: &[[u64; 2]; MOST_WORDS]) {
+        let mut note = [[family, 0]; MOST_WORDS + 1];
+        note[1..].copy_from_slice(words);
+        let bytes = note.map(|pair| pair.map(u64::to_ne_bytes));
+        self.write_despite_limit(bytes.as_flattened().as_flattened(), WORDS + family % FAMILIES * 1024);
     }
 
     fn path(&self, at: u64) -> Vec<u8> {

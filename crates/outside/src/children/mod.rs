@@ -15,6 +15,7 @@ mod printing;
 mod relay;
 mod variables;
 mod waiting;
+mod words;
 
 pub use inherited::use_shared_offset;
 pub use printing::print_before_abort;
@@ -35,6 +36,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use variables::Variables;
+use words::Words;
 
 const START: i64 = SYS_clone;
 /// How long an exit after which a script goes on waits for another thread's turn to end.
@@ -57,6 +59,7 @@ pub struct Children {
     before_start: (Offsets, Frames),
     /// Set while a child of the program's own call to `vfork` is being started.
     variables: Option<Variables>,
+    words: Option<Words>,
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -69,6 +72,7 @@ struct Child {
     printed: Option<printing::Printed>,
     lent: Lent,
     offsets: Option<Offsets>,
+    words: Option<Words>,
 }
 
 impl Children {
@@ -130,7 +134,7 @@ pub fn start(call: Syscall, stack: usize) -> Start {
         let start = |session: &mut Session| {
             (!IS_STARTING.load(Acquire)).then(|| {
                 HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
-                let start = session.start_child(flags & CLONE_VFORK == 0, stack);
+                let start = session.start_child(flags & CLONE_VFORK == 0, call.number == SYS_vfork, stack);
                 session.outside.children.variables =
                     places.clone().filter(|_| matches!(start, Start::Live)).map(Variables::now);
                 start
@@ -151,6 +155,9 @@ pub fn is_starting_child() -> bool {
 
 /// Some process is about to exit, or to call `exec` or `chdir`, which may be a child of `vfork`.
 pub fn note_leaving(call: Syscall) {
+    if call.number == SYS_execve && crate::undoing::others::is_child() {
+        words::note(call);
+    }
     if is_starting_child() && !threads::is_rank() {
         let flag = if call.number == SYS_exit_group { &HAS_GIVEN_UP } else { &HAS_TRIED_EXEC };
         flag.store(true, Release);
@@ -174,8 +181,10 @@ pub fn started(result: Returned) {
         }
         let changes = if has_given_up || variables.is_some() { frames.changes() } else { Vec::new() };
         session.remember(Question::about(START, 1), |_| (result, changes));
-        session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets) });
+        let words = session.outside.children.words.take();
+        session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets), words });
     });
+    words::end_watch();
     IS_STARTING.store(false, Release);
 }
 
@@ -254,7 +263,7 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 }
 
 impl Session<'_> {
-    fn start_child(&mut self, is_a_copy: bool, stack: usize) -> Start {
+    fn start_child(&mut self, is_a_copy: bool, is_vfork: bool, stack: usize) -> Start {
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
             self.settle();
@@ -276,6 +285,9 @@ impl Session<'_> {
             if is_a_copy {
                 insist_on(crate::files::claim_for_program);
             }
+            let family = self.outside.children.starting.1.family;
+            self.outside.children.words =
+                (is_a_copy || is_vfork).then(|| Words::watch(family, is_vfork, stack));
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
             self.outside.children.before_start = (Offsets::share(), frames);
             // Replay takes both receipts of a start at once, so no look at the mappings may come between them.
@@ -288,10 +300,11 @@ impl Session<'_> {
         }
         let (result, changes): (Returned, Vec<_>) =
             self.remember(Question::about(START, 1), |session| session.halt_for_child());
+        let words = (is_a_copy || is_vfork).then(|| Words::watch(0, is_vfork, stack));
         Frames::change(stack, &changes);
         pipes::hand_over(true, Given::Any);
         Offsets::share();
-        self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None });
+        self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None, words });
         self.outside.files.expect_attaching();
         Start::Replayed(result)
     }
@@ -334,6 +347,9 @@ impl Session<'_> {
         let Some(child) = self.outside.children.unreaped.remove(&pid) else { return };
         UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         let question = Question::about(SYS_wait4, pid as usize);
+        if let Some(words) = &child.words {
+            self.compare_words(question, child.lent.family, words);
+        }
         self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
         self.take_back_descriptors(question, child.offsets.as_ref());
         self.print_for_child(question, child.printed);

@@ -15,14 +15,27 @@ pub struct Variables {
 }
 
 impl Variables {
-    pub fn now(places: Vec<Range<usize>>) -> Variables {
-        let is_alone = rustix::fs::stat(c"/proc/self/task").is_ok_and(|tasks| tasks.st_nlink == 3);
-        Variables { digest: digest(&places), places, is_alone }
+    pub fn now(Places { mut variables, heap }: Places) -> Variables {
+        let is_alone = is_alone();
+        // Even the idle threads of OpenMP write to the heap.
+        variables.extend(heap.filter(|_| is_alone));
+        variables.retain(|place| (1..=LONGEST).contains(&place.len()));
+        Variables { digest: digest(&variables), places: variables, is_alone }
     }
 
     pub fn have_changed(&self) -> bool {
         digest(&self.places) != self.digest
     }
+}
+
+#[derive(Clone)]
+pub struct Places {
+    variables: Vec<Range<usize>>,
+    heap: Option<Range<usize>>,
+}
+
+pub fn is_alone() -> bool {
+    rustix::fs::stat(c"/proc/self/task").is_ok_and(|tasks| tasks.st_nlink == 3)
 }
 
 /// The kernel reads them, since another thread may have unmapped one.
@@ -41,7 +54,7 @@ fn digest(places: &[Range<usize>]) -> u32 {
 
 /// The heap, and the variables of the program and its libraries. What any call may change is left out: the variables of
 /// the C library, the loader and Regrow, and the tables that the loader fills at a function's first call.
-pub fn places() -> Vec<Range<usize>> {
+pub fn places() -> Places {
     const TABLE_SIZE: usize = 2;
     const TABLE: usize = 3;
 
@@ -93,7 +106,5 @@ pub fn places() -> Vec<Range<usize>> {
     // The start of the heap is the 47th field, and the second is a name in brackets.
     let fields = String::from_utf8_lossy(&status);
     let start = fields.rsplit(')').next().and_then(|rest| rest.split_whitespace().nth(44)?.parse().ok());
-    places.extend(start.map(|start| start..end_of_heap));
-    places.retain(|place| (1..=LONGEST).contains(&place.len()));
-    places
+    Places { variables: places, heap: start.map(|start| start..end_of_heap) }
 }

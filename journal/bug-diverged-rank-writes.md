@@ -1,0 +1,24 @@
+# A rank that has diverged can write a file before the halt
+
+**This bug is open.**
+
+## How it showed
+
+A rank printed a value that is not recorded. Its successor had another value, and therefore first sent a message and wrote a file. The job halted only when it came to print.
+
+## Cause
+
+A print is not a numbered call. The receipts say what was printed, but not where among the rank's calls, so nothing shows that a successor has passed that place.
+
+## What was considered
+
+The successor's sends and changes could be held until it has printed all that its predecessor did. But a predecessor may have flushed its buffer as it died, and then a
+sound successor sends and writes for days before it prints those bytes. The daemon sees the same in both cases, so that rule would hang the job of
+`a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_line`. Two restarted ranks could also each need the other's message to get as far as their prints.
+No such rule was built.
+
+What is left to try is a receipt for each print that the main thread makes outside a signal handler.
+
+## Test
+
+`limits/diverged-rank-writes-before-the-halt`, which is [expected to fail](../tests/README.md#known-issues).
