@@ -12,7 +12,7 @@ Each transfer of a checkpoint makes a new connection, and only failures of data 
 
 If a machine's transfers to live peers keep failing for half of `--wait-for-machines`, and none of its calls is answered, it reports those links as bad (`node/src/links.rs`).
 It has the most, so it is replaced, and shunned for an hour. Restarting only the rank was rejected: that would leave the machine looking like a spare, and would go on for ever if every disk were full.
-As for other bad links, this needs one of those peers to have ranks. Otherwise the job still halts.
+Bad links to spares used to be put up with. They now count for a host that has k of them.
 
 ## Cost
 
@@ -20,4 +20,4 @@ If no machine can connect for that long, some are replaced to no avail, ever mor
 
 ## Test
 
-`faults::network::so_is_one_that_keeps_its_connections_but_can_open_no_new_one`.
+`faults::network::so_is_one_that_keeps_its_connections_but_can_open_no_new_one`, and `a_host_that_can_reach_too_few_of_its_replicas_is_lost_though_they_are_spares` in `crates/control/tests/rules`.

@@ -115,8 +115,9 @@ impl Ledger {
             return None;
         }
         let (ranks, counts) = (self.rank_counts(), self.links.counts());
-        // Replicas have stand-ins, so a link to a machine without ranks seldom matters.
-        let matters = ends.iter().all(|end| ranks.contains_key(end));
+        // Replicas have stand-ins, so a link to a machine without ranks matters only to a host that has run out of them.
+        let is_stalled = |end| ranks.contains_key(end) && counts[end] >= self.k.max(2);
+        let matters = ends.iter().all(|end| ranks.contains_key(end)) || ends.iter().any(is_stalled);
         let worst = ranks.keys().filter_map(|host| counts.get(host)).max()?;
         let greater = counts[&ends[0]].max(counts[&ends[1]]);
         if !matters || 2 * greater < *worst {
@@ -127,7 +128,7 @@ impl Ledger {
             counts[&end] == greater && self.can_do_without(&silent) && !self.would_expose(&silent)
         };
         // If replacing the other end did not help, this one is the cause.
-        ends.into_iter().filter(can_go).min_by_key(|end| (!self.links.spared.contains(end), ranks[end]))
+        ends.into_iter().filter(can_go).min_by_key(|end| (!self.links.spared.contains(end), ranks.get(end)))
     }
 
     /// The last resort but halting. It is not tried again on hosts for a link that has followed ranks to their new machine.

@@ -96,6 +96,14 @@ fn a_bad_link_to_a_spare_is_put_up_with_for_longer_and_then_costs_the_spare() {
 }
 
 #[test]
+fn a_host_that_can_reach_too_few_of_its_replicas_is_lost_though_they_are_spares() {
+    let mut job = Job::on(6);
+    (6..9).for_each(|spare| _ = job.join(spare, machine(spare, 0)));
+    assert_eq!(job.bad_link([1, 6], Urgency::Overdue).bad_link([1, 7], Urgency::Overdue).lost(), [0; 0]);
+    assert_eq!(job.bad_link([1, 8], Urgency::Overdue).lost(), [1]);
+}
+
+#[test]
 fn a_bad_link_between_machines_that_are_both_needed_halts_the_job_after_the_wait() {
     let mut job = Job::in_racks(1, &[2]);
     assert_eq!(job.bad_link([0, 1], Urgency::Overdue).0.state(), JobState::Running);
