@@ -95,9 +95,7 @@ fn a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_lin
     assert_eq!(printed, "buffered\nPASS flushing on 2 ranks\n");
 }
 
-/// A known issue. A file that another rank has made longer does not show that this one is past its predecessor.
 #[test]
-#[should_panic(expected = "the shared file lacks")]
 fn a_stop_after_a_recovery_leaves_no_write_out_of_a_shared_file() {
     let program = Program::new("counting_in_a_shared_file.c", "");
     let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &program);
@@ -108,19 +106,28 @@ fn a_stop_after_a_recovery_leaves_no_write_out_of_a_shared_file() {
     assert!(log.starts_with(&printed), "the shared file lacks lines that were flushed to it");
 }
 
-/// A known issue. A write after the last receipt counts as new ground, on which output is not waited for.
 #[test]
-#[should_panic(expected = "caught up before it had printed")]
+fn a_rank_that_is_stopped_in_doubt_of_its_writes_is_not_halted_by_those_of_another_rank() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("in_doubt.c", ""));
+    job.wait_for_line("begun").tell("go").wait_for_warning("written").kill_rank(0).wait_for_recovery();
+    job.stop_with_archive();
+    job.resume("--machines 5").tell("stop");
+    assert_eq!(job.finish().read("log"), "one\ntwo\nend\n");
+}
+
+#[test]
 fn a_rank_that_writes_a_file_has_not_caught_up_while_it_is_behind_its_output() {
     let program = Program::new("held_before_printing.c", "");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
     job.wait_for_line("printed").tell("hold");
+    let killed = Instant::now();
+    job.kill_rank(0).wait_to_see("the restart", |status| status.ranks[0].incarnation > 0);
+    std::thread::sleep(Duration::from_secs(5));
     // Output is waited for during 30 s. A restart that takes that long by itself shows nothing.
-    for _ in 0..3 {
-        let killed = Instant::now();
-        job.kill_rank(0).wait_for_recovery();
-        assert!(killed.elapsed() >= Duration::from_secs(30), "it caught up before it had printed its line");
-    }
+    let is_behind = job.status().state == "recovering" || killed.elapsed() >= Duration::from_secs(30);
+    assert!(is_behind, "it caught up before it had printed its line");
+    fs::remove_file(job.path("hold")).unwrap();
+    job.wait_for_recovery();
 }
 
 /// A known issue. Daemons reach the job directory by its path, and check it only as they start.

@@ -26,7 +26,7 @@ use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::os::fd::{AsFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// Replay holds a run in memory, so a rank settles after this many bytes.
@@ -81,6 +81,10 @@ pub struct Written {
     held_back: BTreeMap<u64, (u64, Vec<u8>)>,
     /// It has been written in this run, and those writes are no longer held.
     has_forgotten: bool,
+    /// The run was in doubt at the latest capture, and others had changed the file beyond its start.
+    has_company: bool,
+    /// That was in an earlier leg.
+    is_unexplained: bool,
 }
 
 impl Written {
@@ -106,6 +110,31 @@ impl Written {
         }
         self.held_back.extract_if(start..end, |_, _| true).for_each(drop);
         self.held_back.insert(start, (position, bytes.to_vec()));
+    }
+
+    /// The first place where the file has more than it had at the latest digest, and than replay has written since. If
+    /// no other rank has been there, an earlier incarnation wrote that. What is lost with a machine reads as zeroes.
+    fn surplus(&self, file: Option<&OwnedFd>, size: u64) -> Option<Range<u64>> {
+        const PIECE: u64 = 1 << 20;
+        let extension = self.extension.clone()?;
+        let first_other = |start: u64, own: &[u8]| {
+            let mut held = vec![0; own.len()];
+            let len = rustix::io::pread(file?, &mut held[..], start).ok()?;
+            let index = held[..len].iter().zip(own).position(|(&held, &own)| held != 0 && held != own)?;
+            Some(start + index as u64..start + index as u64 + 1)
+        };
+        let zeroes = vec![0; PIECE as usize];
+        // Anything further on that has only zeroes before it shows in the file's length.
+        let mut beyond = (extension.end..size.min(extension.end + MOST_UNSETTLED)).step_by(PIECE as usize);
+        (self.held_back.range(extension.start..).find_map(|(&start, (_, own))| first_other(start, own)))
+            .or_else(|| beyond.find_map(|start| first_other(start, &zeroes)))
+            // A change of length claims what follows the new end.
+            .or_else(|| (size > extension.end).then(|| size - 1..size + 1))
+    }
+
+    /// The claims of the last leg are not read in this one.
+    pub(super) fn enter_leg(&mut self) {
+        self.is_unexplained |= self.has_company;
     }
 
     fn note(&mut self, range: Range<u64>) {
@@ -385,24 +414,60 @@ impl Session<'_> {
                 self.attach();
             }
         }
+        let Some(since) = self.outside.files.run.since.filter(|_| self.outside.files.run.is_in_doubt) else {
+            return;
+        };
+        for fd in self.written_files() {
+            let (key, written) = (self.key_of(fd), self.outside.files.table[fd].written.as_ref());
+            let Some(start) = written.and_then(|it| Some(it.extension.as_ref()?.start)) else { continue };
+            let is_alone =
+                self.is_left_alone(&[Claim { key, range: start..u64::MAX, action: Action::Write }], since);
+            self.outside.files.table[fd].written.get_or_insert_default().has_company = !is_alone;
+        }
     }
 
-    fn is_ahead_of_files(&self) -> bool {
+    fn is_ahead_of_files(&mut self) -> bool {
         let run = &self.outside.files.run;
-        if !run.is_in_doubt || run.position < run.made_here[0] || self.recorder.is_replaying_receipts() {
+        let Some(since) = run.since.filter(|_| run.is_in_doubt) else { return false };
+        if run.position < run.made_here[0] || self.recorder.is_replaying_receipts() {
             return false;
         }
         let mut is_ahead = false;
-        for file in self.written_files().into_iter().map(|fd| &self.outside.files.table[fd]) {
-            let Some(extension) = file.written.as_ref().and_then(|it| it.extension.as_ref()) else {
+        for fd in self.written_files() {
+            let Some((file, size, end)) = self.extended_file(fd) else { continue };
+            let Some(size) = size else { return false };
+            if size <= end {
+                is_ahead |= size < end;
                 continue;
-            };
-            match file.found.at.find(Duration::ZERO).and_then(|found| true_size(found.as_fd()).ok()) {
-                Some(size) if size <= extension.end => is_ahead |= size < extension.end,
-                _ => return false,
             }
+            // Another rank has made it longer, or else the predecessor has got further.
+            let (written, key) = (self.outside.files.table[fd].written.as_ref(), self.key_of(fd));
+            let is_missing = written.and_then(|it| it.held().next_back()).is_some_and(|(start, own)| {
+                let mut held = vec![0; own.len()];
+                file.as_ref().is_some_and(|file| rustix::io::pread(file, &mut held[..], start).is_ok())
+                    && held != own
+            });
+            let surplus = written.and_then(|it| it.surplus(file.as_ref(), size));
+            if let Some(claim) = surplus.map(|range| Claim { key, range, action: Action::Write })
+                && self.may_have_changed(&claim, since)
+                && self.is_left_alone(&[claim], since)
+            {
+                return false;
+            }
+            is_ahead |= is_missing;
         }
         is_ahead
+    }
+
+    /// If the run has extended a file: that, opened for reading, its size if it can be found, and how far the run has got.
+    fn extended_file(&self, fd: RawFd) -> Option<(Option<OwnedFd>, Option<u64>, u64)> {
+        let file = &self.outside.files.table[fd];
+        let end = file.written.as_ref()?.extension.as_ref()?.end;
+        let found = file.found.at.find(Duration::ZERO);
+        let size = found.as_ref().and_then(|found| true_size(found.as_fd()).ok());
+        let opened =
+            found.filter(|_| size > Some(end)).and_then(|it| reopen(it.as_raw_fd(), OFlags::RDONLY).ok());
+        Some((opened.filter(|it| refresh(it).is_ok()), size, end))
     }
 
     /// Replay has ended within a run.
@@ -465,27 +530,16 @@ impl Session<'_> {
         Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.progress());
     }
 
-    /// The first place where the file has more than it had at the latest digest, and than replay has written since. If
-    /// no other rank has been there, an earlier incarnation wrote that. What is lost with a machine reads as zeroes.
     fn surplus(&mut self, fd: RawFd) -> Option<Range<u64>> {
-        const PIECE: u64 = 1 << 20;
-        let written = self.outside.files.table[fd].written.as_ref()?;
-        let extension = written.extension.clone()?;
+        let files = &self.outside.files;
+        let written = files.table[fd].written.as_ref().filter(|it| it.extension.is_some())?;
+        // The claims that would explain it have stayed in the last leg.
+        if written.is_unexplained {
+            return None;
+        }
         let file = reopen(fd, OFlags::RDONLY).ok();
         let size = file.as_ref().map_or_else(|| true_size(borrow(fd)), refresh).unwrap_or(u64::MAX - 1);
-        let first_other = |start: u64, own: &[u8]| {
-            let mut held = vec![0; own.len()];
-            let len = rustix::io::pread(file.as_ref()?, &mut held[..], start).ok()?;
-            let index = held[..len].iter().zip(own).position(|(&held, &own)| held != 0 && held != own)?;
-            Some(start + index as u64..start + index as u64 + 1)
-        };
-        let zeroes = vec![0; PIECE as usize];
-        // Anything further on that has only zeroes before it shows in the file's length.
-        let mut beyond = (extension.end..size.min(extension.end + MOST_UNSETTLED)).step_by(PIECE as usize);
-        (written.held_back.range(extension.start..).find_map(|(&start, (_, own))| first_other(start, own)))
-            .or_else(|| beyond.find_map(|start| first_other(start, &zeroes)))
-            // A change of length claims what follows the new end.
-            .or_else(|| (size > extension.end).then(|| size - 1..size + 1))
+        written.surplus(file.as_ref(), size)
     }
 
     /// Of the writes that were held back, the parts that the file does not have, each with its position and offset.

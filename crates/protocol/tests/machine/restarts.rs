@@ -122,7 +122,10 @@ fn what_a_predecessor_flushed_as_it_died_is_not_waited_for_on_new_ground_nor_for
         assert!(!has_caught_up(&lone.rank(0, RankEvent::Report(Report::CaughtUp))));
         lone
     };
-    assert!(has_caught_up(&behind().rank(0, RankEvent::Report(Report::NewGround))));
+    let mut lone = behind();
+    assert!(!has_caught_up(&lone.rank(0, RankEvent::Report(Report::NewGround))));
+    let foreseen = Report::Foreseen { forecasts: 0, deliveries: 1 };
+    assert!(has_caught_up(&lone.rank(0, RankEvent::Report(foreseen))));
     let mut lone = behind();
     assert!(!has_caught_up(&lone.wait(STANDSTILL)) && has_caught_up(&lone.wait(STANDSTILL)));
 }

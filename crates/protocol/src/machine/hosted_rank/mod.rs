@@ -54,6 +54,8 @@ pub struct HostedRank {
     standstill: Option<Standstill>,
     /// It is a restarted rank that has gone past all that its predecessors released.
     on_new_ground: bool,
+    /// It has done something there that output waits for. A write to a file is no such thing.
+    is_past_output: bool,
     wait_for_probe: WaitForProbe,
     schedule: Schedule,
     part: Part,
@@ -117,6 +119,7 @@ impl HostedRank {
             recovering: incarnation_id.incarnation > 0,
             standstill: None,
             on_new_ground: false,
+            is_past_output: false,
             wait_for_probe: WaitForProbe::default(),
             schedule: Schedule::new(cx.now),
             part: Part::default(),
@@ -265,6 +268,15 @@ impl HostedRank {
 
     pub fn handle_rank(&mut self, event: RankEvent, cx: &mut Context<impl World>) {
         let Some(event) = self.moving.admit(event) else { return };
+        self.is_past_output |= self.on_new_ground
+            && match &event {
+                RankEvent::Report(Report::Receipt(Receipt::Decided { call, .. })) => {
+                    !crate::receipt::is_glance(*call)
+                }
+                RankEvent::Report(Report::Receipt(receipt)) => matches!(receipt, Receipt::Delivery { .. }),
+                RankEvent::Report(Report::Foreseen { .. }) | RankEvent::Deliveries(_) => true,
+                _ => false,
+            };
         match event {
             RankEvent::Report(report) => self.handle_report(report, cx),
             RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
@@ -406,7 +418,7 @@ impl HostedRank {
 
     /// A predecessor may have flushed its buffer as it died, which this incarnation need not do for days.
     fn awaits_stdout(&self, now: Time) -> bool {
-        !self.on_new_ground && now < self.sole_from + STANDSTILL
+        !self.is_past_output && now < self.sole_from + STANDSTILL
     }
 
     fn caught_up(&mut self, cx: &mut Context<impl World>) {
