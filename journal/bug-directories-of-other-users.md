@@ -16,6 +16,7 @@ a machine's own directory. It follows no link, opens only this user's files, and
 A new job directory is made with mode 0700, and so are the directories of kept code. Whatever the umask, no other user may write in a directory within it. The default store has a random number of its own.
 
 The directories above are not checked, since a group's project directory has to work. A member of that group can still rename a running job's directory.
+So a daemon checks the owner and the key again before and after it opens each part of an archive, and gives the archive up if they are not the job's.
 
 ## Cost
 
@@ -26,4 +27,4 @@ Each new checkpoint file takes two more `stat` calls, which was not measured.
 
 `crates/cli/tests/command/other_users.rs`, and the last two tests in `crates/vault/tests/vault/reuse.rs`.
 An independent review ran jobs without privilege, in a setgid directory and with a umask of 0, and found `logs/` and `started/` open to anyone who was let into the job directory.
-A second review swapped the directory of a running job, whose next archive went into the new one. `archives::nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs` shows that, and is expected to fail.
+A second review swapped the directory of a running job, whose next archive went into the new one. `archives::nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs` is for that.

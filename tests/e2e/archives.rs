@@ -130,9 +130,7 @@ fn a_rank_that_writes_a_file_has_not_caught_up_while_it_is_behind_its_output() {
     job.wait_for_recovery();
 }
 
-/// A known issue. Daemons reach the job directory by its path, and check it only as they start.
 #[test]
-#[should_panic(expected = "in a directory that is not the job's")]
 fn nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs() {
     let mut job = orphans("-n 2 --machines 3 -k 2 --checkpoint-every 1s");
     job.wait_for_checkpoints(1);
@@ -142,6 +140,23 @@ fn nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs
     fs::set_permissions(job.path("job"), fs::Permissions::from_mode(0o777)).unwrap();
     let (_, said) = job.command("stop aside");
     assert!(job.archives().is_empty(), "the ranks' memory is in a directory that is not the job's: {said}");
+}
+
+#[test]
+fn nor_do_ranks_write_claims_into_that_of_another_job() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("paused.c", "child"));
+    job.wait_for_file("ready");
+    // With a key and no description, it does not make the daemon leave.
+    fs::rename(job.path("job"), job.path("aside")).unwrap();
+    fs::create_dir(job.path("job")).unwrap();
+    fs::write(job.path("job/key"), "0".repeat(64)).unwrap();
+    job.tell("go");
+    std::thread::sleep(Duration::from_secs(1));
+    let has_claims = job.path("job/claims").exists();
+    fs::rename(job.path("job"), job.path("other")).unwrap();
+    fs::rename(job.path("aside"), job.path("job")).unwrap();
+    assert!(!has_claims, "claims were written into another job's directory");
+    assert_eq!(job.stop().read("log"), "line\n");
 }
 
 #[test]

@@ -124,6 +124,31 @@ impl JobDir {
             && JobDir::open(&self.path).is_ok_and(|there| there.description.id != self.description.id)
     }
 
+    /// Fails unless the directory at this one's path is still this job's. Whoever may rename in the one above can swap it.
+    pub fn require_own(&self) -> std::io::Result<()> {
+        let is_trusted = ownership::check_job_directory(&self.path);
+        let is_trusted = !matches!(is_trusted, Err(Error::Foreign(..)));
+        match is_trusted.then(|| fs::read_to_string(self.leg_path.join(KEY))) {
+            Some(Ok(key)) if key.trim() == self.key.to_hex() => Ok(()),
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound || !self.path.exists() => Err(error),
+            // Only the key may be damaged.
+            Some(Ok(_))
+                if JobDir::open(&self.path)
+                    .is_ok_and(|there| there.description.id == self.description.id) =>
+            {
+                Ok(())
+            }
+            _ => Err(std::io::Error::other(
+                "it does not have the job's key, so another directory may have taken its place",
+            )),
+        }
+    }
+
+    /// Too short to give the key away.
+    pub fn key_digest(&self) -> u32 {
+        xxhash_rust::xxh3::xxh3_64(self.key.to_hex().as_bytes()) as u32
+    }
+
     /// Absolute.
     pub fn path(&self) -> &Path {
         &self.path

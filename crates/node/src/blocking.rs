@@ -133,6 +133,10 @@ impl Job {
         self.0.claims()
     }
 
+    pub fn key_digest(&self) -> u32 {
+        self.0.key_digest()
+    }
+
     pub fn directory(&self, _: &Blocking) -> &JobDir {
         &self.0
     }

@@ -51,6 +51,8 @@ const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const WORDS: u64 = HAS_LATE_INPUT + 1024;
 const FAMILIES: u64 = 16;
 pub const MOST_WORDS: usize = 63;
+const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
+const JOB_ID: u64 = KEY_DIGEST + 8;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -323,6 +325,20 @@ impl<F: AsFd> Board<F> {
     /// The directory in which ranks write down their changes to files.
     pub fn claims(&self) -> Vec<u8> {
         self.path(CLAIMS)
+    }
+
+    /// Of the file `key` beside that. It tells the job's directory from another that has taken its name.
+    pub fn key_digest(&self) -> u32 {
+        self.word(KEY_DIGEST)
+    }
+
+    pub fn job_id(&self) -> u64 {
+        self.long_word(JOB_ID)
+    }
+
+    pub fn set_job(&self, id: u64, key_digest: u32) {
+        self.set_long_word(JOB_ID, id);
+        self.set_word(KEY_DIGEST, key_digest);
     }
 
     /// The `regrow` command.

@@ -52,12 +52,15 @@ impl Archive {
         read_at: impl Fn(&mut [u8], u64) -> io::Result<()>,
         is_wanted: impl Fn() -> bool,
     ) -> io::Result<()> {
+        self.job.require_own()?;
         let directory = self.path();
         [directory.parent().expect("it is in the job's"), &directory]
             .into_iter()
             .try_for_each(files::private_directory)?;
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.part(rank))?;
+        // The directory may have been swapped in between.
+        self.job.require_own()?;
         let (mut codec, mut digest, mut len) = (Codec::default(), Xxh3Default::new(), 0);
         let (mut writer, mut buffer) =
             (BufWriter::with_capacity(BUFFER as usize, &file), vec![0; BUFFER as usize]);

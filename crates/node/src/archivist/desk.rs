@@ -136,6 +136,7 @@ impl Desk {
     fn publish(&self, index: Index) {
         let (number, path) = (index.archived.number, self.job.path().display());
         let publish = |_| {
+            self.job.require_own()?;
             Undo::in_job(self.job.path()).begin()?;
             self.job.own_archive(number).publish(index.clone())
         };

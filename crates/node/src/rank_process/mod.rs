@@ -155,6 +155,7 @@ impl RankProcess {
         receipts_file.write_all(receipts)?;
         let board = Board(private_memory("regrow-board")?);
         board.set_paths(&spawn_config.job.claims(), spawn_config.undo, &spawn_config.launcher.executable);
+        board.set_job(spawn_config.job.description().id, spawn_config.job.key_digest());
         board.set_code_server(&regrow_code::address());
         board.set_rank(incarnation_id.rank);
         board.set_incarnation(incarnation_id.incarnation);

@@ -171,6 +171,9 @@ impl Log {
 
     /// What any rank has just made here has the mode that its program's umask left, until somebody mends that.
     pub(super) fn open_despite_umask(&self, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+        if flags.contains(OFlags::CREATE) {
+            super::require_own_directory()?;
+        }
         let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
         let open = || rustix::fs::open(&path[..], flags | OFlags::CLOEXEC, mode);
         // Each of the two directories and the file may appear just after it was looked for.

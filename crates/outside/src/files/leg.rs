@@ -7,7 +7,7 @@ use super::table::{Kind, State, examine, inode_of};
 use crate::Session;
 use regrow_shm::Board;
 use regrow_undo::identity::FileId;
-use rustix::fs::CWD;
+use rustix::fs::{CWD, Mode, OFlags};
 use std::os::fd::AsFd;
 
 /// Where the rank last was.
@@ -25,6 +25,26 @@ pub struct Leg {
 
 fn computer() -> Vec<u8> {
     rustix::system::uname().nodename().to_bytes().to_vec()
+}
+
+/// Fails as in an outage if another job's directory, or another user's, has taken the place of this job's.
+pub fn require_own_directory() -> rustix::io::Result<()> {
+    let Some(board) = Board::lent().or_else(Board::inherited) else { return Ok(()) };
+    let (claims, undo, user) = (board.claims(), board.undo(), rustix::fs::fstat(board.0)?.st_uid);
+    let is_foreign = rustix::fs::stat(super::parent(&undo)).is_ok_and(|it| it.st_uid != user);
+    let head = |name: &[u8]| {
+        let (path, mut head) = (super::join(super::parent(&claims), name), vec![0; 256]);
+        let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        rustix::io::read(file, &mut head[..])
+            .ok()
+            .map(|len| super::show(head[..len].trim_ascii()).into_owned())
+    };
+    // A running job can do without a key that has been deleted or damaged.
+    let is_another = !is_foreign
+        && head(b"key")
+            .is_some_and(|key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()) as u32 != board.key_digest())
+        && !head(b"job.json").is_some_and(|text| text.contains(&format!("\"id\": {},", board.job_id())));
+    if is_foreign || is_another { Err(rustix::io::Errno::NOTCONN) } else { Ok(()) }
 }
 
 impl Session<'_> {

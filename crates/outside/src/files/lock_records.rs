@@ -91,6 +91,7 @@ impl Log {
     fn replace_record(&self, name: &str, record: Option<impl Serialize>) -> Result<()> {
         let path = self.path(name.as_bytes());
         let Some(record) = record else {
+            super::require_own_directory()?;
             return rustix::fs::unlink(path)
                 .or_else(|errno| if errno == Errno::NOENT { Ok(()) } else { Err(errno) });
         };
