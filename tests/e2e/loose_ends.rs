@@ -107,13 +107,25 @@ fn a_job_can_be_stopped_beside_a_helper_that_never_ends() {
     packing(ONE, ">/dev/null 2>&1").stop_with_archive();
 }
 
-/// A known issue. The file has no name, and other ranks may have it open.
 #[test]
-#[should_panic(expected = "which has been deleted")]
 fn a_job_can_be_stopped_after_its_log_has_been_deleted() {
     let mut job = Job::run(ONE, &program("log"));
     std::fs::remove_file(job.wait_for_file("ready").path("log")).unwrap();
     job.stop_with_archive();
+    job.resume("").wait_for_recovery();
+    job.kill_rank(0).stop_with_archive();
+    job.resume("").status();
+    let outcome = job.stop();
+    assert_eq!((&*outcome.stdout, outcome.file("log").exists()), ("first\nlast\n", false));
+}
+
+#[test]
+fn so_can_one_whose_ranks_all_append_to_that_log() {
+    let mut job = Job::run("-n 2 --checkpoint-every 1h", &program("log-appended"));
+    std::fs::remove_file(job.wait_for_file("ready").path("log")).unwrap();
+    job.stop_with_archive();
+    job.resume("").status();
+    job.stop();
 }
 
 #[test]
@@ -152,8 +164,10 @@ fn a_rank_survives_a_failure_soon_after_a_command_that_it_did_not_wait_for() {
 
 #[test]
 fn a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_deleted() {
-    for (program, name) in [(program("log"), "log"), (program("private").through("wrappers.sh"), "notes")] {
-        let mut job = Job::run(ONE, &program);
+    // Each of the two ranks may read what the other writes.
+    let shared = (program("log"), "-n 2 --checkpoint-every 1h", "log");
+    for (program, options, name) in [shared, (program("private").through("wrappers.sh"), ONE, "notes")] {
+        let mut job = Job::run(options, &program);
         std::fs::remove_file(job.wait_for_file("ready").path(name)).unwrap();
         job.assert_refuses("stop job", &format!("{name} open, which has been deleted"));
         job.stop();
@@ -182,36 +196,41 @@ fn an_input_that_has_been_replaced_while_it_is_open_is_in_the_way_of_no_archive(
 
 #[test]
 fn a_resumed_rank_does_not_write_to_its_own_copy_of_an_input() {
-    let mut job = stopped_after_an_edit("input-written");
-    job.resume("").tell("stop");
-    job.assert_halts(&["a copy that may only be read"]);
+    for what in ["input-written", "input-cut", "input-mapped", "input-lent"] {
+        let mut job = stopped_after_an_edit(what);
+        job.resume("").tell("stop");
+        job.assert_halts(&["a copy that may only be read"]);
+    }
 }
 
-/// Deletes `input`, which the job has open. A stop may then be refused, but one that is confirmed must not lose the run.
-fn assert_ends_without_its_input(program: &Program) {
+/// Deletes `input`, which the job has open, and stops and resumes that. Gives its output.
+fn end_without_its_input(program: &Program) -> String {
     let mut job = Job::init(ONE, program);
     std::fs::write(job.path("input"), "one\ntwo\n").unwrap();
     job.start_nodes(1).attach().wait_for_file("ready");
     std::fs::remove_file(job.path("input")).unwrap();
-    if job.command("stop job").0 == 75 {
-        job.end_leg(75);
-        job.resume("").status();
-    }
-    job.stop();
+    job.stop_with_archive();
+    job.resume("").status();
+    job.stop().stdout
 }
 
-/// A known issue. An archive has only the rank's deleted inputs, and nothing says whether the script will read its own.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn a_resumed_script_reads_an_input_that_was_deleted_while_it_was_open() {
-    assert_ends_without_its_input(&program("reading").through("wrappers.sh"));
+    assert_eq!(end_without_its_input(&program("reading").through("wrappers.sh")), "one\ntwo\n");
 }
 
-/// A known issue. Fortran opens inputs for writing too, so nothing tells them from a file that is yet to be written.
+#[test]
+fn a_resumed_rank_writes_for_the_first_time_to_a_file_that_was_deleted_while_it_was_open() {
+    assert_eq!(end_without_its_input(&program("input-written")), "one\n");
+}
+
+/// A known issue. Each rank gets a copy of its own, and nothing says whether the other will read what one writes.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]
-fn a_resumed_rank_writes_for_the_first_time_to_a_file_that_was_deleted_while_it_was_open() {
-    assert_ends_without_its_input(&program("input-written"));
+fn so_do_two_ranks_that_have_one_such_file_open_for_reading_too() {
+    let mut job = stopped_after_an_edit("input-written");
+    job.resume("").tell("stop");
+    job.finish();
 }
 
 #[test]

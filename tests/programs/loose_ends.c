@@ -8,6 +8,7 @@
 #include <signal.h>
 #include <spawn.h>
 #include <sys/resource.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -89,17 +90,25 @@ int main(int argc, char **argv) {
     } else if (is("command")) {
         REQUIRE(system("sh command") == 0, "the command has failed");
         gate();
-    } else if (is("log")) {
-        FILE *log = fopen("log", "w+");
+    } else if (is("log") || is("log-appended")) {
+        FILE *log = fopen("log", is("log") ? "w+" : "a");
+        REQUIRE(fputs("first\n", log) >= 0 && fflush(log) == 0, "the log cannot be begun");
+        MPI_Barrier(MPI_COMM_WORLD);
         gate();
-        REQUIRE(fputs("last\n", log) >= 0 && fclose(log) == 0, "the log cannot be written");
-    } else if (is("input") || is("input-written")) {
+        REQUIRE(fputs("last\n", log) >= 0 && fflush(log) == 0, "the log cannot be written");
+        rewind(log);
+        for (int byte; is("log") && (byte = getc(log)) != EOF;) putchar(byte);
+    } else if (!strncmp(what, "input", 5)) {
         /* Fortran opens an input for writing too. */
         char line[5] = "";
         int file = open("input", O_RDWR);
         REQUIRE(read(file, line, 4) == 4, "the input cannot be read");
         MPI_Barrier(MPI_COMM_WORLD);
         gate();
+        if (is("input-cut")) ftruncate(file, 0);
+        if (is("input-mapped")) mmap(NULL, 8, PROT_WRITE, MAP_SHARED, file, 0);
+        if (is("input-lent")) dup2(file, 9), system("echo longer than before >&9");
+        if (!is("input") && !is("input-written")) return MPI_Finalize();
         REQUIRE((is("input") ? read(file, line, 4) : write(file, line, 4)) == 4, "the input is lost");
         fputs(line, stdout);
     } else if (is("linked")) {

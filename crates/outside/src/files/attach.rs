@@ -3,8 +3,7 @@
 use super::descriptors::replace_descriptor;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::read::Asked;
-use super::scratch::Kept;
-use super::table::{Found, Kind, State, examine, inode_of};
+use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
 use crate::Session;
 use crate::syscall::borrow;
@@ -36,6 +35,7 @@ impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
     pub(crate) fn prepare_files_for_capture(&mut self) {
         self.require_no_late_call(false);
+        self.require_unchanged_copies();
         self.end_doubt_if_ahead();
         self.publish_writes();
         if !self.outside.files.is_detached {
@@ -74,7 +74,7 @@ impl Session<'_> {
                     && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
                 if !file.is_copy {
                     let is_wanted = file.is_lost && !locked.contains(&fd);
-                    file.remains = is_wanted.then(|| Kept::of_input(fd, &file.found)).flatten();
+                    self.outside.files.table[fd].remains = is_wanted.then(|| self.keep_deleted(fd)).flatten();
                 }
             }
         }
@@ -201,6 +201,9 @@ impl Session<'_> {
             let _ = RawDir::new(&opened, &mut [MaybeUninit::uninit(); 512]).next();
         }
         let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
+        if file.is_copy {
+            file.found.version = version(opened.as_fd()).unwrap_or(file.found.version);
+        }
         if file.found.kind != Kind::Generated {
             let at = &mut file.found.at;
             (at.id, at.path) = (FileId::of(opened.as_fd()).unwrap_or(at.id), path_of(opened.as_raw_fd()));

@@ -229,6 +229,11 @@ impl Session<'_> {
                 self.ask(call, asked, Filled::Whole(0, 0))
             }
             (SYS_fcntl, _) => self.ask(call, asked, Filled::Whole(0, 0)),
+            (SYS_ftruncate | SYS_fallocate, _)
+                if self.outside.files.table[fd].is_copy && self.outside.files.table[fd].is_writable() =>
+            {
+                self.halt_for_copy(fd)
+            }
             _ => self.edit(call, None, asked),
         }
     }

@@ -56,6 +56,8 @@ impl Session<'_> {
         self.outside.files.leg.is_new = false;
         if last != board.claims() {
             self.enter_leg(&board, !last.is_empty());
+        } else {
+            self.forget_deleted();
         }
         if self.outside.files.leg.has_unknown_locks {
             board.set_awaited_ranks(self.outside.files.claims.ranks);
@@ -93,8 +95,6 @@ impl Session<'_> {
             (is_same_computer || job_device == device(&file)).then(|| own_host(file.as_fd()))
         };
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
-            // Only an archive shows that no other rank has gone on to change it.
-            file.is_copy = file.remains.is_some();
             let at = &mut file.found.at;
             at.host = at.host.and_then(|host| host_now(&at.path).unwrap_or(Some(host)));
             // Whoever resumes a copy of the job directory vouches that the files were copied with it.
@@ -112,6 +112,7 @@ impl Session<'_> {
         files.remade = Default::default();
         files.mappings.values_mut().for_each(|mapping| mapping.since = 0);
         if is_resumed {
+            self.take_up_copies();
             self.carry_locks_over();
         }
     }

@@ -47,7 +47,7 @@ fn changed(fd: RawFd) -> Stamp {
 }
 
 /// The program's description may be for writing only.
-fn read_at(fd: RawFd, piece: &mut [u8], at: u64) -> rustix::io::Result<usize> {
+pub(super) fn read_at(fd: RawFd, piece: &mut [u8], at: u64) -> rustix::io::Result<usize> {
     rustix::io::pread(borrow(fd), &mut *piece, at)
         .or_else(|_| rustix::io::pread(reopen(fd, OFlags::RDONLY)?, piece, at))
 }
@@ -124,6 +124,7 @@ impl Session<'_> {
                 let has_descendants = crate::undoing::others::has_descendants();
                 sync_working_directory();
                 session.end_claims_of_children();
+                session.require_unchanged_copies();
                 let table = &session.outside.files.table;
                 let is_used = |&(fd, now): &(RawFd, Extent)| match table[fd].state {
                     State::Scratch => !lent.scratch.contains(&(fd, now, Some(changed(fd)))),

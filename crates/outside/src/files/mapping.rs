@@ -296,6 +296,11 @@ impl Session<'_> {
         if !is_shared || protection & PROT_WRITE == 0 {
             return;
         }
+        if let [fd, ..] =
+            self.outside.files.table.select(|it| it.is_copy && it.found.shown == mapping.file.shown)[..]
+        {
+            self.halt_for_copy(fd);
+        }
         let name = show(&mapping.file.at.path);
         if mapping.is_replayed {
             self.recorder

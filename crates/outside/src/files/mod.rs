@@ -22,6 +22,7 @@ mod change;
 mod child_claims;
 mod claims;
 mod copy;
+mod deleted;
 mod descriptors;
 pub mod handlers;
 mod late;
@@ -50,6 +51,7 @@ pub mod writing_through;
 
 pub use child_claims::{claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread};
 pub use claims::Log;
+pub use deleted::keep_for_script;
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
 };
@@ -64,6 +66,7 @@ pub use names::Name;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use own_disk::this_host;
 pub use paths::{Place, expect_replay, note_beginning_of_replay, on_path, second_place};
+pub use scratch::Kept;
 pub use script_locks::ProcessLocks;
 pub use table::Found;
 

@@ -95,21 +95,16 @@ pub struct Kept {
 }
 
 impl Kept {
-    /// Of an input that has lost its name while it is open. Models seldom close those, and users edit them.
-    pub(super) fn of_input(fd: RawFd, found: &Found) -> Option<Kept> {
-        let size = found.version.0;
-        let is_input =
-            found.flags & O_ACCMODE == O_RDONLY || found.flags & (O_WRONLY | O_APPEND) == 0 && size > 0;
-        if !is_input || size > MOST_KEPT || !matches!(found.kind, Kind::Regular | Kind::Input) {
-            return None;
-        }
-        let (mut contents, mut done) = (vec![0; size as usize], 0);
+    /// Of a file that another process has deleted (`deleted`).
+    pub(super) fn of_deleted(fd: RawFd) -> Option<Kept> {
+        let before = version(borrow(fd)).filter(|it| it.0 <= MOST_KEPT)?;
+        let (mut contents, mut done) = (vec![0; before.0 as usize], 0);
         while done < contents.len() {
-            done += rustix::io::pread(borrow(fd), &mut contents[done..], done as u64)
+            done += super::lending::read_at(fd, &mut contents[done..], done as u64)
                 .ok()
                 .filter(|&len| len > 0)?;
         }
-        (version(borrow(fd))? == found.version).then(|| Kept {
+        (version(borrow(fd))? == before).then(|| Kept {
             contents,
             attributes: Attributes::of(fd),
             claim: None,
@@ -117,11 +112,12 @@ impl Kept {
     }
 
     /// A file without a name that holds the same.
-    pub(super) fn copy(&self, found: &Found) -> rustix::io::Result<OwnedFd> {
+    pub fn copy(&self, found: &Found) -> rustix::io::Result<OwnedFd> {
         let anew = create(&found.at.path, &self.contents)?;
         let opened =
             reopen(anew.as_raw_fd(), OFlags::from_bits_retain(found.flags as u32) & OFlags::ACCMODE)?;
         self.attributes.apply(anew.as_raw_fd());
+        rustix::fs::seek(&opened, SeekFrom::Start(found.offset))?;
         Ok(opened)
     }
 }

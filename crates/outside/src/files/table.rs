@@ -103,7 +103,7 @@ pub struct File {
     pub captured_size: Option<u64>,
     /// The latest capture did not find it under any name.
     pub is_lost: bool,
-    /// What it held then, if it is an input that nobody had changed since it was opened.
+    /// What it held then, if a copy can stand in for it (`deleted`).
     pub remains: Option<super::scratch::Kept>,
     /// The rank has been resumed with those, and has a copy of its own.
     pub is_copy: bool,

@@ -182,11 +182,7 @@ impl Session<'_> {
         } else if bytes.is_empty() {
             return 0;
         } else if file.is_copy {
-            self.recorder.halt(format!(
-                "it had {} open, and that cannot be opened again: it had been deleted or replaced before the \
-                 archive, which has a copy that may only be read",
-                file.name()
-            ));
+            self.halt_for_copy(fd);
         } else if file.found.kind == Kind::Generated {
             return self.remember(question, |_| write_with(Syscall::execute, fd, bytes, at, flag));
         } else if appends.unwrap_or(has_flag) {

@@ -114,6 +114,9 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::Running) {
             self.keep_ancestors();
         }
+        if let Script::Kept(Ok(images)) = &mut self.outside.script {
+            images.named.iter_mut().for_each(Named::keep_if_deleted);
+        }
         if let Script::Kept(Ok(images)) | Script::Lost(images) = &mut self.outside.script {
             images.gone = images.named.iter_mut().find_map(Named::look_for_loss);
         }
@@ -185,10 +188,12 @@ impl Session<'_> {
             ));
         }
         // The new leg has a directory of its own, and other scripts may still have these ids.
-        if let Script::Lost(images) = &self.outside.script
+        if let Script::Lost(images) = &mut self.outside.script
             && self.outside.files.comes_from_archive()
         {
-            self.keep_ids(&images.ids.clone());
+            images.named.iter_mut().for_each(Named::take_up_copy);
+            let ids = images.ids.clone();
+            self.keep_ids(&ids);
         }
         IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
     }

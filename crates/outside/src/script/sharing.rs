@@ -6,7 +6,7 @@
 
 use super::family;
 use crate::Session;
-use crate::files::{Found, locks_shown_by, show};
+use crate::files::{Found, Kept, keep_for_script, locks_shown_by, show};
 use crate::syscall::{Syscall, borrow};
 use libc::AT_FDCWD;
 use regrow_shm::fd;
@@ -23,9 +23,30 @@ pub struct Named {
     own: Option<u64>,
     /// Places in the line of ancestors, each with a descriptor or `AT_FDCWD`.
     pub holders: Vec<(usize, RawFd)>,
+    /// Where `/proc` shows it, while the script lives.
+    link: String,
+    /// What it held at the latest capture, if it is an input that had been deleted.
+    remains: Option<Kept>,
+    /// The rank has been resumed with those.
+    is_copy: bool,
 }
 
 impl Named {
+    fn new(found: Found, own: Option<u64>, (place, pid, fd): (usize, u32, RawFd)) -> Named {
+        let link = format!("/proc/{pid}/fd/{fd}");
+        Named { found, own, holders: vec![(place, fd)], link, remains: None, is_copy: false }
+    }
+
+    /// Call at each capture while the script lives.
+    pub(super) fn keep_if_deleted(&mut self) {
+        self.remains = keep_for_script(&self.link, &self.found);
+    }
+
+    /// Only an archive shows that no rank has gone on to change it.
+    pub(super) fn take_up_copy(&mut self) {
+        self.is_copy = self.remains.is_some();
+    }
+
     /// The name of a file that the script may write, if that can no longer be found. The rank looks after those that it has too.
     pub(super) fn look_for_loss(&mut self) -> Option<String> {
         let is_lost = self.own.is_none() && !Session::can_find_for_script(&mut self.found);
@@ -78,7 +99,7 @@ impl Session<'_> {
             let unknown = |what| format!("{what} of `{}` cannot be identified", family::name(pid));
             let found = self.identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
             let found = found.ok_or_else(|| unknown("the working directory"))?;
-            all.push(Named { found, own: None, holders: vec![(place, AT_FDCWD)] });
+            all.push(Named::new(found, None, (place, pid, AT_FDCWD)));
             for fd in descriptors(pid) {
                 let Some((flags, offset)) = describe((pid, fd)) else {
                     if locks_shown_by(pid, fd).is_empty() {
@@ -90,7 +111,7 @@ impl Session<'_> {
                 let found = found.ok_or_else(|| unknown("an open file"))?;
                 let own = own.iter().find(|&&own| is_shared_with_rank(own, (pid, fd)));
                 let own = own.map(|&own| self.watch_description(own));
-                let same = all.iter_mut().find(|Named { found: other, own: others_own, holders }| {
+                let same = all.iter_mut().find(|Named { found: other, own: others_own, holders, .. }| {
                     let first = (ancestors[holders[0].0], holders[0].1);
                     first.1 != AT_FDCWD
                         && (&other.at.path, other.flags, other.offset, *others_own)
@@ -99,16 +120,16 @@ impl Session<'_> {
                 });
                 match same {
                     Some(same) => same.holders.push((place, fd)),
-                    None => all.push(Named { found, own, holders: vec![(place, fd)] }),
+                    None => all.push(Named::new(found, own, (place, pid, fd))),
                 }
             }
         }
         // An image knows best what its process has open in its own directory in `/proc`.
-        all.retain(|Named { found, own, holders }| {
+        all.retain(|Named { found, own, holders, .. }| {
             let is_private = own.is_none() && holders.iter().all(|holder| holder.0 == holders[0].0);
             !(is_private && holders[0].1 != AT_FDCWD && found.at.path.starts_with(b"/proc/"))
         });
-        for Named { found, own, holders } in &all {
+        for Named { found, own, holders, .. } in &all {
             let holders = holders.iter().map(|&(place, fd)| (place, ancestors[place], fd));
             self.note_script_file(found, *own, holders);
         }
@@ -120,6 +141,9 @@ impl Session<'_> {
         let mut found = named.found.clone();
         if let Some(own) = named.own {
             (found.at.path, found.offset) = self.last_known(own);
+        }
+        if let Some(remains) = named.remains.as_ref().filter(|_| named.is_copy) {
+            return remains.copy(&found).ok();
         }
         let name = show(&found.at.path).into_owned();
         match self.open_for_script(found) {
