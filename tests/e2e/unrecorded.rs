@@ -289,11 +289,9 @@ fn signals_of_its_own_and_one_that_it_dies_of_do_not_halt_a_replay() {
     assert_eq!(job.finish_with(0).stdout, "1 0\n");
 }
 
-/// A known issue. The kernel frees the locks of a process that dies, and keeps no history of them.
-#[test]
-#[should_panic(expected = "an update under the lock was lost")]
-fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
-    let mut job = loose_end("counter");
+/// The rank fails in the middle of an update under a lock, and another process makes one of its own.
+fn update_during_a_recovery(what: &str, len: usize) {
+    let mut job = loose_end(what);
     let pid = job.wait_for_file("ready").status().ranks[0].pid.unwrap();
     let rank = Process::find(pid).unwrap();
     // No successor can take the lock first while the daemon is paused.
@@ -303,8 +301,24 @@ fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
     rank.signal(rustix::process::Signal::KILL);
     let lock = fs::File::open(job.path("lock")).unwrap();
     job.wait("the lock", |_| lock.try_lock().ok());
-    fs::write(job.path("count"), "o").unwrap();
+    // A file's time is coarse.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    fs::write(job.path("count"), fs::read_to_string(job.path("count")).unwrap() + "o").unwrap();
     drop(lock);
     daemon.signal(rustix::process::Signal::CONT);
-    assert_halts_or(job, "an update under the lock was lost", |outcome| outcome.read("count").len() == 2);
+    assert_halts_or(job, "an update under the lock was lost", |outcome| outcome.read("count").len() == len);
+}
+
+#[test]
+fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
+    for what in ["counter", "counter-in-place", "counter-renamed"] {
+        update_during_a_recovery(what, 2);
+    }
+}
+
+/// A known issue. The kernel keeps no history of locks, and the rank's own first write explains the file's new time.
+#[test]
+#[should_panic(expected = "an update under the lock was lost")]
+fn nor_does_one_that_comes_between_two_of_the_ranks_writes() {
+    update_during_a_recovery("counter-twice", 3);
 }

@@ -228,13 +228,14 @@ int main(int argc, char **argv) {
         pipe(ends), close(ends[0]), write(ends[1], "x", 1), close(ends[1]);
         gate();
         printf("%d %d\n", was_told, action.sa_flags & SA_SIGINFO);
-    } else if (is("counter")) {
+    } else if (!strncmp(what, "counter", 7)) {
         char text[16] = "";
         REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
-        put("count", "a", "");
+        put("count", "a", is("counter-twice") ? "r" : "");
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
         gate();
-        put("count", "w", strcat(text, "r"));
+        put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
+        if (is("counter-renamed")) rename("draft", "count");
     } else if (is("client")) {
         struct sockaddr_un server = {AF_UNIX, "server"};
         int link = socket(AF_UNIX, SOCK_STREAM, 0);

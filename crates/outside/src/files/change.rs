@@ -22,7 +22,7 @@ use libc::*;
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
 /// What claims call a file's times, among its attributes.
@@ -98,6 +98,19 @@ impl Edit {
 /// The directory that a path is relative to.
 pub fn at(directory: i32) -> std::os::fd::BorrowedFd<'static> {
     if directory < 0 { rustix::fs::CWD } else { borrow(directory) }
+}
+
+/// The file whose bytes the call would do away with, and leave others in their place.
+fn overwritten_by(call: Syscall) -> Option<OwnedFd> {
+    let place = crate::route::place_of(call);
+    let place = match call.number {
+        SYS_ftruncate => return reopen(call.int(0), OFlags::PATH).ok(),
+        SYS_rename | SYS_renameat | SYS_renameat2 => super::second_place(call)?,
+        SYS_truncate => place?,
+        _ => place.filter(|&place| super::flags_of(call, place).is_some_and(|flags| flags & O_TRUNC != 0))?,
+    };
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    rustix::fs::openat(at(place.directory), call.path(place.argument), flags, Mode::empty()).ok()
 }
 
 fn follows_links(call: Syscall) -> bool {
@@ -190,6 +203,7 @@ impl Session<'_> {
 
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
+        self.require_no_lost_update(|| overwritten_by(call));
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call);
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());

@@ -21,7 +21,7 @@ use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// How often to ask again for a lock that a recovering rank holds.
@@ -34,15 +34,27 @@ const TRIES_PER_LOOK: u64 = 64;
 const RETAKING: Duration = Duration::from_secs(300);
 /// How long the ranks of a resumed job are given to write down the locks that they hold.
 const RESUMING: Duration = Duration::from_secs(30);
+/// How far a file server's calendar may be ahead.
+const SKEW: Duration = Duration::from_secs(2);
 /// There once a rank has taken a lock without having heard from them all.
 const IMPATIENT: &[u8] = b"locks/impatient";
+
+/// By the clock of the claims, the file's version, and the calendar.
+type Seen = (Tick, Option<Version>, Duration);
+type Gap = (Tick, std::ops::Range<Duration>);
+
+fn calendar() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::Realtime).try_into().unwrap_or_default()
+}
 
 /// The locks that were taken through one description.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Held {
     locks: Vec<Lock>,
     /// How the file was when it was locked, or at the latest capture.
-    pub seen: (Tick, Option<Version>),
+    pub seen: Seen,
+    /// Each time for which a failure may have left them free.
+    gaps: Vec<Gap>,
     /// The kernel does not know of them.
     pub is_lapsed: bool,
 }
@@ -333,6 +345,42 @@ fn shown_locks(fd: RawFd) -> Vec<Lock> {
 }
 
 impl Session<'_> {
+    fn see(&mut self, fd: RawFd) -> Seen {
+        (self.read_tick(), version(borrow(fd)), calendar())
+    }
+
+    /// Live, before the rank claims a change to what `open` gives. A process outside the job may have had one of the
+    /// rank's locks during a recovery. If that has changed the same file, its update would now be lost.
+    pub(super) fn require_no_lost_update(&mut self, open: impl FnOnce() -> Option<OwnedFd>) {
+        let locked = self.outside.files.table.select(|file| !file.locks.gaps.is_empty());
+        let Some(file) = locked.first().and_then(|_| open()) else { return };
+        let Ok(status) = super::table::examine(file.as_fd(), b"") else { return };
+        let changed = Duration::new(status.stx_mtime.tv_sec as u64, status.stx_mtime.tv_nsec);
+        // To create a file claims only its name.
+        let has_bytes =
+            u32::from(status.stx_mode) & S_IFMT == S_IFREG && status.stx_size > 0 && status.stx_nlink > 0;
+        for fd in locked.into_iter().filter(|_| has_bytes) {
+            let gap = self.outside.files.table[fd].locks.gaps.iter().find(|gap| gap.1.contains(&changed));
+            let Some((since, at)) = gap.and_then(|gap| Some((gap.0, Location::of(file.as_fd()).ok()?)))
+            else {
+                continue;
+            };
+            let keys = [at.key(), key(&(at.id, TIMES)), key(&(at.id, super::scratch::LINKED))];
+            let changes = keys.map(|key| Claim::whole(key, Action::Write));
+            if self.is_untouched(&changes, since)
+                && self.is_left_alone(&changes, since)
+                && !self.is_claimed(&changes, since)
+            {
+                self.recorder.halt(format!(
+                    "it failed while holding a lock on {}, and was about to change {}, and a process that is no rank \
+                     has changed that since",
+                    self.outside.files.table[fd].name(),
+                    super::show(&at.path)
+                ));
+            }
+        }
+    }
+
     fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
         let fd = call.int(0);
         request(call, self.outside.files.table[fd].found.flags, |whence| {
@@ -353,7 +401,7 @@ impl Session<'_> {
             self.outside.files.table[fd].locks.seen = self.remember(question, |session| {
                 session.renew_locks(fd);
                 session.record_locks(fd);
-                (session.read_tick(), version(borrow(fd)))
+                session.see(fd)
             });
         }
     }
@@ -426,8 +474,7 @@ impl Session<'_> {
                 self.publish_old_writes();
                 self.require(fd);
                 let result = self.acquire_or_wait(call, &wanted, attempt);
-                let answer =
-                    result.map(|it| (it, (it == 0).then(|| (self.read_tick(), version(borrow(fd))))));
+                let answer = result.map(|it| (it, (it == 0).then(|| self.see(fd))));
                 self.recorder.note(answer.map(|answer| asked.question.encode(&answer, &[])));
                 answer
             }
@@ -531,6 +578,7 @@ impl Session<'_> {
         let held = &mut files.table[fd].locks;
         held.locks.extend(kept);
         held.is_lapsed |= files.is_detached;
+        files.table.files().filter(|it| it.locks.locks.is_empty()).for_each(|it| it.locks.gaps.clear());
         // In replay the kernel may have them from a script that has run again. What is kept is retaken afterwards.
         for lock in weakened.iter().filter(|_| tells_kernel && files.is_detached) {
             set(fd, &Lock { strength: Strength::None, ..lock.clone() });
@@ -632,7 +680,7 @@ impl Session<'_> {
         let held = &self.outside.files.table[fd].locks;
         if !held.locks.is_empty() && !held.is_lapsed {
             self.renew_locks(fd);
-            self.outside.files.table[fd].locks.seen = (self.read_tick(), version(borrow(fd)));
+            self.outside.files.table[fd].locks.seen = self.see(fd);
         }
     }
 
@@ -649,7 +697,8 @@ impl Session<'_> {
         for fd in lapsed {
             self.require(fd);
             let file = &self.outside.files.table[fd];
-            let (doing, (since, seen)) = (format!("holding a lock on {}", file.name()), file.locks.seen);
+            let (doing, (since, seen, seen_at)) =
+                (format!("holding a lock on {}", file.name()), file.locks.seen);
             let (locks, at, is_ordinary) = (
                 file.locks.locks.clone(),
                 file.found.at.clone(),
@@ -657,6 +706,9 @@ impl Session<'_> {
             );
             self.require_logs_of_all(at.host.is_none(), &doing);
             self.retake_or_halt(fd, &locks, &doing);
+            if seen.is_some() {
+                self.outside.files.table[fd].locks.gaps.push((since, seen_at..calendar() + SKEW));
+            }
             // Only ranks respect the record.
             let changes = [at.key(), key(&(at.id, TIMES))].map(|key| Claim::whole(key, Action::Write));
             if is_ordinary
@@ -687,7 +739,11 @@ impl Session<'_> {
     /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
     pub(super) fn carry_locks_over(&mut self) {
         // Other ranks may have written between this one's capture and theirs, and this leg has no claims to show that.
-        self.outside.files.table.files().for_each(|file| file.locks.seen = (0, None));
+        self.outside
+            .files
+            .table
+            .files()
+            .for_each(|file| (file.locks.seen, file.locks.gaps) = Default::default());
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };

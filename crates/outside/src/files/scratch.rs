@@ -5,7 +5,7 @@
 //! which a successor cannot find.
 
 use super::change::{Intent, at};
-use super::claims::{Action, Claim, Tick};
+use super::claims::{Action, Claim, Tick, key};
 use super::descriptors::replace_descriptor;
 use super::location::{Location, THOROUGH, proc_path, reopen};
 use super::names::{Effect, Name};
@@ -29,6 +29,8 @@ use std::os::unix::ffi::OsStrExt;
 const MOST_KEPT: u64 = 64 << 20;
 /// The kernel's limit on the value of an extended attribute, and on the list of their names.
 const MOST_IN_ATTRIBUTE: usize = 64 << 10;
+/// What claims call the writes to a scratch file, once that has been given a name.
+pub const LINKED: &[u8] = b"linked";
 const MOST_UNANNOUNCED: usize = 64;
 const F_SETSIG: i32 = 10;
 
@@ -350,7 +352,8 @@ impl Session<'_> {
             }
             let id = if is_made { session.look_up(AT_FDCWD, &name.path()).file.map(|it| it.0) } else { FileId::of(borrow(fd)).ok() };
             let at = Location { id: id.unwrap_or_default(), host: super::own_disk::own_host(borrow(fd)), path: name.path() };
-            ((result, at), if result < 0 { Vec::new() } else { claims.to_vec() })
+            let filled = Claim::whole(key(&(at.id, LINKED)), Action::Write);
+            ((result, at), if result < 0 { Vec::new() } else { [&claims[..], &[filled]].concat() })
         });
         let files = &mut self.outside.files;
         let is_same = FileId::of(borrow(fd)) == Ok(at.id);

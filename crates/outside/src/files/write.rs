@@ -338,6 +338,9 @@ impl Session<'_> {
     /// A claim that has to be widened is doubled, so that a long run needs few.
     fn claim_for_writing(&mut self, fd: RawFd, range: Range<u64>) {
         self.require(fd);
+        if self.outside.files.table[fd].written.as_ref().is_none_or(|it| it.claimed.is_empty()) {
+            self.require_no_lost_update(|| reopen(fd, OFlags::PATH).ok());
+        }
         let claimed = &mut self.outside.files.table[fd].written.get_or_insert_default().claimed;
         if claimed.start <= range.start && range.end <= claimed.end {
             return;
