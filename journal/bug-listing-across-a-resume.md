@@ -12,7 +12,7 @@ The restored rank went on from its offset in the directory. On tmpfs, as on most
 
 A rank reads a directory to its end when the program begins to list it, and hands the entries out from its own memory, which checkpoints hold (`outside/src/files/listing.rs`).
 POSIX leaves open whether a listing shows what is made or removed after it began. A seek, or a read by another thread or a child, starts afresh from the kernel's offset.
-So a `seekdir` to a place that was noted before the archive is still trusted.
+After a resume, a `seekdir` to a place in the listing that the archive has is served from memory too. A place that was noted before an earlier seek is still left to the kernel.
 
 ## Cost
 
@@ -21,5 +21,5 @@ Each call takes two more small receipts, which was not measured.
 
 ## Test
 
-`undoing::a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once` in `tests/e2e`.
+`undoing::a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once` in `tests/e2e`, and the test after it.
 An independent review compared rewinds, seeks, duplicated descriptors, threads and a forked child with MPICH on ext4 and tmpfs, and all but the last two also across kills and stops.

@@ -14,9 +14,13 @@ const FIVE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
 
 /// The process that will make the change, and the command that lets it get as far as `point`.
 fn freezer(job: &mut Job, point: &str) -> (Process, Command) {
+    freezer_at(job, point, "line")
+}
+
+fn freezer_at(job: &mut Job, point: &str, text: &str) -> (Process, Command) {
     let pid = read_to_string(job.wait_for_file("ready").path("ready")).unwrap();
     let mut command = Command::new(Program::new("freeze.c", "").path);
-    command.args([&pid, point, "line"]).current_dir(job.path(""));
+    command.args([&pid, point, text]).current_dir(job.path(""));
     (Process::find(pid.parse().unwrap()).unwrap(), command)
 }
 
@@ -44,6 +48,22 @@ fn a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again() {
         daemon.signal(Signal::CONT);
         assert_eq!([early, job.stop().read("log")], ["", "line\n"], "{how}");
     }
+}
+
+#[test]
+fn so_does_one_that_is_about_to_remove_the_record_of_its_lock() {
+    let mut job =
+        Job::run("-n 1 --checkpoint-every 1h --failure-timeout 5m", &Program::new("paused.c", "unlock"));
+    let (process, mut freeze) = freezer_at(&mut job, "before", "unlink");
+    succeed(&mut freeze);
+    let daemon = pause_daemon(&mut job);
+    sleep(PAUSE);
+    assert!(process.signal(Signal::CONT));
+    sleep(Duration::from_millis(500));
+    let records = std::fs::read_dir(job.path("job/claims/locks")).unwrap().count();
+    daemon.signal(Signal::CONT);
+    assert_eq!(records, 1, "the record was removed without a lease");
+    job.stop();
 }
 
 /// Wakes the rank after its successor has made the change, and its daemon once the rank has written that down.

@@ -65,12 +65,21 @@ fn no_daemon_starts_in_a_leg_whose_resume_did_not_put_the_files_back() {
 
 #[test]
 fn a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once() {
+    list_across_resumes("reads");
+}
+
+#[test]
+fn so_does_one_that_goes_back_to_a_place_that_it_had_noted() {
+    list_across_resumes("seeks");
+}
+
+fn list_across_resumes(how: &str) {
     // Here, as on XFS, a file that is made again gets another place in its directory.
     let queue = tempfile::tempdir_in("/dev/shm").unwrap();
     (0..400).for_each(|task| fs::write(queue.path().join(format!("{task:0200}")), "").unwrap());
     let mut job = Job::run("-n 1", &Program::new("listing.c", "400"));
     std::os::unix::fs::symlink(queue.path(), job.path("queue")).unwrap();
-    job.tell("filled").wait_for_line("begun").stop_with_archive();
+    job.tell(how).tell("filled").wait_for_line("begun").stop_with_archive();
     job.resume("").tell("go").wait_for_line("emptied").cut_all_power();
     job.resume("").wait_for_line("emptied");
     job.stop().assert_passed();

@@ -1,6 +1,7 @@
 /* Stops a process at the system call that writes TEXT, or makes a directory or empties a file of that name, as a machine may be paused anywhere.
  *
  * usage: freeze PID early|before|inside|after TEXT
+ * The TEXT `unlink` stands for any deletion.
  * It makes the file `go` once it is watching. `before` is in front of the instruction, and `after` is behind it. In both
  * cases it returns when the process is stopped. `inside` makes `frozen`, and lets the call go on when its stdin ends.
  * `early` is like `after`, but for the call that sets the timer of the lease, which follows the claim. */
@@ -25,6 +26,7 @@ int main(int argc, char **argv) {
         if (ptrace(PTRACE_SYSCALL, pid, 0, pending) || waitpid(pid, &status, __WALL) < 0 || !WIFSTOPPED(status)) return 1;
         ptrace(PTRACE_GETREGS, pid, 0, &regs);
         if (regs.orig_rax == SYS_timer_settime && !strcmp(argv[2], "early")) break;
+        if (!strcmp(argv[3], "unlink") && (regs.orig_rax == SYS_unlink || regs.orig_rax == SYS_unlinkat)) break;
         int empties = regs.orig_rax == SYS_openat && regs.rdx & O_TRUNC;
         if (!empties && regs.orig_rax != SYS_write && regs.orig_rax != SYS_pwrite64 && regs.orig_rax != SYS_mkdirat) continue;
         long head = ptrace(PTRACE_PEEKDATA, pid, regs.rsi, 0);

@@ -27,6 +27,17 @@ int main(int argc, char **argv) {
     seekdir(queue, place);
     readdir(queue);
     rewinddir(queue);
+    if (is_told("seeks")) {
+        for (int entry = 0; entry < 7; entry++) readdir(queue);
+        place = telldir(queue);
+        count(queue);
+        await("begun", "go");
+        seekdir(queue, place);
+        for (struct dirent *entry; (entry = readdir(queue)); taken++) unlinkat(dirfd(queue), entry->d_name, 0);
+        REQUIRE(taken == tasks + 2 - 7, "it has taken %ld tasks from the place that it had noted", taken);
+        await("emptied", "stop");
+        return pass("listing");
+    }
     for (struct dirent *entry; (entry = readdir(queue));) {
         if (entry->d_name[0] == '.') continue;
         REQUIRE(!unlinkat(dirfd(queue), entry->d_name, 0), "%s is listed twice", entry->d_name);

@@ -2,6 +2,7 @@
  * id of the process that will write in `ready`. It ends when there is a file called `stop`. */
 #include "testing.h"
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -26,11 +27,16 @@ static void write_line(int flags, int again) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|overwrite|append|child|request");
+    start(&argc, &argv, 1, "write|overwrite|append|child|request|unlock");
     if (!strcmp(argv[1], "request")) {
         mkdir("queue", 0755);
         gate();
         REQUIRE(mkdir("queue/line", 0755) == 0, "the request cannot be made");
+    } else if (!strcmp(argv[1], "unlock")) {
+        int lock = open("lock", O_CREAT | O_RDWR, 0644);
+        REQUIRE(flock(lock, LOCK_EX) == 0, "the file cannot be locked");
+        gate();
+        flock(lock, LOCK_UN);
     } else if (strcmp(argv[1], "child")) {
         write_line(strcmp(argv[1], "append") ? 0 : O_APPEND, !strcmp(argv[1], "overwrite"));
     } else if (fork() == 0) {

@@ -363,11 +363,18 @@ impl Log {
     /// A rank's latest entry, and then those of the changes that it has ended at `since` or later. `None` if some of
     /// them have been dropped.
     fn entries(&self, rank: u32, parts: &[(u32, u32)], since: Tick) -> Result<Option<Vec<Entry>>> {
+        self.entries_left(rank, parts, since).map(|(found, is_all)| is_all.then_some(found))
+    }
+
+    /// Those of them that have not been dropped, and whether that is all.
+    fn entries_left(&self, rank: u32, parts: &[(u32, u32)], since: Tick) -> Result<(Vec<Entry>, bool)> {
         let mut found = Vec::new();
         for (index, &(incarnation, part)) in parts.iter().enumerate().rev() {
             let (name, mut most) = (format!("{rank}.{incarnation}.{part}"), 16 << 10);
             let entries = loop {
-                let Some((mut bytes, is_all)) = self.read(name.as_bytes(), most)? else { return Ok(None) };
+                let Some((mut bytes, is_all)) = self.read(name.as_bytes(), most)? else {
+                    return Ok((found, false));
+                };
                 let entries: Vec<Entry> = frames(&mut bytes);
                 if is_all || entries.first().is_some_and(|entry| entry.tick < since) {
                     break entries;
@@ -383,10 +390,10 @@ impl Log {
             if is_enough {
                 break;
             } else if part > 0 && (index == 0 || parts[index - 1] != (incarnation, part - 1)) {
-                return Ok(None);
+                return Ok((found, false));
             }
         }
-        Ok(Some(found))
+        Ok((found, true))
     }
 }
 
@@ -451,7 +458,7 @@ impl Session<'_> {
                 return Ok(true);
             }
             for (rank, parts) in log.parts()? {
-                let entries = log.entries(rank, &parts, since)?.unwrap_or_default();
+                let entries = log.entries_left(rank, &parts, since)?.0;
                 if entries.iter().any(|entry| entry.overlapping(what, since).any(is_exact)) {
                     return Ok(true);
                 }
@@ -691,5 +698,6 @@ mod tests {
         (2..4).for_each(|key| add(&mut log, Stage::Ended, key));
         std::fs::remove_file(home.path().join("1.0.0")).unwrap();
         assert_eq!((keys_since(&log, 0), keys_since(&log, 2)), (None, Some(vec![3])));
+        assert_eq!(log.entries_left(1, &log.parts().unwrap()[&1], 0).unwrap().0.len(), 2);
     }
 }

@@ -108,6 +108,7 @@ impl Session<'_> {
         }
         files.own_disk.resume(spans_hosts, host_now);
         files.run.enter_leg();
+        files.table.files().flat_map(|file| &mut file.listing).for_each(|it| it.is_from_archive = true);
         files.table.files().flat_map(|file| &mut file.written).for_each(|written| written.enter_leg());
         files.remade = Default::default();
         files.mappings.values_mut().for_each(|mapping| mapping.since = 0);

@@ -10,7 +10,7 @@ use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};
 
 const CHUNK: usize = 32 << 10;
 
-/// What is left of a directory's entries.
+/// A directory's entries, from where the listing began.
 pub struct Listing {
     entries: Vec<u8>,
     given: usize,
@@ -18,6 +18,8 @@ pub struct Listing {
     offset: u64,
     /// What the kernel answered after the last of them: 0, or an error.
     end: Returned,
+    /// It was read before a resume, so the kernel no longer knows its offsets.
+    pub is_from_archive: bool,
 }
 
 /// Each entry has an inode number, the offset of the next entry, and its own length. This gives where each ends, in both senses.
@@ -36,17 +38,22 @@ impl Session<'_> {
         let fd = call.int(0);
         let seek =
             |offset, from| Syscall { number: SYS_lseek, args: [fd as usize, offset, from as usize, 0, 0, 0] };
-        let mut listing = match self.outside.files.table[fd].listing.take() {
-            Some(listing)
-                if self.ask(seek(0, SEEK_CUR), asked, Filled::Whole(0, 0)) as u64 == listing.offset =>
-            {
-                listing
+        let listing = self.outside.files.table[fd].listing.take().and_then(|mut listing| {
+            let offset = self.ask(seek(0, SEEK_CUR), asked, Filled::Whole(0, 0)) as u64;
+            if offset != listing.offset {
+                // The program has gone back to a place that it had noted.
+                let noted = ends(&listing.entries)
+                    .find(|it| listing.is_from_archive && offset != 0 && it.1 == offset);
+                (listing.given, listing.offset) = noted?;
             }
-            _ => self.read_to_end(call, asked),
-        };
+            Some(listing)
+        });
+        let mut listing = listing.unwrap_or_else(|| self.read_to_end(call, asked));
         let left = &listing.entries[listing.given..];
         if left.is_empty() {
-            return listing.end;
+            let end = listing.end;
+            self.outside.files.table[fd].listing = (end == 0).then_some(listing);
+            return end;
         }
         let fitting = ends(left).take_while(|&(len, _)| len <= call.args[2] as u32 as usize).last();
         if let Some((len, _)) = fitting {
@@ -74,7 +81,13 @@ impl Session<'_> {
             let found = &mut self.outside.files.table[call.int(0)].found;
             found.offset = ends(read).last().map_or(found.offset, |(_, offset)| offset);
             if read.is_empty() {
-                return Listing { entries, given: 0, offset: found.offset, end: result };
+                return Listing {
+                    entries,
+                    given: 0,
+                    offset: found.offset,
+                    end: result,
+                    is_from_archive: false,
+                };
             }
             entries.extend(read);
         }

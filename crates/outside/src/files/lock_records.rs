@@ -15,6 +15,7 @@ use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::ffi::CString;
 use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +63,21 @@ pub fn script_holder(rank: u32, place: Option<usize>) -> u32 {
 }
 
 impl Log {
-    pub fn record_locks(&self, file: Key, locks: &[Lock]) -> Result<()> {
-        self.record_locks_of(self.rank, file, locks)
+    /// Writes a draft of this rank's record. Gives the path of that, unless there are no locks, and that of the record.
+    pub(super) fn draft_locks(&self, file: Key, locks: &[Lock]) -> Result<(Option<CString>, CString)> {
+        let path = |name: String| CString::new(self.path(name.as_bytes())).expect("a path has no zero");
+        let (draft, record) = (
+            format!("locks/draft-{}-{}", self.rank, self.incarnation),
+            format!("locks/{file:x}.{}", self.rank),
+        );
+        if locks.is_empty() {
+            return super::require_own_directory().map(|()| (None, path(record)));
+        }
+        self.write(
+            self.open(draft.as_bytes(), OFlags::TRUNC)?,
+            &postcard::to_stdvec(locks).expect("a Vec has room"),
+        )?;
+        Ok((Some(path(draft)), path(record)))
     }
 
     pub fn record_locks_of(&self, holder: u32, file: Key, locks: &[Lock]) -> Result<()> {

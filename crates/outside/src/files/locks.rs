@@ -666,7 +666,22 @@ impl Session<'_> {
         let (key, locks) = (self.key_of(fd), self.locks_on(fd));
         self.recorder.await_lease();
         self.record_script_locks(Some(key));
-        self.in_job_directory(|log| log.record_locks(key, &locks));
+        // A rank that has been replaced must not undo what its successor has written down.
+        self.wait_out("use the job directory", |session| {
+            let (draft, record) = session.outside.files.claims.draft_locks(key, &locks)?;
+            let record = record.as_ptr() as usize;
+            let call = match &draft {
+                Some(draft) => {
+                    Syscall { number: SYS_rename, args: [draft.as_ptr() as usize, record, 0, 0, 0, 0] }
+                }
+                None => Syscall { number: SYS_unlink, args: [record, 0, 0, 0, 0, 0] },
+            };
+            match session.execute_leased(call) {
+                0 => Ok(()),
+                error if error == failure(ENOENT) && draft.is_none() => Ok(()),
+                error => Err(rustix::io::Errno::from_raw_os_error(-error as i32)),
+            }
+        });
     }
 
     /// The kernel drops a process's own locks on a file when it closes any descriptor of that, as Regrow sometimes must.

@@ -85,7 +85,7 @@ impl Session<'_> {
         let (own, rank) = (Vec::from_iter(own), self.outside.files.claims.rank);
         let mut held = self.record_script_locks(None);
         for (key, locks) in own {
-            self.in_job_directory(|log| log.record_locks(key, &locks));
+            self.in_job_directory(|log| log.record_locks_of(rank, key, &locks));
             held.insert((key, rank));
         }
         self.in_job_directory(|log| {
