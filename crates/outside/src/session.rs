@@ -16,6 +16,9 @@ pub trait Recorder {
     /// Its number is `stride` after the last.
     fn glance(&mut self, stride: Call) -> Recalled;
 
+    /// In replay: the outcome that the next numbered call will find, if it has one. `None` if no later call has a receipt.
+    fn peek(&self) -> Option<Option<Outcome>>;
+
     /// The current call, and how many sends the rank has begun.
     fn position(&self) -> (Call, u64);
 

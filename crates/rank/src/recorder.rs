@@ -40,6 +40,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.finish_recall()
     }
 
+    fn peek(&self) -> Option<Option<Outcome>> {
+        self.engine.peek()
+    }
+
     fn position(&self) -> (Call, u64) {
         self.engine.position()
     }

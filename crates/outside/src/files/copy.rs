@@ -2,10 +2,10 @@
 
 use super::read::{Asked, Filled};
 use super::table::is_listed;
+use super::turns::{self, Ask};
 use crate::route::{Routed, route};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
-use crate::threads::{self, Patience};
 use libc::*;
 
 /// What a pipe holds.
@@ -43,7 +43,7 @@ pub fn copy(call: Syscall) -> Option<Returned> {
         _ => (end(0, Some(1)), end(2, Some(3)), 4),
     };
     let (len, are_files) = (call.args[len_at].min(i32::MAX as usize), is_listed(from.fd) && is_listed(to.fd));
-    let (refusal, len) = threads::enter(Patience::Endless, |session| {
+    let (refusal, len) = turns::enter(Ask::Descriptor(call.int(0)), |session| {
         // Asked to copy nothing, the kernel still says whether it would, except in a `splice`.
         let fds = [Some(from.fd), Some(to.fd)];
         let asked = Asked { question: Question::about(call.number, len), fds };

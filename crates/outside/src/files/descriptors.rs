@@ -2,6 +2,7 @@
 
 use super::read::{Asked, Filled};
 use super::table::{State, is_listed};
+use super::turns::{self, Ask};
 use super::{MOST_RECORDED, copy, in_pieces, locks, refuse};
 use crate::Session;
 use crate::session::Question;
@@ -91,14 +92,14 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         }
         SYS_close if !is_listed(fd) => Some(failure(EBADF)),
         SYS_getcwd if !threads::is_recorded_thread() => None,
-        SYS_getcwd => threads::enter(Patience::Endless, |session| {
+        SYS_getcwd => turns::enter(Ask::Descriptor(AT_FDCWD), |session| {
             session.ask(call, Asked::of(Question::about(call.number, 0), AT_FDCWD), Filled::Counted(0))
         }),
         SYS_close_range => threads::enter(Patience::Endless, |session| session.close_range(call)),
         SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => {
             refuse("`dup2` onto one of Regrow's descriptors (959 to 1009, 1020 and 1021)", Errno::BADF)
         }
-        SYS_dup | SYS_dup2 | SYS_dup3 => threads::enter(Patience::Endless, |session| session.duplicate(call)),
+        SYS_dup | SYS_dup2 | SYS_dup3 => turns::enter(Ask::Descriptor(fd), |session| session.duplicate(call)),
         SYS_fchdir => threads::enter(Patience::Endless, |session| {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
@@ -147,7 +148,7 @@ fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returne
 }
 
 pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
-    threads::enter(Patience::Endless, |session| {
+    turns::enter(Ask::Descriptor(fd), |session| {
         // Another thread may have closed it while this one waited.
         if !is_listed(fd) {
             return failure(EBADF);
@@ -284,8 +285,8 @@ impl Session<'_> {
     pub(super) fn warn_of_thread(&mut self, path: &str) {
         self.warn_once("thread", || {
             format!(
-                "uses the file {path} from a second thread. That can be replayed only if its threads take turns \
-                 in a fixed order. Otherwise the job will halt if this rank fails"
+                "uses the file {path} from a second thread. That can be replayed unless another thread calls MPI \
+                 meanwhile, or they contend for a lock. Then the job may halt if this rank fails"
             )
         });
     }

@@ -46,6 +46,7 @@ mod script_locks;
 mod sync;
 mod table;
 pub mod threshold;
+mod turns;
 mod write;
 pub mod writing_through;
 
@@ -96,6 +97,7 @@ pub struct Files {
     remade: late::Remade,
     script_files: Vec<script_locks::ScriptFile>,
     own_disk: own_disk::OwnDisk,
+    turns: turns::Turns,
 }
 
 impl Files {
@@ -113,6 +115,7 @@ impl Files {
             remade: late::Remade::default(),
             leg: leg::Leg::default(),
             own_disk: own_disk::OwnDisk::default(),
+            turns: turns::Turns::default(),
         }
     }
 

@@ -4,6 +4,7 @@
 
 use super::read::{Asked, Filled};
 use super::table::is_listed;
+use super::turns::{self, Ask};
 use super::{open, refuse, show};
 use crate::children::pipes;
 use crate::session::Question;
@@ -200,7 +201,7 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         }
         return None;
     }
-    threads::enter(Patience::Endless, |session| {
+    turns::enter(Ask::Path(place.directory, path), |session| {
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&show(path));
         }

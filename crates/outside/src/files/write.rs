@@ -274,7 +274,9 @@ impl Session<'_> {
     /// Makes or checks the receipt that precedes a write, unless that only extends the file.
     fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
         let extension = self.outside.files.table[fd].written.get_or_insert_default().extension.clone();
-        let extends = extension.as_ref().is_some_and(|extension| extension.end == start);
+        // A successor needs a new receipt when another thread comes first, and must then know how far this one wrote.
+        let extends = !self.outside.files.turns.are_short()
+            && extension.as_ref().is_some_and(|extension| extension.end == start);
         let (question, mut digest) =
             (Question::about(libc::SYS_pwrite64, fd as usize), self.outside.files.run.digest.clone());
         let recalled = self.recorder.recall();

@@ -38,18 +38,23 @@ impl ReplayLog {
     /// Deliveries may be replayed in an earlier or later call than the one that made them, since the
     /// program cannot tell. Any other receipt binds its call to replay all that comes before it.
     pub fn next_bound(&mut self, call: Call) -> Option<Receipt> {
-        self.scout = self.scout.max(self.head);
+        let found;
+        (self.scout, found) = self.find_bound(call);
+        found
+    }
+
+    /// The same with its position, for a call that has not begun.
+    pub fn find_bound(&self, call: Call) -> (usize, Option<Receipt>) {
+        let mut scout = self.scout.max(self.head);
         loop {
-            match self.at(self.scout)? {
-                (
+            scout = match self.at(scout) {
+                Some((
                     Receipt::Delivery { .. } | Receipt::Sent(_) | Receipt::Printed(_) | Receipt::Forecast(_),
                     next,
-                ) => self.scout = next,
-                (Receipt::Missed { through }, next) if through < call => self.scout = next,
-                (Receipt::Decided { call: made, .. }, next) if made < call && is_glance(made) => {
-                    self.scout = next
-                }
-                (receipt, _) => return Some(receipt),
+                )) => next,
+                Some((Receipt::Missed { through }, next)) if through < call => next,
+                Some((Receipt::Decided { call: made, .. }, next)) if made < call && is_glance(made) => next,
+                found => return (scout, found.map(|it| it.0)),
             }
         }
     }

@@ -55,6 +55,15 @@ impl<B: Buffer> Engine<B> {
         }
     }
 
+    /// The outcome that the next call will find, if it has one. `None` if no later call has a receipt.
+    pub fn peek(&self) -> Option<Option<Outcome>> {
+        let next = (self.call | crate::receipt::GLANCE_BITS) + 1;
+        self.replay_log.find_bound(next).1.map(|receipt| match receipt {
+            Receipt::Decided { call, outcome } if call == next => Some(outcome),
+            _ => None,
+        })
+    }
+
     /// The current call, and how many sends have begun. Both are the same in replay.
     pub fn position(&self) -> (Call, u64) {
         (self.call, self.sends.count)

@@ -1,0 +1,27 @@
+# One failure halted a job whose threads wrote files of their own
+
+## How it showed
+
+Each thread of a rank wrote its own file, with fixed contents. After a failure the job halted, and said that its replay had diverged.
+
+## Cause
+
+A rank has one sequence of receipts, and in replay the threads came in another order.
+
+## Fix
+
+A file call by another thread than the last begins a *turn*, which is a receipt (`outside/src/files/turns.rs`). In replay a thread waits until the next receipt is its turn.
+A turn names the thread, and the path or descriptor of its first call. While threads alternate, each call with a path begins one, so a task of a dynamic schedule may be replayed by another thread.
+A thread that has waited in vain for 10 s of an idle process, or five minutes of a busy one, goes on. Every call is still compared with its receipt, so the order is never a guess.
+
+The job can still halt if tasks go to other threads in replay before turns have become short, or if a thread uses files while another calls MPI, since to make those calls wait would slow down every program. So it can if threads contend for one file,
+or for a lock that one holds across a file call, and if the rank fails just as a second thread first uses a file while the first is extending one.
+
+## Cost
+
+Nothing but a few comparisons, until a second thread uses a file. Each turn is then a receipt. Until one thread has made 1,000 file calls in a row, each write waits for the loggers,
+also at the end of a file. A replay that cannot succeed may take 10 s or more to halt. None of this was measured.
+
+## Test
+
+`limits::threads_that_write_files_of_their_own_are_replayed`. The test after it is expected to fail. A Fortran program with OpenMP was killed twice in each run. With a static schedule every run came out right. With a dynamic one four of five did, and the fifth halted.

@@ -1,0 +1,45 @@
+/* In each round four threads write files of their own, and read them back. There are rounds until a file `stop` appears.
+ * With `beside`, the main thread calls MPI meanwhile. */
+#include "testing.h"
+#include <fcntl.h>
+#include <pthread.h>
+
+enum { THREADS = 4, LINES = 20 };
+static long rounds;
+
+static void *write_own(void *argument) {
+    long thread = (long)argument, back = -1;
+    char name[64];
+    sprintf(name, "log.%d.%ld", rank, thread);
+    FILE *log = fopen(name, "a");
+    sprintf(name, "data.%d.%ld", rank, thread);
+    int data = open(name, O_CREAT | O_RDWR, 0644);
+    lseek(data, 0, SEEK_END);
+    for (long line = rounds * LINES; line < (rounds + 1) * LINES; line++) {
+        fprintf(log, "%ld\n", line), fflush(log);
+        REQUIRE(write(data, &line, sizeof line) == sizeof line, "%s cannot be written", name);
+        /* The threads come in another order each time. */
+        usleep(__builtin_ia32_rdtsc() % 200);
+    }
+    for (long line = 0; line < (rounds + 1) * LINES; line += 7) {
+        REQUIRE(pread(data, &back, sizeof back, line * sizeof line) == sizeof back && back == line, "%s is wrong", name);
+    }
+    REQUIRE(lseek(data, 0, SEEK_END) == (rounds + 1) * LINES * (long)sizeof back, "%s is too long", name);
+    fclose(log), close(data);
+    return NULL;
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "apart|beside");
+    for (int ends = 0; !ends; rounds++) {
+        pthread_t threads[THREADS];
+        for (long thread = 1; thread < THREADS; thread++) pthread_create(&threads[thread], NULL, write_own, (void *)thread);
+        for (int call = 0; call < 200 && !strcmp(argv[1], "beside"); call++) MPI_Barrier(MPI_COMM_WORLD);
+        write_own(0);
+        for (long thread = 1; thread < THREADS; thread++) pthread_join(threads[thread], NULL);
+        ends = access("stop", F_OK) == 0;
+        MPI_Allreduce(MPI_IN_PLACE, &ends, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+        if (rank == 0) printf("round %ld\n", rounds), fflush(stdout);
+    }
+    return MPI_Finalize();
+}
