@@ -50,6 +50,7 @@ The [bugs](#bugs) follow the decisions.
 | [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
 | [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
+| [Suspicions about files](suspicions-files.md) | what became of each, and why a writable mapping still halts |
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
 | [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
