@@ -197,3 +197,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Machines that differ](bug-machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |
 | [A rank that has diverged can write a file before the halt](bug-diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
 | [Threads that write files](bug-threads-write-files.md) | replay did not keep their order |
+| [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |

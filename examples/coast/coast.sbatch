@@ -32,6 +32,7 @@ launcher=$!
 stop_and_requeue() {
     regrow stop "$job"
     (($? == 75)) && requeue=yes
+    kill -CONT $launcher 2>/dev/null   # in case it was paused
     wait $launcher
     code=$?
     [ "$requeue" ] && scontrol requeue "$SLURM_JOB_ID"
@@ -40,9 +41,17 @@ stop_and_requeue() {
 requeue=
 trap stop_and_requeue USR1
 
+# If Slurm is not ending the job, this node is being shut down, and takes the job with it.
+requeue_at_shutdown() {
+    [ "$(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%T | sort -u)" = RUNNING ] && scontrol requeue "$SLURM_JOB_ID"
+    exit 143
+}
+trap requeue_at_shutdown TERM
+
 wait $launcher
 code=$?
-if ((code == 137)); then   # only the launcher was killed, and the job goes on
+if ((code == 137)); then   # only the launcher was killed, and the job goes on if it had started
+    regrow status "$job" --json | grep -q '"state":"starting"' && scontrol requeue "$SLURM_JOB_ID" && exit $code
     regrow attach "$job" &
     launcher=$!
     wait $launcher

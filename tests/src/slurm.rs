@@ -57,6 +57,16 @@ impl Slurm {
         succeed(self.manage("freeze").arg(node));
     }
 
+    /// Sends `signal` to all that runs there.
+    pub fn signal(&self, node: &str, signal: Signal) {
+        let keeper = fs::read_to_string(self.directory.join("keepers").join(node)).unwrap();
+        let keeper: u32 = keeper.split(' ').next().unwrap().parse().unwrap();
+        let parents =
+            |process: Process| std::iter::successors(process.parent(), |&pid| Process::find(pid)?.parent());
+        let there = Vec::from_iter(Process::all().filter(|&it| parents(it).any(|pid| pid == keeper)));
+        there.into_iter().for_each(|process| _ = process.signal(signal));
+    }
+
     /// Sends every daemon a byte that means nothing. Killing a frozen node then resets its connection
     /// to srun, as a node does that has rebooted when the next keepalive comes.
     pub fn poke_through_srun(&self, job: &Job) {

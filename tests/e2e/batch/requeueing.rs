@@ -2,6 +2,7 @@
 
 use super::{MODEL, example, finish, machines_of_ranks};
 use regrow_tests::{Job, Slurm, Status};
+use rustix::process::Signal;
 
 const OFTEN: &str = "ARCHIVE_EVERY=2s";
 
@@ -71,6 +72,27 @@ fn slurm_requeues_a_job_whose_batch_host_reboots() {
         "until ((10#$(squeue --noheader --jobs=1 --format=%M | tr -d :) >= 14)); do sleep 0.5; done",
     );
     slurm.reboot("n1");
+    finish_after_one_requeue(&slurm, job);
+}
+
+#[test]
+fn the_script_requeues_a_job_whose_batch_host_is_shut_down() {
+    let (slurm, mut job) = example(7, OFTEN);
+    job.wait_for_archive();
+    slurm.signal("n1", Signal::TERM);
+    job.wait("Slurm to end the job", |_| (slurm.field(1, "JobState") != "RUNNING").then_some(()));
+    assert_eq!(slurm.field(1, "Restarts"), "1");
+    slurm.reboot("n1");
+    finish_after_one_requeue(&slurm, job);
+}
+
+#[test]
+fn a_job_is_requeued_if_its_batch_host_wakes_after_a_deputy_has_taken_over() {
+    let (slurm, mut job) = example(7, OFTEN);
+    job.wait_for_archive();
+    slurm.freeze("n1");
+    job.wait_for_warning("n1 has failed, and the batch script with it");
+    slurm.signal("n1", Signal::CONT);
     finish_after_one_requeue(&slurm, job);
 }
 

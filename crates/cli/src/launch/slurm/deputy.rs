@@ -5,13 +5,15 @@
 //! deputy each, and the first of those that Slurm still counts does all three.
 
 use super::Allocation;
-use super::commands::{Standing, ask};
+use super::commands::{Standing, ask, field};
 use super::no_kill::script;
+use crate::contact::survey::Survey;
 use crate::launch::installation::Installation;
 use crate::words::{self, Result, say};
 use clap::Args;
 use regrow_control::Founder;
 use regrow_job::JobDir;
+use regrow_protocol::roster::End;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -82,6 +84,13 @@ impl Orders {
                 continue;
             }
             if !std::mem::replace(&mut has_taken_over, true) {
+                if self.can_resume()
+                    && let Err(cause) = self.submit_requeuer()
+                {
+                    self.tell(format_args!(
+                        "if {batch_host} comes back, Slurm may end the job for good. {cause}"
+                    ));
+                }
                 self.tell(format_args!(
                     "{batch_host} has failed, and the batch script with it. The job goes on, and {me} looks after it. \
                      All of its output, from the start, is in {}",
@@ -96,9 +105,9 @@ impl Orders {
                 continue;
             }
             // A console may leave on a guess, for which no job should be cancelled.
-            match job.committed_end() {
-                Some(end) if console.is_some() => self.give_nodes_back(end.code),
-                _ => console = self.attach(&regrow).inspect_err(|cause| say(cause)).ok(),
+            match console.as_ref().and_then(|_| job.committed_end().or_else(|| halt_of_most(&job, &nodes))) {
+                Some(end) => self.give_nodes_back(end.code),
+                None => console = self.attach(&regrow).inspect_err(|cause| say(cause)).ok(),
             }
         }
     }
@@ -129,13 +138,36 @@ impl Orders {
             }
             Err(cause) => return self.tell(format_args!("cannot run `regrow stop`: {cause}")),
         }
-        // Any other script would begin again, and write over the job's files.
-        if script(&self.allocation).is_some_and(|script| script.contains("regrow resume")) {
+        if self.can_resume() {
             self.tell("the job has stopped, and goes back into the queue");
             if let Err(cause) = ask("scontrol", &["requeue", &self.allocation]) {
                 self.tell(cause);
             }
         }
+    }
+
+    /// Any other script would begin again, and write over the job's files.
+    fn can_resume(&self) -> bool {
+        script(&self.allocation).is_some_and(|script| script.contains("regrow resume"))
+    }
+
+    /// If the batch host wakes, Slurm kills the script there, and then the whole allocation as failed. Only another job outlives that.
+    fn submit_requeuer(&self) -> Result<()> {
+        let (name, record) = (&self.allocation, ask("scontrol", &["show", "job", &self.allocation])?);
+        let value = |name| field(&record, name).filter(|&value| value != "(null)");
+        // After a requeue the job has a script again, whose failure stands.
+        let restarts = value("Restarts").unwrap_or("0");
+        let is_failed = format!("grep -cE ' (JobState=(FAILED|NODE_FAIL)|Restarts={restarts}) '");
+        let mut args = vec![
+            format!("--dependency=afternotok:{name}"),
+            format!("--wrap=[ $(scontrol show job {name} | {is_failed}) != 2 ] || scontrol requeue {name}"),
+        ];
+        for (option, name) in [("partition", "Partition"), ("account", "Account"), ("qos", "QOS")] {
+            args.extend(value(name).map(|value| format!("--{option}={value}")));
+        }
+        let small = "--job-name=regrow-requeue --kill-on-invalid-dep=yes --nodes=1 --ntasks=1 --time=5 \
+                     --output=/dev/null --error=/dev/null";
+        ask("sbatch", &Vec::from_iter(small.split(' ').chain(args.iter().map(String::as_str)))).map(drop)
     }
 
     fn give_nodes_back(&self, code: i32) {
@@ -154,6 +186,13 @@ impl Orders {
         let log = File::options().create(true).append(true).open(path);
         let _ = log.and_then(|mut log| log.write_all(words::line(text).as_bytes()));
     }
+}
+
+/// Without a quorum no end is committed, and each daemon gives up by itself. A few that do may only have been cut off.
+fn halt_of_most(job: &JobDir, nodes: &[String]) -> Option<End> {
+    let survey = Survey::take(job).ok()?;
+    let left = nodes.iter().filter(|&node| survey.left.contains_key(node)).count();
+    survey.end.filter(|_| survey.answered.is_empty() && 2 * left > nodes.len())
 }
 
 /// A fifth of the time that Slurm takes to notice a dead node: a minute, by default.
