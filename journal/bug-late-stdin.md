@@ -23,21 +23,28 @@ Every job has a copy, even an empty one. An error in opening it is waited out if
 
 A static program, or one with an emptied environment, has no call diverted, and found the copy empty. It is now given a real pipe, which a process
 of its own feeds. That moves the copy's offset only once the program has read a byte, so one that never reads neither waits nor takes anything from later readers.
+When the program has gone, the feeder gives back what is left in the pipe. It holds a lock until then, for which the next reader waits.
 If it was only a launcher, the program that it starts goes back to the copy.
 
 A terminal is late too. The launcher reads it only once a reader has said that it waits, and only in the foreground, so a pager or the shell keeps what is typed.
 
-A `poll` or `select` of stdin alone runs out of time until all has come, and a read with `O_NONBLOCK` gives `EAGAIN`. Each outcome is a receipt. The first fix had called the copy ready, so a program that looks
+A `poll` or `select` of stdin runs out of time until all has come, and a read with `O_NONBLOCK` gives `EAGAIN`. Each outcome is a receipt. The first fix had called the copy ready, so a program that looks
 for a command in each step waited in its read for ever. A poll with no timeout waits as a read does. It used to return at once, so a read with `O_NONBLOCK` then failed, and a sum came out as 0.
+
+A poll of several descriptors used to find stdin ready at once, and no signal ended a wait. The others are now polled 50 ms at a time. Signals are blocked between two such naps, so that none is missed,
+and end a read unless their handler has `SA_RESTART`. How each nap has ended is a receipt.
+
+With protection off, a read of a stdin that was lost waited for ever. The daemon now looks in `/proc` each second for a thread that is held in a read of that pipe, and then halts the job.
+It does not see one that only polls, or where the kernel hides a process's system call from its parent.
 
 ## Cost
 
 One more file in each job directory. With a late stdin, each read and `fstat` in rank 0's processes first looks at what its descriptor is, and the launcher touches
 a file every 10 s. Neither was measured. A program that reads an idle pipe or a terminal now waits, as under other MPI libraries.
-Each read of a late stdin makes one more receipt, and an unwatched program costs two more forks. With protection off, the daemon looks at a file twenty times a second until stdin has come.
+Each read or poll of a late stdin makes one more receipt, and twenty a second while it waits, and an unwatched program costs two more forks. With protection off, the daemon looks at a file twenty times a second until stdin has come.
 
 ## Test
 
-`late_input::` in `tests/e2e`. Those for a lost stdin with protection off, for a poll of several descriptors, and for an unwatched program that reads only a part, are expected to fail.
+`late_input::` in `tests/e2e`.
 An independent review tried unwatched programs, terminals, polls, a kill during the script, and a stop and a resume of a job that had moved.
 A second ran jobs in the background of an interactive shell, with Ctrl-Z, `bg`, `fg` and a hang-up, and found the poll with no timeout.

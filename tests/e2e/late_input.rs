@@ -98,35 +98,26 @@ fn a_poll_with_no_timeout_waits_for_it_so_that_a_read_which_must_not_block_finds
     assert_eq!(job.finish().stdout, "started\nsum 6\n");
 }
 
-/// A known issue. The wait is a loop of naps, which goes on after a handler has run.
 #[test]
-#[should_panic(expected = "no signal ended the poll")]
 fn a_signal_ends_a_poll_that_waits_for_it() {
     let (mut job, pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "alarmed"));
-    job.wait_for_line("started");
-    // Time for many signals.
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    job.wait_for_line("started").wait_for_file("interrupted");
     drop(pipe);
     assert_eq!(job.finish().stdout, "started\nsum 0\n", "no signal ended the poll");
 }
 
-/// A known issue. Only a real pipe makes its reader wait, and nothing says whether a pipe has a reader that waits.
 #[test]
-#[should_panic(expected = "rank 0 waits for ever")]
 fn one_that_is_lost_halts_the_rank_that_reads_it_with_protection_off() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "itself"));
     job.wait_for_line("started");
     // This is what `regrow init` leaves.
     std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(job.has_ended(), "rank 0 waits for ever");
+    job.assert_halts(&["it reads its stdin, which is lost"]);
     drop(pipe);
 }
 
-/// A known issue. The read that follows waits, perhaps for ever.
 #[test]
-#[should_panic(expected = "ready too soon")]
 fn a_poll_of_several_descriptors_does_not_find_it_ready_until_it_has_come() {
     let (mut job, pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "among"));
     job.wait_for_line("started");
@@ -134,14 +125,41 @@ fn a_poll_of_several_descriptors_does_not_find_it_ready_until_it_has_come() {
     assert_eq!(job.finish().stdout, "started\nsum 0\n");
 }
 
-/// A known issue. The program's pipe is fed ahead of its reads, and what it leaves there is not given back.
 #[test]
-#[should_panic(expected = "the next reader does not begin at the second line")]
 fn a_program_that_cannot_be_watched_leaves_what_it_does_not_read_to_the_next_reader() {
     let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "second"));
     job.wait_for_file("began");
-    // The feeder races with the next reader, which begins after the first byte or after the last. Neither gives this sum.
     pipe.write_all(b"7 7\n1 2 3\n").unwrap();
     drop(pipe);
     assert_eq!(job.finish().stdout, "started\nsum 6\n", "the next reader does not begin at the second line");
+}
+
+#[test]
+fn so_it_does_to_the_rank_itself() {
+    let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "after"));
+    job.wait_for_file("began");
+    pipe.write_all(format!("7 7\n{}", "1 2 3\n".repeat(100_000)).as_bytes()).unwrap();
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 600000\n");
+}
+
+#[test]
+fn a_signal_ends_a_read_that_waits_for_it_unless_the_handler_restarts_calls() {
+    let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "restarted"));
+    job.wait_for_file("interrupted");
+    // Time for many signals that must not end the second read.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    pipe.write_all(b"1 2 3\n").unwrap();
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nsum 6\n");
+}
+
+#[test]
+fn a_poll_beside_it_finds_the_output_of_a_child_and_so_does_its_replay() {
+    let options = format!("{THREE} --checkpoint-every 1h");
+    let (mut job, mut pipe) = Job::run_with_pipe(&options, &Program::new("late_input.c", "beside"));
+    job.wait_for_line("heard").kill_rank(0).wait_for_recovery();
+    pipe.write_all(b"1 2 3\n").unwrap();
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "started\nheard\nsum 6\n");
 }

@@ -10,7 +10,7 @@
 static void ring(int number) {}
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|alarmed");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|alarmed|restarted|beside|after");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
@@ -33,8 +33,26 @@ int main(int argc, char **argv) {
         if (!strcmp(argv[1], "alarmed")) {
             signal(SIGALRM, ring), ualarm(50000, 50000);
             if (poll(&(struct pollfd){0, POLLIN}, 1, -1) != -1) puts("not interrupted");
-            ualarm(0, 0);
+            ualarm(0, 0), fclose(fopen("interrupted", "w"));
         }
+        if (!strcmp(argv[1], "restarted")) {
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = ring}, NULL), ualarm(50000, 50000);
+            REQUIRE(read(0, &status, 1) == -1 && errno == EINTR, "its read was not interrupted");
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = ring, .sa_flags = SA_RESTART}, NULL);
+            fclose(fopen("interrupted", "w"));
+        }
+        if (!strcmp(argv[1], "beside")) {
+            FILE *child = popen("sleep 0.3; echo", "r");
+            struct pollfd both[] = {{0, POLLIN}, {fileno(child), POLLIN}};
+            REQUIRE(poll(both, 2, -1) == 1 && !both[0].revents && both[1].revents && both[0].fd == 0, "the poll was wrong");
+            fd_set set;
+            FD_ZERO(&set);
+            FD_SET(0, &set);
+            FD_SET(both[1].fd, &set);
+            REQUIRE(select(both[1].fd + 1, &set, NULL, NULL, NULL) == 1 && !FD_ISSET(0, &set), "the select was wrong");
+            pclose(child), puts("heard"), fflush(stdout);
+        }
+        if (!strcmp(argv[1], "after")) REQUIRE(!system("env -i /bin/sh -c 'echo reading >began; read first'"), "its command failed");
         int number, sum = 0;
         /* Like a static program, one with an empty environment does not load Regrow's library. */
         const char *unwatched = "env -i /bin/true; env -i /bin/sh -c 'echo reading >began; exec /bin/cat'";

@@ -188,7 +188,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if let Some(result) = crate::signals::watch_termination(call) {
         return Routed::Answered(result);
     }
-    if let Some(result) = files::late_input::answer_poll(call) {
+    if let Some(result) = files::late_input::answer_early(call, caller) {
         return Routed::Answered(result);
     }
     files::late_input::before_call(call);

@@ -26,6 +26,15 @@ pub struct Wait {
 impl Wait {
     /// Says whether all has come, and naps if not. The error completes a sentence that ends in "because".
     pub fn has_come(&mut self, job: &Path) -> Result<bool, String> {
+        let has_come = self.look_between_naps(job)?;
+        if !has_come {
+            let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+        }
+        Ok(has_come)
+    }
+
+    /// The same for a caller that naps by itself.
+    pub fn look_between_naps(&mut self, job: &Path) -> Result<bool, String> {
         if self.look(job)? {
             return Ok(true);
         }
@@ -36,11 +45,10 @@ impl Wait {
                     .into(),
             );
         }
-        let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
         Ok(false)
     }
 
-    /// The same without the nap.
+    /// The same for one that does not wait.
     pub fn look(&mut self, job: &Path) -> Result<bool, String> {
         // A file server's clients look afresh at a file when it is opened.
         let job = open(job, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());

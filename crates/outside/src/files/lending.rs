@@ -23,6 +23,7 @@ const SHARED: i32 = SETTABLE & !O_DIRECT;
 type Extent = (u64, u64, i32);
 
 fn extent(fd: RawFd) -> Extent {
+    super::late_input::await_feeders();
     let size = rustix::fs::fstat(borrow(fd)).map_or(0, |status| status.st_size as u64);
     let flags = rustix::fs::fcntl_getfl(borrow(fd)).map_or(0, |flags| flags.bits() as i32);
     (rustix::fs::tell(borrow(fd)).unwrap_or(0), size, flags & SETTABLE)
