@@ -15,7 +15,7 @@ kills the script. The deputy cancelled only a job whose end was committed, which
 - The batch script traps SIGTERM, and requeues the job if Slurm still shows it as running. After `scancel`, a preemption or the time limit it does not.
   A node that can no longer ask Slurm cannot report the script's end either, and counts as crashed.
 - As it takes over, a deputy submits a job of one task that depends on the failure of this one, and requeues it. A requeue keeps all the job's options, which a second `sbatch` would not.
-  That job does nothing after `scancel`, or if the job has been requeued since.
+  It excludes the old batch host, whose slurmd refused the job as "already running", so that Slurm held it. That job does nothing after `scancel`, or if the job has been requeued since.
 - A deputy also gives the nodes back if no daemon answers, and most of the nodes that Slurm still counts have left a farewell. Slurm's list of steps is no help, since
   it shows a step as running for as long as one of its nodes is dead.
 

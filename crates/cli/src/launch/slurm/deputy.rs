@@ -85,7 +85,7 @@ impl Orders {
             }
             if !std::mem::replace(&mut has_taken_over, true) {
                 if self.can_resume()
-                    && let Err(cause) = self.submit_requeuer()
+                    && let Err(cause) = self.submit_requeuer(&batch_host)
                 {
                     self.tell(format_args!(
                         "if {batch_host} comes back, Slurm may end the job for good. {cause}"
@@ -152,15 +152,21 @@ impl Orders {
     }
 
     /// If the batch host wakes, Slurm kills the script there, and then the whole allocation as failed. Only another job outlives that.
-    fn submit_requeuer(&self) -> Result<()> {
+    fn submit_requeuer(&self, batch_host: &str) -> Result<()> {
         let (name, record) = (&self.allocation, ask("scontrol", &["show", "job", &self.allocation])?);
         let value = |name| field(&record, name).filter(|&value| value != "(null)");
         // After a requeue the job has a script again, whose failure stands.
         let restarts = value("Restarts").unwrap_or("0");
         let is_failed = format!("grep -cE ' (JobState=(FAILED|NODE_FAIL)|Restarts={restarts}) '");
+        // That node still takes the job for running, and would refuse it. Slurm would then drain the node and hold the job.
+        let excluded = Vec::from_iter(value("ExcNodeList").into_iter().chain([batch_host])).join(",");
         let mut args = vec![
             format!("--dependency=afternotok:{name}"),
-            format!("--wrap=[ $(scontrol show job {name} | {is_failed}) != 2 ] || scontrol requeue {name}"),
+            format!("--exclude={excluded}"),
+            format!(
+                "--wrap=[ $(scontrol show job {name} | {is_failed}) = 2 ] || exit 0; scontrol requeuehold {name}; \
+                 scontrol update JobId={name} ExcNodeList='{excluded}'; scontrol release {name}"
+            ),
         ];
         for (option, name) in [("partition", "Partition"), ("account", "Account"), ("qos", "QOS")] {
             args.extend(value(name).map(|value| format!("--{option}={value}")));
