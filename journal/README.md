@@ -198,3 +198,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank that has diverged can write a file before the halt](bug-diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
 | [Threads that write files](bug-threads-write-files.md) | replay did not keep their order |
 | [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
+| [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |

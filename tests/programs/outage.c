@@ -10,6 +10,7 @@
 #include <stddef.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #define DO(call) REQUIRE((call) >= 0, "%s: %s", #call, strerror(errno))
@@ -24,7 +25,7 @@ static void *play_kernel(void *unused) {
         if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) < 0) continue;
         struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
         /* The outage begins with a write, so that there is something unsynced to drop. */
-        has_written |= call.data.nr == SYS_write;
+        has_written |= call.data.nr == SYS_write || failing_call == SYS_openat || failing_call == SYS_newfstatat;
         if (has_written && call.data.nr == failing_call && failures > 0) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
@@ -50,14 +51,24 @@ static void begin_outage(int call, int drops_writes) {
     DO(listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &(struct sock_fprog){4, rules}));
 }
 
+static int look(const char *what) {
+    struct stat status;
+    DO(dup2(open("server", O_RDONLY), FILE_NUMBER));
+    begin_outage(strcmp(what, "stat") ? SYS_openat : SYS_newfstatat, 0);
+    DO(strcmp(what, "stat") ? openat(FILE_NUMBER, "file", O_RDONLY) : fstatat(FILE_NUMBER, "file", &status, 0));
+    REQUIRE(failures == 0, "%d failures are to come", failures);
+    return pass("outage");
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch");
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open");
     const char *what = argv[1];
     char seen[16] = "";
     int file = open("server/file", O_RDWR | O_CREAT | (strcmp(what, "append") ? 0 : O_APPEND), 0666);
     DO(dup2(file, FILE_NUMBER) | close(file));
     if (strstr(what, "scratch")) DO(unlink("server/file"));
     DO(write(FILE_NUMBER, "one two", 7));
+    if (!strcmp(what, "stat") || !strcmp(what, "open")) return look(what);
     if (!strcmp(what, "read-scratch")) begin_outage(SYS_pread64, 0);
     else begin_outage(strstr(what, "write") ? SYS_write : SYS_fsync, 1);
     DO(lseek(FILE_NUMBER, 4, SEEK_SET));

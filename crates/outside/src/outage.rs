@@ -1,5 +1,6 @@
 //! What a rank, or a process around it, does while a file server is out of reach.
 
+use crate::syscall::Returned;
 use crate::{Session, lift_limits};
 pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
@@ -39,6 +40,23 @@ impl Session<'_> {
         self.wait_out(doing, |_| match look() {
             Err(errno) if is_outage(errno) => Err(errno),
             answer => Ok(answer),
+        })
+    }
+
+    /// The same for a call of the program's that changes nothing. Programs take any error of such a call to mean that there is no file.
+    pub(crate) fn look_for_program(&mut self, mut call: impl FnMut() -> Returned) -> Returned {
+        // A signal may end the opening of a named pipe.
+        let outage = |result: Returned| {
+            let errno = (result < 0).then(|| Errno::from_raw_os_error(-result as i32));
+            errno.filter(|&errno| is_outage(errno) && errno != Errno::INTR)
+        };
+        let result = call();
+        if outage(result).is_none() {
+            return result;
+        }
+        self.wait_out("look at a file", |_| {
+            let result = call();
+            outage(result).map_or(Ok(result), Err)
         })
     }
 

@@ -66,3 +66,34 @@ fn the_script_does_not_start_again_over_an_attempt_that_has_no_archive() {
     assert!(output.status.code() == Some(2) && stderr.contains("To start again"), "{stderr}");
     assert!(job.path("job/key").exists());
 }
+
+/// Runs the script with a `regrow resume` that does `launcher`, on a job that has not started. Gives what it has asked of Slurm.
+fn asked_of_slurm(launcher: &str) -> String {
+    let job = Job::init("-n 1 --machines 1", &Program::coast(""));
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let stubs = format!(
+        r#"regrow() {{
+               case $1$2 in resume--check | attachjob) ;; stopjob) return 75 ;; resumejob) {launcher} ;; *) {} "$@" ;; esac
+           }}
+           scontrol() {{ echo "$@"; }}
+           . "$0""#,
+        regrow.display()
+    );
+    let mut bash = Command::new("timeout");
+    bash.args(["60", "bash", "-c", &stubs]).arg(repository().join("examples/coast/coast.sbatch"));
+    let bash = bash.current_dir(job.path("")).env("SLURM_JOB_NAME", "job").env("SLURM_JOB_ID", "7");
+    String::from_utf8(output_of(bash).stdout).unwrap()
+}
+
+#[test]
+fn the_script_requeues_a_job_whose_launcher_was_killed_before_it_had_started_the_daemons() {
+    assert_eq!(asked_of_slurm("kill -KILL $BASHPID"), "requeue 7\n");
+}
+
+#[test]
+fn the_script_requeues_a_stopped_job_whose_launcher_is_paused() {
+    let is_ready = "grep -q stopped /proc/$own/status && grep -q '^SigCgt.*[2367abef]..$' /proc/$$/status";
+    let pause =
+        format!("own=$BASHPID; (until {is_ready}; do sleep 0.1; done; kill -USR1 $$) & kill -STOP $own");
+    assert_eq!(asked_of_slurm(&pause), "requeue 7\n");
+}

@@ -26,6 +26,13 @@ fn a_read_of_a_scratch_file_waits() {
 }
 
 #[test]
+fn so_do_a_stat_and_an_open_that_changes_nothing() {
+    for what in ["stat", "open"] {
+        with_outage_in(what).finish().assert_passed();
+    }
+}
+
+#[test]
 fn a_failed_write_to_a_scratch_file_halts_the_job() {
     let stderr = with_outage_in("write-scratch").finish_with(70).stderr;
     assert!(stderr.contains("server/file could not be stored"), "{stderr}");

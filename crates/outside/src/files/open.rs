@@ -126,7 +126,8 @@ impl Session<'_> {
                 break self.remember(asked.question, |session| {
                     session.require_all(asked);
                     session.refuse_if_left_behind(call, place, flags);
-                    session.opened(call.execute(), &mut inode)
+                    let result = session.look_for_program(|| call.execute());
+                    session.opened(result, &mut inode)
                 });
             } else if let Some(opened) = self.open_changing(call, place, asked, &mut inode) {
                 break opened;

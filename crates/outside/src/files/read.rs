@@ -61,15 +61,19 @@ impl Session<'_> {
         let mut answer = vec![0; room];
         let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
             session.require_all(asked);
-            let result = if call.number == SYS_fcntl || answer.is_empty() || call.args[argument] == 0 {
+            let mut make = || {
+                if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
+                    return call.with(argument, answer.as_mut_ptr() as usize).execute();
+                }
                 let result = call.execute();
                 // SAFETY: the kernel has just used this buffer.
                 let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
                 answer[..given.len()].copy_from_slice(given);
                 result
-            } else {
-                call.with(argument, answer.as_mut_ptr() as usize).execute()
             };
+            let is_of_file =
+                crate::route::place_of(call).is_some() || matches!(call.number, SYS_fstat | SYS_getdents64);
+            let result = if is_of_file { session.look_for_program(make) } else { make() };
             let len = match filled {
                 _ if result < 0 => 0,
                 Filled::Whole(..) => room,
