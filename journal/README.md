@@ -199,3 +199,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Threads that write files](bug-threads-write-files.md) | replay did not keep their order |
 | [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
 | [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
+| [No console](bug-no-console.md) | a rank blocked for good once its output had filled its log |

@@ -97,3 +97,33 @@ fn when_a_second_console_has_a_copy_of_the_directory() {
     assert_ne!(rival.wait().unwrap().code(), Some(0));
     assert_lines(&job.finish(), 3, 200);
 }
+
+/// A job whose rank 0 has printed more than it has room for, with no console.
+fn torrent() -> Job {
+    let options = "-n 2 --machines 5 --log-memory 1MiB --log-spill 4MiB --checkpoint-every 1h";
+    let mut job = Job::run(options, &Program::new("torrent.c", ""));
+    job.wait_for_line("ready").kill_launcher();
+    job.tell("go").wait_for_file("printed");
+    job
+}
+
+fn assert_whole_torrent(stdout: &str) {
+    let lines = std::iter::once("ready".to_owned()).chain((0..300_000).map(|line| format!("{line:099}")));
+    assert!(stdout.lines().eq(lines), "{} lines have come", stdout.lines().count());
+}
+
+#[test]
+fn a_rank_goes_on_without_a_console_when_its_log_is_full_and_can_be_restarted() {
+    let mut job = torrent();
+    job.kill_rank(0).wait_for_recovery();
+    job.attach();
+    assert_whole_torrent(&job.stop().stdout);
+}
+
+#[test]
+fn what_such_a_rank_has_left_with_the_job_is_carried_into_the_next_leg() {
+    let mut job = torrent();
+    assert_eq!(job.command("stop job").0, 75);
+    job.resume("").tell("stop").end_leg(0);
+    assert_whole_torrent(&job.regrow("attach job"));
+}

@@ -1,4 +1,4 @@
-//! Output that no console collected before its rank exited.
+//! Output that no console collected before its rank exited, or had no room for more.
 //!
 //! Each piece is a file named for its place in its stream. Replay regenerates the same bytes at the
 //! same positions, so pieces may repeat and overlap, whichever machines leave them. The name ends with

@@ -214,6 +214,10 @@ impl SenderLogs for DaemonIo<'_> {
         }
     }
 
+    fn is_output_full(&mut self, rank: Rank) -> bool {
+        self.rank_process(rank).is_some_and(|rank_process| rank_process.log.is_output_full())
+    }
+
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {
         let (now, state) = (self.state.clock.now(), &mut *self.state);
         let Some(rank_process) = state.rank_processes.get_mut(&rank) else { return true };

@@ -7,7 +7,7 @@
 //! is carried over then, as if the job had run on.
 
 use super::journal::{self, Item, Reader, Writer};
-use super::streams::{Entry, Streams};
+use super::streams::{Entry, StreamId, Streams};
 use regrow_job::{JobDir, Label};
 use regrow_protocol::Destination;
 use std::io;
@@ -17,23 +17,38 @@ use std::time::{Duration, Instant};
 /// A console that has heard of the end takes no longer than this to collect the last output.
 const COLLECTOR_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Output that the old journal lacks is in the archive.
+/// Output that the old journal lacks is in the archive, or was left in the job directory.
 pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label], is_from_stop: bool) -> io::Result<()> {
     let id = from.description().id;
     let mut writer = Writer::open(to, id, |_, _| {})?.ok_or(io::ErrorKind::ResourceBusy)?;
     writer.is_carrying = true;
     let (mut reader, mut streams) = (Reader::new(from.leg_path(), id), Streams::default());
+    let cut_of = |stream: StreamId| {
+        let printed =
+            labels.get(stream.rank as usize)?.printed[usize::from(stream.to == Destination::Stderr)];
+        Some(if is_from_stop { u64::MAX } else { printed })
+    };
+    let carry = |writer: &mut Writer, stream, at: u64, entry: Entry| match (entry, cut_of(stream)) {
+        (Entry::Bytes(bytes), Some(cut)) if at < cut => {
+            writer.append(stream, Entry::Bytes(&bytes[..bytes.len().min((cut - at) as usize)]))
+        }
+        (Entry::Gap(mark), Some(cut)) if mark.position <= cut => writer.append(stream, entry),
+        _ => Ok(()),
+    };
     while let Some(Item { stream, entry, .. }) = reader.next()? {
-        let Some(label) = labels.get(stream.rank as usize) else { continue };
-        let printed = label.printed[usize::from(stream.to == Destination::Stderr)];
-        let (at, cut) = (streams.received(stream), if is_from_stop { u64::MAX } else { printed });
+        carry(&mut writer, stream, streams.received(stream), entry)?;
         streams.apply(stream, entry);
-        match entry {
-            Entry::Bytes(bytes) if at < cut => {
-                writer.append(stream, Entry::Bytes(&bytes[..bytes.len().min((cut - at) as usize)]))?;
-            }
-            Entry::Gap(mark) if mark.position <= cut => writer.append(stream, entry)?,
-            _ => {}
+    }
+    // After a stop or a crash, no console has printed these.
+    writer.is_carrying = false;
+    for piece in from.left_output()? {
+        let stream = StreamId { rank: piece.rank, to: piece.destination };
+        let at = streams.received(stream);
+        if piece.positions.contains(&at)
+            && let Some(bytes) = from.read_left_output(&piece)?
+            && let Some(entry) = streams.accept(stream, piece.positions.start, &bytes)
+        {
+            carry(&mut writer, stream, at, entry)?;
         }
     }
     writer.sync()

@@ -86,6 +86,8 @@ pub struct Outgoing {
     status_sent: Option<Time>,
     reminder: Duration,
     outlet: Option<Outlet>,
+    /// Output before this position is to be left with the job, and then freed.
+    leaving: u64,
     /// Whether its log has it listed for reminders.
     pub is_watched: bool,
     /// Whether its log has it waiting for room on a link.
@@ -118,6 +120,7 @@ impl Outgoing {
             status_sent: None,
             reminder: FIRST_REMINDER,
             outlet: None,
+            leaving: 0,
             is_watched: false,
             is_stalled: false,
         }
@@ -272,6 +275,27 @@ impl Outgoing {
             self.landmark = later(self.landmark, ack.received);
         }
         Ok(())
+    }
+
+    /// For output. Once the log `is_full`, what has been released is left with the job unless a console takes it, and freed.
+    pub fn make_room(&mut self, is_full: bool, cx: &mut Context<impl World>) {
+        if self.leaving <= self.base.position && is_full {
+            self.leaving = self.released;
+        }
+        let (rank, range) = (self.from.rank, self.base.position..self.leaving);
+        if !range.is_empty()
+            && cx.world.leave_output(rank, self.to, range)
+            && let Some(end) = cx.world.digest(rank, self.to, self.base, self.leaving)
+        {
+            // A later console reads these bytes from the job directory, and what it then says it has needs no check.
+            (self.base, self.checked) = (end, later(self.checked, end));
+            self.accounted = self.accounted.max(end.position);
+            cx.world.free(rank, self.to, end.position);
+        }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving > self.base.position
     }
 
     /// Notes the receiver's incarnation in the roster, and starts afresh if that is a new one.

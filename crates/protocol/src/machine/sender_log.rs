@@ -339,6 +339,16 @@ impl SenderLog {
         is_done
     }
 
+    /// Keeps a rank from waiting for ever for a console.
+    pub fn make_room_for_output(&mut self, cx: &mut Context<impl World>) {
+        let is_full = cx.world.is_output_full(self.incarnation_id.rank);
+        for to in [Destination::Stdout, Destination::Stderr] {
+            if self.streams.get(&to).is_some_and(|stream| is_full || stream.is_leaving()) {
+                self.change(to, |stream| stream.make_room(is_full, cx));
+            }
+        }
+    }
+
     fn stir(&mut self, to: Destination) {
         // A repeat costs one idle look, which is less than keeping a set.
         if self.stirred.last() != Some(&to) {

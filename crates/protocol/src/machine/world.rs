@@ -90,7 +90,12 @@ pub trait SenderLogs {
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
 
-    /// Keeps output of an exited rank where a later console will look for it, which need not be done while a console
+    /// Whether the rank has to wait before it can print more.
+    fn is_output_full(&mut self, _: Rank) -> bool {
+        false
+    }
+
+    /// Keeps output of a rank that has exited, or has no room for more, where a later console will look for it, which need not be done while a console
     /// is at work. Says whether it has been done, and is asked again after each flush until it has.
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool;
 }

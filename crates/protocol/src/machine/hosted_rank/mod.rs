@@ -369,6 +369,7 @@ impl HostedRank {
         self.publish_clearance(cx);
         self.log.ship(cx);
         self.permit_effect(cx);
+        self.log.make_room_for_output(cx);
         self.report_exit(cx);
         let k = cx.config.replicas;
         if self.unsettled && self.receipt_replicator.is_settled(k) && self.checkpoint_replicator.is_settled(k)
