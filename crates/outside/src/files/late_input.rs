@@ -104,11 +104,12 @@ pub fn before_call(call: Syscall) {
 }
 
 fn halt_for_loss(cause: &str) -> ! {
-    let reason = format!("it reads its stdin, which is lost because {cause}");
     if threads::is_rank() {
-        threads::enter(Patience::Endless, |session| session.recorder.halt(reason.clone()));
+        threads::enter(Patience::Endless, |session| {
+            session.recorder.halt(format!("it reads its stdin, which is lost because {cause}"))
+        });
     }
-    crate::halt_by(&board(), &reason)
+    crate::halt_by(&board(), &format!("it reads its stdin, which is lost because {cause}"))
 }
 
 fn look() -> bool {
