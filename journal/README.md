@@ -200,3 +200,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
 | [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
 | [No console](bug-no-console.md) | a rank blocked for good once its output had filled its log |
+| [A failure during a command halted the job](bug-command-cut-short.md) | nothing recorded how far it had got. Still open once it has finished a file, and for other children |
+| [Commands leaked memory, and died of their own limits](bug-costs-of-a-command.md) | a child of `vfork` allocated on the rank's heap, and wrote Regrow's notes under `ulimit -f` |

@@ -35,3 +35,16 @@ So it did with a file that the rank had linked to a second name before it remove
 `limits::so_does_one_that_got_its_name_by_a_link`.
 
 A third review found that the list had no bound, so a command that deleted thousands of files crashed its rank: `limits::a_command_may_delete_thousands_of_the_ranks_files`.
+
+## Files that children write
+
+Only the rank's own files were counted, so what a command had written, or what the rank had renamed for another, was lost with exit code 0. The list, now `changed-RANK`, also has each
+name that a child makes and each file that it writes there. After the child the rank counts those that exist, in as many receipts as that takes, and it counts the new name of whatever it renames.
+So a deletion is now believed unless a child that cannot be watched has run on that computer. It costs a child one more small write for each such file, which was not measured, and a job whose commands leave
+files on a machine's own disk no longer survives the loss of that machine.
+
+The tests are `limits::a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job`, `limits::one_that_a_later_command_has_moved_and_deleted_does_not` and
+`limits::a_file_that_the_rank_has_renamed_on_that_disk_halts_the_job_though_another_wrote_it`.
+
+**Still open:** what a program that cannot be watched writes there is not counted, and what it deletes still is. Short of searching the whole disk, nothing tells its `rm` from its `gzip`, or shows what it has made.
+To halt after every such program would stop jobs that never use that disk.

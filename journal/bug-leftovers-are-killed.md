@@ -31,4 +31,14 @@ In `loose_ends`: `a_filter_that_outlives_the_script_gets_all_of_its_output_throu
 
 An independent review compared `system`, `fork`, `nohup`, Python and scripts with MPICH. A process whose output was redirected was given only two
 seconds, so the job exited with 0 before its file was whole. The second test now has that case.
-With protection off it is still not waited for, which `a_job_waits_for_a_redirected_helper_with_protection_off` is expected to show.
+
+## Idle helpers
+
+To be idle proved nothing: a helper that waited for a queue was left behind, and the job exited with 0 before its file was whole. It is now waited for without limit, unless it is
+`sleep`, `tail` or `cat`, or has a session of its own. **So a monitor that loops for ever keeps the job, as it does under MPICH,** with a warning that names it. With protection off, a
+child now inherits the daemon's pipes at descriptors 1005 and 1006, which shows a redirected one. The tests are `a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file`,
+`nor_is_one_that_has_no_work_of_its_own` and `a_job_waits_for_a_redirected_helper_with_protection_off`.
+
+**Still open:** a helper with a session of its own is given 10 s, since nothing tells it from a server. And a stop is still refused beside a helper that never ends. Its test runs the same
+loop as the one whose file must not be cut off, so no rule can tell them apart. An archive without the helper would lose its work at a resume, with exit code 0. One that a resume
+refuses would take the place of an older one that is sound. Only to capture and restore the helper would mend this, which was not tried.

@@ -41,7 +41,7 @@ fn so_does_one_that_was_left_on_it() {
 
 #[test]
 fn so_does_one_that_a_command_has_given_another_name_there() {
-    moved_while_doing("pack").assert_halts(&["/left to the own disk of a lost machine"]);
+    moved_while_doing("pack").assert_halts(&["/packed to the own disk of a lost machine"]);
 }
 
 #[test]
@@ -67,13 +67,57 @@ fn one_that_a_command_has_deleted_does_not() {
     job.stop();
 }
 
-/// A known issue. Only the files that the rank itself has written are counted.
+#[test]
+fn a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job() {
+    for how in ["delegate", "delegate-move", "delegate-append"] {
+        let mut job = moved_while_doing(how);
+        job.tell("stop");
+        job.assert_halts(&["/left to the own disk of a lost machine"]);
+    }
+}
+
+#[test]
+fn one_that_a_later_command_has_moved_and_deleted_does_not() {
+    let mut job = moved_while_doing("delegate-clear");
+    job.wait_for_recovery();
+    job.stop();
+}
+
+#[test]
+fn a_file_that_the_rank_has_renamed_on_that_disk_halts_the_job_though_another_wrote_it() {
+    let mut job = moved_while_doing("adopt");
+    job.tell("stop");
+    job.assert_halts(&["/left to the own disk of a lost machine"]);
+}
+
+/// A known issue. Nothing shows which files such a program makes.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 0")]
-fn a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job() {
-    let mut job = moved_while_doing("delegate");
+fn a_file_that_an_unwatched_program_has_left_on_that_disk_halts_the_job() {
+    let mut job = moved_while_doing("unwatched");
     job.tell("stop");
     job.assert_halts(&["own disk of a lost machine"]);
+}
+
+/// A known issue. Nothing shows that it has not kept the file under another name, as `gzip` does.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn one_that_such_a_program_has_deleted_does_not() {
+    moved_while_doing("unwatched-clear").stop();
+}
+
+#[test]
+fn a_command_is_not_killed_by_its_limit_on_the_size_of_files() {
+    let mut job = Job::run("-n 2", &Program::new("limits.c", "small"));
+    job.tell("stop");
+    job.finish();
+}
+
+#[test]
+fn commands_leak_no_memory() {
+    let mut job = Job::run("-n 2", &Program::new("limits.c", "commands"));
+    job.tell("stop");
+    job.finish();
 }
 
 #[test]

@@ -67,23 +67,42 @@ fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
 
 #[test]
 fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
-    // The last has a session of its own, as a server has.
-    let quiet = ">/dev/null 2>&1";
-    for (shell, wait, redirection) in [("sh", "5s", ""), ("sh", "5s", quiet), ("setsid sh", "1h", quiet)] {
-        let mut job = packing_with(shell, &format!("-n 1 --wait-for-machines {wait}"), redirection);
-        job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
-        job.tell("more");
-        let outcome = job.finish();
-        assert!(outcome.stderr.contains("is no longer waited for"), "{}", outcome.stderr);
-        assert_eq!(outcome.read("packed"), "first\nsecond\n");
-    }
+    // It has a session of its own, as a server has.
+    let mut job = packing_with("setsid sh", "-n 1 --wait-for-machines 1h", ">/dev/null 2>&1");
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    job.tell("more");
+    let outcome = job.finish();
+    assert!(outcome.stderr.contains("is no longer waited for"), "{}", outcome.stderr);
+    assert_eq!(outcome.read("packed"), "first\nsecond\n");
 }
 
-/// A known issue. MPICH would wait for as long as it takes.
 #[test]
-#[should_panic(expected = "the file is not whole")]
+fn nor_is_one_that_has_no_work_of_its_own() {
+    let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
+    std::fs::write(job.path("command"), "tail -f /dev/null & echo $! >pid").unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let pid = std::fs::read_to_string(job.path("pid")).unwrap();
+    assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+    assert!(job.finish().stderr.contains("is no longer waited for"));
+}
+
+#[test]
 fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
     let mut job = packing("-n 1 --wait-for-machines 5s", "");
+    job.tell("stop").wait_for_warning("the job waits for");
+    // This is longer than any other process is given.
+    std::thread::sleep(Duration::from_secs(14));
+    assert!(!job.has_ended(), "the file is not whole");
+    job.tell("more");
+    assert_eq!(job.finish().read("packed"), "first\nsecond\n");
+}
+
+/// A known issue. Nothing tells it from a server, which never ends.
+#[test]
+#[should_panic(expected = "the file is not whole")]
+fn nor_while_one_with_a_session_of_its_own_has() {
+    let mut job = packing_with("setsid sh", "-n 1", ">/dev/null 2>&1");
     job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
     let packed = std::fs::read_to_string(job.path("packed")).unwrap();
     job.tell("more");
@@ -91,9 +110,7 @@ fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
     assert!(packed == "first\nsecond\n", "the file is not whole");
 }
 
-/// A known issue. Such a helper is known by a lock that it takes only under protection.
 #[test]
-#[should_panic(expected = "the job ended while the test was waiting")]
 fn a_job_waits_for_a_redirected_helper_with_protection_off() {
     let mut job = packing("-n 1 --protection off", ">/dev/null 2>&1");
     job.tell("stop").wait_for_warning("the job waits for").tell("more");
@@ -331,6 +348,23 @@ fn assert_needs_a_lease(mut job: Job) {
     daemon.signal(Signal::CONT);
     assert!(!has_written);
     assert_eq!(job.stop().read("log"), "late\n");
+}
+
+#[test]
+fn a_rank_that_fails_while_it_waits_for_a_lease_has_left_no_child_in_doubt() {
+    let mut job = Job::run(&format!("{ONE} --failure-timeout 1m"), &program("pipe"));
+    let status = job.wait_for_file("old").status();
+    let [daemon, rank] =
+        [status.machines[0].pid, status.ranks[0].pid].map(|pid| pid.and_then(Process::find).unwrap());
+    daemon.signal(Signal::STOP);
+    job.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+    std::thread::sleep(Duration::from_secs(2));
+    job.tell("go");
+    std::thread::sleep(Duration::from_secs(1));
+    rank.signal(Signal::KILL);
+    daemon.signal(Signal::CONT);
+    job.tell("stop");
+    assert_eq!(job.finish_with(0).stdout, "42\n");
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod clocks;
 mod coast;
 mod commands;
 mod confined;
+mod cut_short;
 mod descriptors;
 mod doctor;
 mod drain;

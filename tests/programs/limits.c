@@ -50,6 +50,36 @@ static void begin(const char *what) {
         REQUIRE(system("echo result >left") == 0, "the command has failed");
         return;
     }
+    static const char *const commands[][3] = {
+        {"delegate-move", "mkdir d; echo result >d/draft; mv d left", "true"},
+        {"delegate-clear", "echo result >draft; gzip draft", "mv draft.gz left; rm left"},
+        {"unwatched", "env -u LD_PRELOAD touch left", "true"},
+        {"unwatched-clear", "touch left", "env -u LD_PRELOAD rm left"},
+        {"small", "mkdir many; cd many; seq 1000 | xargs touch", "ulimit -f 1; rm -r many"},
+    };
+    for (unsigned i = 0; i < sizeof commands / sizeof *commands; i++) {
+        if (strcmp(what, commands[i][0])) continue;
+        REQUIRE(system(commands[i][1]) == 0 && system(commands[i][2]) == 0, "a command has failed");
+        return;
+    }
+    if (!strcmp(what, "delegate-append") || !strcmp(what, "adopt")) {
+        /* This stands for another process of the job, whose files the rank does not know. */
+        REQUIRE(system("env -u LD_PRELOAD touch left draft") == 0, "the command has failed");
+        REQUIRE((*what == 'a' ? rename("draft", "left") : system("echo result >>left")) == 0, "it cannot be changed");
+        return;
+    }
+    if (!strcmp(what, "commands")) {
+        static char value[100000];
+        long pages[2];
+        setenv("LONG", memset(value, 'x', sizeof value - 1), 1);
+        for (int round = 0; round < 2; round++) {
+            for (int i = 0; i < 100; i++) REQUIRE(system("true") == 0, "the command has failed");
+            FILE *sizes = fopen("/proc/self/statm", "r");
+            REQUIRE(fscanf(sizes, "%ld", &pages[round]) == 1 && fclose(sizes) == 0, "the size cannot be read");
+        }
+        REQUIRE(pages[1] - pages[0] < 1000, "the rank has grown by %ld pages", pages[1] - pages[0]);
+        return;
+    }
     if (!strcmp(what, "publish")) {
         fclose(fopen("draft", "w"));
         REQUIRE(link("draft", "left") == 0 && unlink("draft") == 0, "the file cannot be given its name");

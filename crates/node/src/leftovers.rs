@@ -1,7 +1,7 @@
 //! What a rank or its script has left running when it exits, such as `tee` or a `gzip` in the background.
 //!
 //! The exit is reported only once those have ended, so that the job's output and files are whole. MPICH waits too, even
-//! for a process whose output goes elsewhere.
+//! for a process whose output goes elsewhere. To be idle proves nothing, since it may be waiting for a queue or a tape.
 
 use crate::blocking::{self, Blocking};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -19,6 +19,8 @@ const GRACE: Duration = Duration::from_secs(2);
 /// The least time for which they must all have been idle before they are taken for helpers that never end.
 /// It is all that is given to those with a session of their own, which are servers such as `ssh-agent`.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+/// These do no work of their own, however long they are waited for.
+const PASSIVE: [&str; 3] = ["sleep", "tail", "cat"];
 const NAP: Duration = Duration::from_millis(10);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Less than this in each second is idle: a twentieth of a core, in the kernel's ticks, or so many bytes.
@@ -66,7 +68,8 @@ impl Traces<&File> {
         while !self.are_gone_within(std::mem::replace(&mut nap, LOOK_EVERY), blocking) {
             let found = self.find(blocking);
             // The relay of a child's output is a `cat`, which would tell the user nothing.
-            let name = found.iter().min_by_key(|it| it.name == "cat").map_or("?", |it| &it.name).to_owned();
+            let order = |it: &&Leftover| PASSIVE.iter().position(|&name| name == it.name);
+            let name = found.iter().min_by_key(order).map_or("?", |it| &it.name).to_owned();
             let are_servers = !found.is_empty() && found.iter().all(|it| it.has_own_session);
             let patience = if are_servers { LEAST_PATIENCE } else { patience };
             let work = found.iter().fold((0, 0), |sum, it| (sum.0 + it.work.0, sum.1 + it.work.1));
@@ -79,7 +82,8 @@ impl Traces<&File> {
                     .pipes
                     .iter()
                     .any(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|len| len >= 4096));
-            if is_busy {
+            let may_have_work = |it: &Leftover| !it.has_own_session && !PASSIVE.contains(&it.name.as_str());
+            if is_busy || found.iter().any(may_have_work) {
                 since = None;
             } else if began.elapsed() > patience {
                 return Report::Left(name);

@@ -136,8 +136,8 @@ impl Launcher {
         if job.protection {
             inherited.push((files.board.as_fd(), fd::BOARD));
             inherited.extend(self.code_server.as_ref().map(|socket| (socket.as_fd(), fd::CODE)));
-            inherited.extend([to_stdout.as_fd(), to_stderr.as_fd()].into_iter().zip(fd::OUTPUTS));
         }
+        inherited.extend([to_stdout.as_fd(), to_stderr.as_fd()].into_iter().zip(fd::OUTPUTS));
         inherited.extend(files.image.map(|image| (image.as_fd(), fd::CHECKPOINT)));
         // A daemon with many connections may have its own descriptors at the very numbers that it hands down.
         let lift = |(file, to)| Ok((rustix::io::fcntl_dupfd_cloexec(file, fd::CHECKPOINT + 1)?, to));

@@ -12,6 +12,8 @@ use crate::threads::{self, Patience};
 use crate::{Session, identity, script};
 use libc::*;
 use regrow_code::{Client, Form, Found, Loaded, Name, loader};
+use std::cell::Cell;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::OnceLock;
@@ -150,10 +152,18 @@ fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
 }
 
 /// Makes an `execve` with another path, and other words for one of its lists.
-fn execute(call: Syscall, path: &[u8], argument: usize, mut words: Vec<Vec<u8>>) -> Returned {
+fn execute(call: Syscall, path: Vec<u8>, argument: usize, mut words: Vec<Vec<u8>>) -> Returned {
+    // It has no destructor, since to register one would use the program's heap.
+    type Held = ManuallyDrop<(Vec<Vec<u8>>, Vec<usize>)>;
+    thread_local!(static LATEST: Cell<Held> = const { Cell::new(ManuallyDrop::new((Vec::new(), Vec::new()))) });
+    words.push(path);
     words.iter_mut().for_each(|word| word.push(0));
-    let list = Vec::from_iter(words.iter().map(|word| word.as_ptr() as usize).chain([0]));
-    with_path(call.with(argument, list.as_ptr() as usize), 0, path)
+    let mut list = Vec::from_iter(words.iter().map(|word| word.as_ptr() as usize));
+    let path = std::mem::take(list.last_mut().expect("the path is there"));
+    let call = call.with(0, path).with(argument, list.as_ptr() as usize);
+    // A child of `vfork` has its parent's heap and thread, and does not come back. So the next child frees these.
+    drop(ManuallyDrop::into_inner(LATEST.replace(ManuallyDrop::new((words, list)))));
+    call.execute()
 }
 
 fn run_kept(call: Syscall) -> Option<Returned> {
@@ -180,7 +190,7 @@ fn launch_kept(call: Syscall) -> Option<Returned> {
         arguments
             .splice(..arguments.len().min(1), runnable.interpreter.into_iter().map(OsStringExt::into_vec));
     }
-    Some(execute(call, launch.path.as_bytes(), 1, arguments))
+    Some(execute(call, launch.path.as_bytes().into(), 1, arguments))
 }
 
 /// What cannot be kept may be run as it is, but only the first time.
@@ -204,8 +214,10 @@ fn run_child(call: Syscall) -> Option<Returned> {
             *variable = [b"LD_PRELOAD=", &Vec::from_iter(swapped).join(&b':')[..]].concat();
         }
     }
+    drop(library);
     // The kept program cannot start without the descriptor of its loader.
-    Some(execute(call, if is_own_executable(call.path(0)) { origin } else { call.path(0) }, 2, environment))
+    let path = if is_own_executable(call.path(0)) { origin } else { call.path(0) };
+    Some(execute(call, path.into(), 2, environment))
 }
 
 /// An interpreter opens its script by the original path, and may go on reading it for weeks.

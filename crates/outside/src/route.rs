@@ -79,6 +79,11 @@ pub fn takes_descriptor(call: Syscall) -> bool {
     matches!(kind(call.number), Some(Kind::Descriptor))
 }
 
+/// Whether the call reaches something that others share, in a way that nothing here can follow.
+pub fn is_unseen(call: Syscall) -> bool {
+    matches!(kind(call.number), Some(Kind::Ipc(_) | Kind::Refused(_)))
+}
+
 pub enum Routed {
     /// The C library should go on and make the call.
     Unwatched,
@@ -195,6 +200,9 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     files::note_unseen_reads(call);
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),
+        Kind::Sleep if matches!(call.number, SYS_sendto | SYS_sendmsg) && undoing::others::is_child() => {
+            undoing::others::route(call)
+        }
         Kind::Memory | Kind::Sleep | Kind::Termination => None,
         Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),
         Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),

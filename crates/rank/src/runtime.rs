@@ -211,7 +211,8 @@ impl Runtime {
         };
         // If a script stands between this process and its daemon, it must not outlive the script.
         let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
-        for fd in fd::ALL {
+        // With protection off, only the pipes show the daemon a child whose output is redirected.
+        for fd in fd::ALL.into_iter().filter(|fd| daemon.setup().protected || !fd::OUTPUTS.contains(fd)) {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
         }
         let parent = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get() as u32);

@@ -53,6 +53,7 @@ const FAMILIES: u64 = 16;
 pub const MOST_WORDS: usize = 63;
 const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
 const JOB_ID: u64 = KEY_DIGEST + 8;
+const COMMAND: u64 = HAS_LATE_INPUT + 512;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -255,6 +256,25 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_terminated(&self) {
         self.set_word(IS_TERMINATED, 1);
+    }
+
+    /// The family of the command that could still be run again, or zero, and then three words about the file that it is making.
+    pub fn command(&self) -> [u64; 4] {
+        let mut words = [[0; 8]; 4];
+        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), COMMAND);
+        words.map(u64::from_ne_bytes)
+    }
+
+    pub fn begin_command(&self, family: u64) {
+        self.write_despite_limit([family, 0, 0, 0].map(u64::to_ne_bytes).as_flattened(), COMMAND);
+    }
+
+    pub fn set_draft(&self, draft: [u64; 3]) {
+        self.write_despite_limit(draft.map(u64::to_ne_bytes).as_flattened(), COMMAND + 8);
+    }
+
+    pub fn end_command(&self) {
+        self.begin_command(0);
     }
 
     /// The latest cut that the job has passed. Zero if none.

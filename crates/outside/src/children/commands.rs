@@ -1,13 +1,17 @@
 //! A command that is run by `system`, as Fortran's `execute_command_line` does, is one change to the
-//! world with one result. If it is in doubt, the user can be told which command it was.
+//! world with one result. If it is in doubt, it is run again where its trail proves that safe (`files::trail`).
 
 use super::inherited::Offsets;
 use super::pipes::{self, Given};
 use super::printing;
 use crate::Session;
+use crate::files::Intent;
+use crate::files::trail::Trail;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::Used;
+use crate::undoing::others::has_descendants;
+use regrow_shm::Board;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 type System = unsafe extern "C" fn(*const c_char) -> c_int;
@@ -89,35 +93,55 @@ spawn!(posix_spawnp, c"posix_spawnp");
 impl Session<'_> {
     fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {
         let question = Question::new(libc::SYS_execve, command);
-        let unseen = self.intend(question, |_| pipes::has_unrecorded(Given::Inheritable));
-        let in_doubt = unseen.in_doubt;
-        if in_doubt && unseen.before {
+        let Intent { before: (is_unseen, trail), in_doubt } = self
+            .intend(question, |session| (pipes::has_unrecorded(Given::Inheritable), session.begin_trail()));
+        if in_doubt && is_unseen {
             self.halt_for_unseen_exchange();
         } else if pipes::hand_over(in_doubt, Given::Inheritable).is_none() && !in_doubt {
             self.halt_for_child();
         }
-        let (lent, mut printed) = (self.lend_files(), None);
-        let offsets = Some(Offsets::share()).filter(|_| !in_doubt);
+        let (mut lent, mut printed) = (self.lend_files(), None);
+        let mut offsets = Offsets::share();
         let (status, used) = self.remember(question, |session| {
             if in_doubt {
-                session.recorder.halt(format!(
-                    "it failed while it was running the command `{}`, and how far that got cannot be known",
-                    String::from_utf8_lossy(command)
-                ));
+                session.prepare_to_run_again(command, trail.as_ref());
+                // Real files have just taken the places of those of replay.
+                (lent, offsets) = (session.lend_files(), Offsets::share());
             }
             session.require_inherited_files();
             let mut diverted = printing::divert();
             let loan = session.await_lease_for_child();
-            let before = Used::in_kernel();
+            let (board, before) = (Board::inherited().filter(|_| trail.is_some()), Used::in_kernel());
+            board.as_ref().inspect(|board| board.begin_command(lent.family));
             let status = diverted.during(|| crate::limits::imposed(libc::SYS_clone, run));
             drop(loan);
             printed = Some(diverted.end());
+            // This may take long, and once the status is saved the command can no longer be run again.
+            if !has_descendants() {
+                crate::files::sync_working_directory();
+                lent.is_synced = true;
+            }
             (status, Used::in_kernel().since(before))
         });
+        let is_live = printed.is_some();
         self.outside.clocks.reaped.add(used);
-        self.take_back_files(question, (!in_doubt).then_some(&lent));
-        self.take_back_descriptors(question, offsets.as_ref());
+        self.take_back_files(question, is_live.then_some(&lent));
+        self.take_back_descriptors(question, is_live.then_some(&offsets));
         self.print_for_child(question, printed);
         status
+    }
+
+    /// Replay has ended within the command, and has left the rank no other child.
+    fn prepare_to_run_again(&mut self, command: &[u8], trail: Option<&Trail>) {
+        if let Err(deed) = trail.map_or(Err(None), |trail| self.take_command_back(trail)) {
+            self.recorder.halt(format!(
+                "it failed while it was running the command `{}`, and how far that got cannot be known{}",
+                String::from_utf8_lossy(command),
+                deed.map_or(String::new(), |deed| format!(". It cannot be run again, since it had {deed}"))
+            ));
+        }
+        // The pipes hold what they did before the command.
+        pipes::take_back();
+        pipes::hand_over(false, Given::Inheritable);
     }
 }

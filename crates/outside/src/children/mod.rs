@@ -275,6 +275,8 @@ impl Session<'_> {
         }
         self.outside.clocks.note_naming();
         let unseen = self.intend(Question::about(START, 0), |session| {
+            // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
+            session.recorder.await_lease();
             pipes::has_unrecorded(Given::Any) || shares_memory(is_a_copy, &session.scratch_inodes())
         });
         if !unseen.in_doubt {
@@ -369,6 +371,7 @@ impl Session<'_> {
         } else if !has_descendants() {
             crate::files::sync_working_directory();
             self.outside.children.has_descendants = false;
+            self.follow_descendants();
         }
         self.end_claims_of_children();
     }

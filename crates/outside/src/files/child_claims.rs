@@ -27,8 +27,6 @@ use std::sync::Mutex;
 
 /// After so many claims on one file a thread claims all of it, so that a long run of writes needs few.
 const MOST_EXACT: usize = 32;
-/// Bounds the bytes in the list of deleted files, which nobody empties while a child runs.
-const MOST_LISTED: i64 = 1 << 24;
 /// What is appended is not known, so any bytes there may be the child's.
 const ANY_APPEND: Action = Action::Append { len: u64::MAX, digest: 0 };
 const LONGEST_DIGESTED: usize = 16 << 10;
@@ -67,7 +65,7 @@ fn claim_for_thread(claims: &[Claim]) -> Result<()> {
     family().and_then(|(mut log, family)| log.open_claims(&format!("{family}.{}", thread()), claims))
 }
 
-fn claim_for_family(claims: &[Claim]) -> Result<()> {
+pub(super) fn claim_for_family(claims: &[Claim]) -> Result<()> {
     if claims.is_empty() {
         return Ok(());
     }
@@ -91,15 +89,19 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
     } else if matches!(call.number, SYS_io_setup | SYS_io_uring_setup) {
         claim_everything()
     } else if let Some(place) = crate::route::place_of(call) {
-        let (claims, made) = (claims_by_path(call, place)?, second_place(call).unwrap_or(place));
-        if claims.iter().any(|claim| claim.action == Action::MakeName)
-            && Name::of(made.directory, call.path(made.argument))?.directory.host.is_some()
-        {
-            note_own_disk()?;
+        let claims = claims_by_path(call, place)?;
+        let name = |place: Place| Name::of(place.directory, call.path(place.argument));
+        let has = |action| claims.iter().any(|claim| claim.action == action);
+        if has(Action::RemoveName) {
+            note_own_disk(&name(place)?, false)?;
         }
-        if matches!(call.number, SYS_unlink | SYS_unlinkat) && !claims.is_empty() {
-            // If this fails the rank goes on counting the file, which is safe.
-            let _ = note_deletion(call, place);
+        // An empty directory is no loss.
+        if has(Action::MakeName) && !matches!(call.number, SYS_mkdir | SYS_mkdirat) {
+            let made = match flags_of(call, place) {
+                Some(flags) => created(call, place, flags),
+                None => name(second_place(call).unwrap_or(place)),
+            };
+            note_own_disk(&made?, true)?;
         }
         claim_for_thread(&claims)
     } else {
@@ -107,22 +109,18 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
     }
 }
 
-/// This process may make a name on its machine's own disk.
-fn note_own_disk() -> Result<()> {
-    let log = Log::of_children(Board(borrow(fd::LENT_BOARD)).claims());
-    log.open(&super::own_disk::made_by_child(), rustix::fs::OFlags::empty()).map(drop)
+/// Tells the rank of a name that is about to be made or removed, if it is on the machine's own disk.
+pub(super) fn note_own_disk(name: &Name, is_made: bool) -> Result<()> {
+    name.directory.host.map_or(Ok(()), |_| list_for_rank(&name.path(), is_made))
 }
 
-fn note_deletion(call: Syscall, place: Place) -> Result<()> {
-    let (name, board) =
-        (Name::of(place.directory, call.path(place.argument))?, Board(borrow(fd::LENT_BOARD)));
-    if name.directory.host.is_none() {
-        return Ok(());
-    }
+fn list_for_rank(path: &[u8], is_written: bool) -> Result<()> {
+    let board = Board(borrow(fd::LENT_BOARD));
     let log = Log::of_children(board.claims());
-    let list = log.open(&super::own_disk::deleted_by_child(board.rank()), rustix::fs::OFlags::APPEND)?;
-    let has_room = rustix::fs::fstat(&list)?.st_size < MOST_LISTED;
-    if has_room { log.write(list, &frame(&name.path())) } else { Ok(()) }
+    let list = log.open(&super::own_disk::changed_by_child(board.rank()), rustix::fs::OFlags::APPEND)?;
+    // Whatever follows the bound is not read, and the rank counts that as a file of its own.
+    let has_room = rustix::fs::fstat(&list)?.st_size as usize <= super::own_disk::MOST_LISTED;
+    if has_room { log.write(list, &frame(&(path, is_written))) } else { Ok(()) }
 }
 
 fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
@@ -204,7 +202,11 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
     let Some(inode) = shareable(fd).filter(|_| is_writable(fd)) else { return Ok(()) };
     let held = with_threads(|threads| threads.get(&thread())?.get(&inode).cloned());
     let held = held.flatten().unwrap_or_default();
-    let key = held.first().map_or_else(|| Location::of(borrow(fd)).map(|at| at.key()), |it| Ok(it.key))?;
+    let locate = || {
+        let at = Location::of(borrow(fd))?;
+        at.host.map_or(Ok(()), |_| list_for_rank(&at.path, true)).map(|()| at.key())
+    };
+    let key = held.first().map_or_else(locate, |it| Ok(it.key))?;
     if call.number == SYS_mmap {
         // The mapping may be made writable, and longer.
         return claim_for_family(&[Claim { key, range: range.start..u64::MAX, action: Action::Write }]);
@@ -242,7 +244,9 @@ fn appended(call: Syscall) -> Option<Action> {
 }
 
 pub fn claim_everything() -> Result<()> {
-    note_own_disk()?;
+    super::trail::end("run a program that cannot be watched")?;
+    let log = Log::of_children(Board(borrow(fd::LENT_BOARD)).claims());
+    log.open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
 }
 

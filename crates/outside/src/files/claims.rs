@@ -195,6 +195,8 @@ impl Log {
     }
 
     pub fn write(&self, file: impl AsFd, bytes: &[u8]) -> Result<()> {
+        // A child or a script may run under a `ulimit -f` that is shorter than this file.
+        let _lifted = crate::lift_limits();
         if rustix::io::write(&file, bytes)? != bytes.len() {
             return Err(Errno::NOSPC);
         }
@@ -263,7 +265,7 @@ impl Log {
         Ok(result)
     }
 
-    fn tick(&mut self, advances: bool) -> Result<Tick> {
+    pub(super) fn tick(&mut self, advances: bool) -> Result<Tick> {
         self.latest = self.with_file(Kept::Clock, |log, file| {
             let tick = true_size_where(file, log.is_remote)?;
             if advances {
@@ -354,7 +356,13 @@ impl Log {
 
     /// The open claims of children that concern one of `own`.
     fn open_rivals(&self, own: &[Claim]) -> Result<Vec<Claim>> {
-        let all = self.holders()?.into_iter().map(|holder| self.claims_of(&holder));
+        self.open_rivals_among("", own)
+    }
+
+    /// The same for the holders whose names start with `prefix`.
+    pub(super) fn open_rivals_among(&self, prefix: &str, own: &[Claim]) -> Result<Vec<Claim>> {
+        let holders = self.holders()?.into_iter().filter(|holder| holder.starts_with(prefix));
+        let all = holders.map(|holder| self.claims_of(&holder));
         let mut claims = all.collect::<Result<Vec<_>>>()?.concat();
         claims.retain(|claim| own.iter().any(|own| own.overlaps(claim)));
         Ok(claims)

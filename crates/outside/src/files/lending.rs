@@ -80,6 +80,8 @@ pub struct Lent {
     /// The descriptions on which the kernel showed locks.
     locked: Vec<RawFd>,
     pub family: u64,
+    /// Whether what the child wrote has been synced since it ended.
+    pub is_synced: bool,
 }
 
 impl Lent {
@@ -105,6 +107,7 @@ impl Session<'_> {
             scratch: scratch.into_iter().map(|fd| (fd, extent(fd), changed_for_certain(fd))).collect(),
             locked: self.lend_locks(),
             family: crate::undoing::others::new_family(),
+            is_synced: false,
         }
     }
 
@@ -117,13 +120,15 @@ impl Session<'_> {
     /// `lent` is `None` if an earlier incarnation ran the child.
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         self.outside.has_had_helpers = true;
-        let mut is_live = false;
-        let (used, locks, has_descendants, cleared): (Vec<(RawFd, Extent)>, Vec<_>, bool, Vec<_>) = self
+        let (mut is_live, mut changes) = (false, Vec::new());
+        let (used, locks, has_descendants, count): (Vec<(RawFd, Extent)>, Vec<_>, bool, usize) = self
             .remember(question, |session| {
                 let lent = lent.unwrap_or_else(|| session.halt_for_child());
                 is_live = true;
                 let has_descendants = crate::undoing::others::has_descendants();
-                sync_working_directory();
+                if !lent.is_synced {
+                    sync_working_directory();
+                }
                 session.end_claims_of_children();
                 session.require_unchanged_copies();
                 let table = &session.outside.files.table;
@@ -137,9 +142,14 @@ impl Session<'_> {
                 let open = table.select(|file| matches!(file.found.kind, Kind::Regular | Kind::Input));
                 let used: Vec<_> = open.into_iter().map(|fd| (fd, extent(fd))).filter(is_used).collect();
                 used.iter().for_each(|&(fd, _)| session.sync(fd));
-                (used, session.take_back_locks(&lent.locked), has_descendants, session.cleared_by_child())
+                changes = session.changes_by_child();
+                // A process that still runs may have listed a file that it has yet to make.
+                if !has_descendants {
+                    session.empty_list_of_changes();
+                }
+                (used, session.take_back_locks(&lent.locked), has_descendants, changes.len())
             });
-        cleared.iter().for_each(|path| self.outside.files.own_disk.forget(path));
+        self.record_changes_by_child(question, count, changes);
         self.outside.children.has_descendants = has_descendants;
         if !is_live {
             self.outside.files.is_detached |= has_descendants || !locks.is_empty();

@@ -46,10 +46,12 @@ mod script_locks;
 mod sync;
 mod table;
 pub mod threshold;
+pub mod trail;
 mod turns;
 mod write;
 pub mod writing_through;
 
+pub use change::Intent;
 pub use child_claims::{claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread};
 pub use claims::Log;
 pub use deleted::keep_for_script;

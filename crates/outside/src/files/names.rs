@@ -178,6 +178,10 @@ impl Session<'_> {
             files.own_disk.rename(&old, &new);
             files.put_off.rename(&old, &new);
         }
+        // Another rank may have written it, and knows it only by its old name.
+        if let Some(host) = to.directory.host {
+            files.own_disk.remember(new.clone(), host);
+        }
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             let path = &mut file.found.at.path;
             if let Some(now) = moved(path, &old, &new).or_else(|| moved(path, &new, &old).filter(|_| swaps)) {

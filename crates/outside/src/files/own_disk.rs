@@ -6,6 +6,7 @@ use super::paths::Place;
 use super::table::{Found, Kind, State, Version, examine, version};
 use super::{Files, moved, show};
 use crate::Session;
+use crate::session::Question;
 use crate::syscall::Syscall;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
@@ -15,8 +16,15 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// Bounds the memory of a program that leaves ever more files on its machine's own disk.
 const MOST_REMEMBERED: usize = 1 << 16;
-/// Bounds the bytes of the paths in the receipt of a child's end, which has to fit in one record.
-const MOST_CLEARED: usize = 32 << 10;
+/// Bounds the bytes of the paths in one receipt, which has to fit in one record.
+const MOST_AT_ONCE: usize = 32 << 10;
+/// Bounds the bytes in the list of what children have changed, which nobody empties while one runs.
+pub(super) const MOST_LISTED: usize = 1 << 26;
+/// Stands for whatever that list had no room for. No child can delete it.
+const UNLISTED: &[u8] = b"more files than can be listed";
+
+/// A path on the own disk of this host that a child has written, or `None` if it has deleted it.
+pub(super) type Change = (Vec<u8>, Option<u32>);
 
 /// A digest of this kernel's boot id, or zero if that has to be read again.
 static HOST: AtomicU32 = AtomicU32::new(0);
@@ -122,50 +130,103 @@ impl Files {
     }
 }
 
-/// There once a child of any rank may have made a name on this computer's own disk.
-pub(super) fn made_by_child() -> Vec<u8> {
+/// There once a child of any rank has run on this computer that cannot be watched.
+pub(super) fn unwatched_child() -> Vec<u8> {
     format!("own-disk-{:x}", this_host()).into()
 }
 
-/// Lists the paths on a machine's own disk that the children of `rank` have set out to delete since it last looked.
-pub(super) fn deleted_by_child(rank: u32) -> Vec<u8> {
-    format!("deleted-{rank}").into()
+/// Lists the paths on a machine's own disk that the children of `rank` have set out to write or to delete since it last looked.
+pub(super) fn changed_by_child(rank: u32) -> Vec<u8> {
+    format!("changed-{rank}").into()
 }
 
 impl Session<'_> {
-    /// Live, after a child: the files that it has deleted or moved to a shared file system. It is not enough that one has
-    /// gone, since anybody may have renamed it. If a child has made a name on this disk, as `gzip` does, they may live
-    /// on under that.
-    pub(super) fn cleared_by_child(&mut self) -> Vec<Vec<u8>> {
-        let name = deleted_by_child(self.outside.files.claims.rank);
+    /// Live, after a child: the files that it has left, and those that it has deleted or moved. It is not enough that one
+    /// has gone, since anybody may have renamed it. If a child could not be watched, it may live on under another name.
+    pub(super) fn changes_by_child(&mut self) -> Vec<Change> {
+        let name = changed_by_child(self.outside.files.claims.rank);
         let Some((mut list, _)) = self.in_job_directory(|log| log.read(&name, u64::MAX)) else {
             return Vec::new();
         };
-        // An old entry would say nothing of the file that has its path later.
-        self.in_job_directory(|log| unless_absent(rustix::fs::unlink(log.path(&name))));
-        let written = &self.outside.files.own_disk.written;
-        let mut gone: Vec<Vec<u8>> = frames(&mut list);
-        gone.retain(|path| {
-            written.get(path) == Some(&this_host())
-                && examine(CWD, path).err() == Some(rustix::io::Errno::NOENT)
-        });
-        // The rank goes on counting the rest, which is safe.
-        let mut len = 0;
-        gone.retain(|path| {
-            len += path.len();
-            len <= MOST_CLEARED
-        });
-        if !gone.is_empty() && self.in_job_directory(|log| log.read(&made_by_child(), 0)).is_some() {
-            gone.clear();
+        let may_live_on = self.in_job_directory(|log| log.read(&unwatched_child(), 0)).is_some();
+        let mut changes =
+            Vec::from_iter((list.len() > MOST_LISTED).then(|| (UNLISTED.into(), Some(this_host()))));
+        let mut listed = BTreeMap::<Vec<u8>, [bool; 2]>::new();
+        for (path, is_written) in frames::<(Vec<u8>, bool)>(&mut list) {
+            listed.entry(path).or_default()[usize::from(is_written)] = true;
         }
-        gone
+        for (path, [is_deleted, is_written]) in listed {
+            let is_known = self.outside.files.own_disk.written.get(&path) == Some(&this_host());
+            // A socket or a pipe holds nothing.
+            let holds_data =
+                |mode: u16| ![libc::S_IFSOCK, libc::S_IFIFO].contains(&(u32::from(mode) & libc::S_IFMT));
+            match examine(CWD, &path) {
+                Ok(it) if is_written && crate::script::is_a_file(&path) && holds_data(it.stx_mode) => {
+                    changes.push((path, Some(this_host())))
+                }
+                Err(rustix::io::Errno::NOENT) if is_deleted && is_known && !may_live_on => {
+                    changes.push((path, None))
+                }
+                _ => {}
+            }
+        }
+        changes
+    }
+
+    pub(super) fn follow_child(&mut self, changes: Vec<Change>) {
+        for (path, host) in changes {
+            match host {
+                Some(host) => self.note_on_own_disk(path, host),
+                None => self.outside.files.own_disk.forget(&path),
+            }
+        }
+    }
+
+    /// Records `count` changes, of which a rank that is live has `changes`, and follows them.
+    pub(super) fn record_changes_by_child(
+        &mut self,
+        question: Question,
+        mut count: usize,
+        changes: Vec<Change>,
+    ) {
+        let mut changes = changes.into_iter();
+        while count > 0 {
+            let piece: Vec<Change> = self.remember(question, |session| {
+                let (mut piece, mut len) = (Vec::new(), 0);
+                while len < MOST_AT_ONCE
+                    && let Some(change) = changes.next()
+                {
+                    len += change.0.len() + 8;
+                    piece.push(change);
+                }
+                if piece.is_empty() { session.halt_for_child() } else { piece }
+            });
+            count -= piece.len();
+            self.follow_child(piece);
+        }
+    }
+
+    /// Live. An old entry would say nothing of the file that has its path later.
+    pub(super) fn empty_list_of_changes(&mut self) {
+        self.in_job_directory(|log| unless_absent(rustix::fs::unlink(log.path(&changed_by_child(log.rank)))));
+    }
+
+    /// Live, before a capture: the last process in the background has gone. The list stays, for the next receipt.
+    pub(crate) fn follow_descendants(&mut self) {
+        let changes = self.changes_by_child();
+        self.follow_child(changes);
     }
 
     pub(super) fn note_written(&mut self, found: &Found) {
         self.note_if_in_system(&found.at.path);
+        if let Some(host) = found.at.host {
+            self.note_on_own_disk(found.at.path.clone(), host);
+        }
+    }
+
+    fn note_on_own_disk(&mut self, path: Vec<u8>, host: u32) {
         let own_disk = &mut self.outside.files.own_disk;
-        let Some(host) = found.at.host else { return };
-        own_disk.remember(found.at.path.clone(), host);
+        own_disk.remember(path.clone(), host);
         if !own_disk.spans_hosts {
             return;
         }
@@ -173,7 +234,7 @@ impl Session<'_> {
             format!(
                 "writes {} on its machine's own disk. If that machine is lost, so is the file. Keep a job's \
                  files on a file system that every machine shares",
-                show(&found.at.path)
+                show(&path)
             )
         });
     }

@@ -23,7 +23,7 @@ mod tee;
 mod waiting;
 mod witness;
 
-pub use changes::{cannot_be_watched, may_change};
+pub use changes::{cannot_be_watched, is_a_file, may_change};
 pub use family::{link, read};
 pub use history::require_same_changes;
 pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};

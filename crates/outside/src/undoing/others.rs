@@ -3,7 +3,7 @@
 
 use super::{calls, complaint, with_keeper};
 use crate::files::pinned::Pinned;
-use crate::files::writing_through;
+use crate::files::{trail, writing_through};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
@@ -65,6 +65,10 @@ pub fn reserve_number(number: RawFd) {
 /// Call before each loan to a child.
 pub fn new_family() -> u64 {
     FAMILY.fetch_add(1, Relaxed) + 1
+}
+
+pub fn latest_family() -> u64 {
+    FAMILY.load(Relaxed)
 }
 
 /// In a child.
@@ -142,22 +146,26 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
             let board = Board(borrow(fd::LENT_BOARD));
-            if let Some(result) = crate::script::ids::check(&board, call, crate::route::place_of(call)) {
-                return Some(result);
-            } else if let Some(pinned) = Pinned::of(call) {
-                if pinned.failure.is_none() {
-                    insist_on(|| crate::files::claim_for_child(pinned.call));
-                }
-                let result = prepare(&board, call)
-                    .or_else(|| writing_through::open(&board, pinned.call))
-                    .or_else(|| crate::lease::change(&board, call, pinned.call));
-                return Some(pinned.answer(result.unwrap_or_else(|| pinned.call.execute())));
+            let pinned = Pinned::of(call);
+            let (form, sequel) = (pinned.as_ref().map_or(call, |pinned| pinned.call), Cell::new(None));
+            if pinned.as_ref().is_none_or(|pinned| pinned.failure.is_none()) {
+                insist_on(|| match trail::before(form)? {
+                    None => crate::files::claim_for_child(form),
+                    claimed => {
+                        sequel.set(claimed);
+                        Ok(())
+                    }
+                });
             }
-            insist_on(|| crate::files::claim_for_child(call));
-            prepare(&board, call)
-                .or_else(|| writing_through::open(&board, call))
+            let result = crate::script::ids::check(&board, call, crate::route::place_of(call))
+                .or_else(|| prepare(&board, call))
+                .or_else(|| writing_through::open(&board, form))
                 .or_else(|| crate::files::lock_for_child(&board, call))
-                .or_else(|| crate::lease::change(&board, call, call))
+                .or_else(|| crate::lease::change(&board, call, form));
+            let Some(pinned) = pinned else { return result };
+            let result = pinned.answer(result.unwrap_or_else(|| form.execute()));
+            sequel.take().inspect(|sequel| trail::after(sequel, result));
+            Some(result)
         }
     }
 }

@@ -1,0 +1,128 @@
+//! A command that a failure cuts short is run again, if nobody can have seen what it had done.
+
+use regrow_tests::{Job, Program};
+use std::fs;
+
+/// It changes no file, and the test finds it by its name.
+const WAIT: &str = r#"sh -c 'until [ -e go ] || [ ! -e "$PWD" ]; do sleep 0.05; done' "$PWD/waiter""#;
+
+/// The process groups that are in `WAIT`. Each incarnation has its own.
+fn waiters(job: &Job) -> Vec<String> {
+    let name = job.path("").canonicalize().unwrap().join("waiter").display().to_string();
+    let group = |process: std::path::PathBuf| {
+        fs::read_to_string(process.join("cmdline")).ok().filter(|it| it.contains(&name))?;
+        Some(fs::read_to_string(process.join("stat")).ok()?.split(' ').nth(4)?.to_owned())
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(|it| group(it.path())).collect()
+}
+
+/// Rank 1 is in `command`, where that says `WAIT`.
+fn running(command: &str, other: &str) -> Job {
+    let options = "-n 2 --machines 5 --spares 1 --checkpoint-every 1h";
+    let mut job = Job::init(options, &Program::new("cut_short.c", other));
+    fs::write(job.path("command"), command.replace("WAIT", WAIT)).unwrap();
+    fs::write(job.path("input"), "-input\n").unwrap();
+    job.start_nodes(6).attach().wait("the command to wait", |job| waiters(job).pop());
+    job
+}
+
+/// Waits for the command to be run again, or for a halt. The old one may outlive its rank, and must not be let go on.
+fn cut_short(job: &mut Job, blow: impl FnOnce(&mut Job) -> &mut Job) -> &mut Job {
+    let old = waiters(job);
+    let is_over = |job: &mut Job| waiters(job).iter().any(|it| !old.contains(it)) || job.has_ended();
+    blow(job).wait("the command to be run again", |job| is_over(job).then_some(()));
+    job
+}
+
+fn kill(job: &mut Job) {
+    cut_short(job, |job| job.kill_rank(1)).tell("go").tell("stop");
+}
+
+/// Otherwise nothing proves that a file has not been read.
+fn keeps_times_of_access(job: &Job) -> bool {
+    !rustix::fs::statvfs(job.path("")).unwrap().f_flag.contains(rustix::fs::StatVfsMountFlags::NOATIME)
+}
+
+#[test]
+fn a_command_that_had_changed_nothing_is_run_again_with_the_inputs_that_it_had() {
+    let command =
+        "mkdir -p .; rm -f absent; cat <&7; read a <&8; echo $a >/dev/stdout; WAIT; echo once >>log; exit 3";
+    let mut job = running(command, "nothing");
+    cut_short(&mut job, |job| job.kill_machines(&["m1"])).tell("go");
+    let outcome = job.stop();
+    assert_eq!([outcome.read("log"), outcome.stdout], ["once\n", "input\na\n768 7 b\n"]);
+}
+
+#[test]
+fn so_is_one_that_was_making_a_file_however_often_it_is_cut_short() {
+    let mut job = running("set -C; (echo first; WAIT; echo second) >out && mv out final", "nothing");
+    if !keeps_times_of_access(&job) {
+        job.kill_rank(1);
+        job.assert_halts(&["another process may have used"]);
+        return;
+    }
+    kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
+    let outcome = job.stop();
+    assert_eq!([outcome.read("final"), outcome.stdout], ["first\nsecond\n", "0 1 a\nb\n"]);
+}
+
+fn assert_not_run_again(command: &str, reason: &str) {
+    let mut job = running(command, "nothing");
+    kill(&mut job);
+    job.assert_halts(&["while it was running the command", reason]);
+}
+
+#[test]
+fn one_that_had_finished_a_file_is_not() {
+    assert_not_run_again("echo result >out; WAIT", "finished a file");
+    assert_not_run_again("cp input out; WAIT", "finished a file");
+}
+
+#[test]
+fn nor_is_one_that_had_changed_what_was_there() {
+    for change in ["echo more >>input", "rm input", "mv input moved", "mkdir made", ": >input"] {
+        assert_not_run_again(&format!("{change}; WAIT"), "since it had changed");
+    }
+}
+
+#[test]
+fn nor_is_one_that_had_reached_another_process() {
+    assert_not_run_again("env -u LD_PRELOAD true; WAIT", "cannot be watched");
+    assert_not_run_again("kill -CONT $PPID; WAIT", "sent a signal");
+    assert_not_run_again("bash -c ': >/dev/udp/127.0.0.1/9'; WAIT", "used a socket");
+    assert_not_run_again("flock 7; WAIT", "used a lock");
+}
+
+#[test]
+fn a_file_that_another_process_has_used_is_not_taken_back() {
+    for (other, meddling) in [
+        ("append", ""),
+        ("run", "echo x >>out"),
+        ("run", "cat out"),
+        ("run", "mv out moved"),
+        ("run", "ln out too"),
+    ] {
+        let mut job = running("(echo first; WAIT) >out", other);
+        fs::write(job.path("meddling"), meddling).unwrap();
+        kill(job.tell("meddle").wait_for_file("meddled"));
+        job.assert_halts(&["/out, which another process may have used"]);
+    }
+}
+
+#[test]
+fn a_command_is_not_run_again_without_its_own_trail() {
+    let mut job = running("WAIT", "nothing");
+    let (trail, copy) = (job.path("job/claims/command-1"), job.path("job/claims/copy"));
+    fs::copy(&trail, &copy).and_then(|_| fs::rename(&copy, &trail)).unwrap();
+    kill(&mut job);
+    job.assert_halts(&["while it was running the command"]);
+}
+
+/// A known issue. A rank that only reads claims nothing, so it may have seen the line.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_rank_survives_a_failure_in_a_command_that_has_already_changed_a_file() {
+    let mut job = running("echo once >>log; WAIT", "nothing");
+    kill(&mut job);
+    assert_eq!(job.stop().read("log"), "once\n");
+}
