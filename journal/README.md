@@ -76,6 +76,7 @@ The [bugs](#bugs) follow the decisions.
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
 | [Suspicions about replay and storage](suspicions-replay-and-storage.md) | most were real and are fixed; the rest can cost time, but no data |
+| [Suspicions about children](suspicions-children.md) | one is fixed, and one remains an assumption |
 
 ## Bugs
 
@@ -193,7 +194,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script could not end its rank](bug-script-ends-its-rank.md) | every death by a signal counted as a failure |
 | [A rank outlived its daemon](bug-rank-outlives-its-daemon.md) | the process between them did not die with its parent |
 | [An error in the dynamic loader was taken for a divergence](bug-loader-meets-an-outage.md) | its message and its exit were taken for the program's |
-| [Bounds on a machine's own files](bug-own-disk-bounds.md) | still open: a file beyond the first 65,536 is lost unnoticed, and a command's many deletions are not all counted |
+| [Bounds on a machine's own files](bug-own-disk-bounds.md) | a file beyond the first 65,536 was lost unnoticed, and a command's many deletions were not all counted |
 | [Machines that differ](bug-machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |
 | [A rank that has diverged can write a file before the halt](bug-diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
 | [Threads that write files](bug-threads-write-files.md) | replay did not keep their order |

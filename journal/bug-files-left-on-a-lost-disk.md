@@ -20,7 +20,7 @@ claims, and after each child the rank records those of its files that are listed
 ## Cost
 
 A job that keeps any file on a machine's own disk no longer survives the loss of that machine. It was already warned of this at the first such file.
-The receipt of a child's end lists those files, up to 32 KiB of paths. Any more still count as written. A child makes one more small write for each file that it deletes from its machine's own disk, which was not measured.
+The receipts of a child's end list those files. A child makes one more small write for each file that it deletes from its machine's own disk, which was not measured.
 
 ## Test
 

@@ -1,6 +1,6 @@
-# Two bounds on the list of a machine's own files are not safe
+# Two bounds on the list of a machine's own files were not safe
 
-Both are still open. An independent review of the bound on a child's receipt found them, and no fix was tried.
+An independent review of the bound on a child's receipt found them.
 
 ## How it showed
 
@@ -9,16 +9,16 @@ Both are still open. An independent review of the bound on a child's receipt fou
 
 ## Cause
 
-`OwnDisk::remember` in `crates/outside/src/files/own_disk.rs` drops a path without a trace once it has 65,536. The receipt of a child's end lists 32 KiB of paths, and the rest count as written for good.
+`OwnDisk::remember` dropped a path without a trace once it had 65,536. The receipt of a child's end listed 32 KiB of paths, and the rest counted as written for good.
 
 ## Fix
 
-None yet. A note that there were more files could halt the job in the first case, and further receipts could carry the rest of the list in the second.
+One entry, which nothing deletes, stands for all the files that there is no room for. Further receipts carry the rest of a child's list.
 
 ## Cost
 
-None.
+A rank that has once had over 65,536 files on its machine's own disk does not survive the loss of that machine.
 
 ## Test
 
-`a_file_that_is_written_among_very_many_still_counts_when_those_have_been_deleted` in `crates/outside` and `limits::thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job` are expected to fail.
+`a_file_that_is_written_among_very_many_still_counts_when_those_have_been_deleted` in `crates/outside` and `limits::thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job`.

@@ -127,9 +127,7 @@ fn a_command_may_delete_thousands_of_the_ranks_files() {
     job.finish();
 }
 
-/// A known issue. The receipt lists 32 KiB of their paths, and the rest count as written for good.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job() {
     let mut job = moved_while_doing("sweep");
     job.tell("stop");

@@ -20,7 +20,7 @@ const MOST_REMEMBERED: usize = 1 << 16;
 const MOST_AT_ONCE: usize = 32 << 10;
 /// Bounds the bytes in the list of what children have changed, which nobody empties while one runs.
 pub(super) const MOST_LISTED: usize = 1 << 26;
-/// Stands for whatever that list had no room for. No child can delete it.
+/// Stands for whatever that list, or the rank's, had no room for. Nothing deletes it.
 const UNLISTED: &[u8] = b"more files than can be listed";
 
 /// A path on the own disk of this host that a child has written, or `None` if it has deleted it.
@@ -94,9 +94,11 @@ impl OwnDisk {
     pub fn remember(&mut self, path: Vec<u8>, host: u32) {
         self.left.remove(&path);
         self.forgone.remove(&path);
-        if self.written.len() < MOST_REMEMBERED {
-            self.written.insert(path, host);
+        let has_room = self.written.len() < MOST_REMEMBERED || self.written.contains_key(&path);
+        if !has_room {
+            self.forgone.remove(UNLISTED);
         }
+        self.written.insert(if has_room { path } else { UNLISTED.into() }, host);
     }
 
     pub fn forget(&mut self, path: &[u8]) {
@@ -123,7 +125,8 @@ impl Files {
                 && file.found.kind != Kind::Directory
                 && file.found.at.host.is_some()
         });
-        let written = self.own_disk.written.keys().filter(|path| examine(CWD, path).is_ok());
+        let written =
+            self.own_disk.written.keys().filter(|path| *path == UNLISTED || examine(CWD, path).is_ok());
         let mut paths = open.map(|file| &file.found.at.path).chain(written);
         let path = self.own_disk.spans_hosts.then(|| paths.next())??;
         Some(format!("has {} on its machine's own disk", show(path)))
@@ -284,9 +287,7 @@ impl Session<'_> {
 mod tests {
     use super::*;
 
-    /// A known issue. Nothing notes that there were more files than are remembered.
     #[test]
-    #[should_panic(expected = "no trace of the result")]
     fn a_file_that_is_written_among_very_many_still_counts_when_those_have_been_deleted() {
         let mut disk = OwnDisk::default();
         let many = Vec::from_iter((0..MOST_REMEMBERED).map(|at| format!("/many.{at}").into_bytes()));
