@@ -213,7 +213,7 @@ fn an_input_that_has_been_replaced_while_it_is_open_is_in_the_way_of_no_archive(
 
 #[test]
 fn a_resumed_rank_does_not_write_to_its_own_copy_of_an_input() {
-    for what in ["input-written", "input-cut", "input-mapped", "input-lent"] {
+    for what in ["input-written", "input-cut", "input-mapped", "input-lent", "input-watched"] {
         let mut job = stopped_after_an_edit(what);
         job.resume("").tell("stop");
         job.assert_halts(&["a copy that may only be read"]);

@@ -103,8 +103,10 @@ int main(int argc, char **argv) {
         char line[5] = "";
         int file = open("input", O_RDWR);
         REQUIRE(read(file, line, 4) == 4, "the input cannot be read");
+        if (is("input-watched") && rank == 1) mmap(NULL, 8, PROT_READ, MAP_SHARED, file, 0), close(file);
         MPI_Barrier(MPI_COMM_WORLD);
         gate();
+        if (is("input-watched") && rank == 0) write(file, line, 4);
         if (is("input-cut")) ftruncate(file, 0);
         if (is("input-mapped")) mmap(NULL, 8, PROT_WRITE, MAP_SHARED, file, 0);
         if (is("input-lent")) dup2(file, 9), system("echo longer than before >&9");

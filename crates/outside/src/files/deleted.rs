@@ -61,6 +61,11 @@ fn is_input(fd: RawFd, found: &Found) -> bool {
     is_for_reading && version(borrow(fd)) == Some(found.version)
 }
 
+/// The rank has a file mapped that has been deleted, and may have closed it.
+pub(super) fn note_mapped(rank: u32, found: &Found) {
+    holders(found, Some(Holder { rank, reads: true, writes: false }));
+}
+
 /// What an input holds that a process of the script has open at `link`, if that has been deleted.
 pub fn keep_for_script(link: &str, found: &Found) -> Option<Kept> {
     (found.flags & O_ACCMODE == O_RDONLY && matches!(found.kind, Kind::Regular | Kind::Input))

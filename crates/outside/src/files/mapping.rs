@@ -582,6 +582,12 @@ impl Session<'_> {
                 file => mapping.is_orphaned = file.is_none(),
             }
         }
+        for mapping in mappings.values().filter(|it| !it.is_scratch) {
+            let is_unknown = mapping.is_replayed || mapping.is_retraced;
+            if mapping.is_orphaned || is_unknown && mapping.file.at.find(Duration::ZERO).is_none() {
+                super::deleted::note_mapped(self.outside.files.claims.rank, &mapping.file);
+            }
+        }
         self.outside.files.mappings = mappings;
     }
 
