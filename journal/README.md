@@ -203,3 +203,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [No console](bug-no-console.md) | a rank blocked for good once its output had filled its log |
 | [A failure during a command halted the job](bug-command-cut-short.md) | nothing recorded how far it had got. Still open once it has finished a file, and for other children |
 | [Commands leaked memory, and died of their own limits](bug-costs-of-a-command.md) | a child of `vfork` allocated on the rank's heap, and wrote Regrow's notes under `ulimit -f` |
+| [Empty blocks and alike members had other extents than under MPICH](bug-empty-blocks-and-alike-members.md) | bounds followed the standard where MPICH does not |
+| [A wild pointer damaged a neighbour's message](bug-wild-pointer-in-a-lane.md) | nothing checked what a rank took from a lane |
+| [A rank with a low limit on descriptors never slept](bug-few-descriptors.md) | `poll` refuses more descriptors than the limit |
+| [A timer for an absolute time struck at the wrong moment](bug-absolute-timers.md) | its deadline was not translated from the job's clocks |

@@ -23,6 +23,4 @@ A program that relies on the standard's rule gets MPICH's extent now, as it does
 
 `every_member_counts_for_the_bounds_of_a_struct` in `tests/programs/mpi/datatypes.c`, which passes under MPICH too. It is run by
 `mpi::on_two_ranks_of_one_machine` and the tests beside it.
-An independent review compared 28,000 random datatypes with MPICH. Extents still differ for a vector with blocks of length 0, where Regrow follows the
-standard, and for the padding of a struct whose members are alike but not aligned.
-`mpi::a_vector_of_empty_blocks_has_the_bounds_that_mpich_gives_it` and the test after it show both, and are expected to fail.
+An independent review compared 28,000 random datatypes with MPICH, and found [two more differences](bug-empty-blocks-and-alike-members.md).

@@ -52,6 +52,15 @@ fn time_goes_on_and_deadlines_hold_on_a_machine_whose_clocks_differ() {
 }
 
 #[test]
+fn so_do_timers_for_an_absolute_time_on_a_machine_whose_clocks_differ() {
+    let mut job = Job::init(&format!("{FIVE} 1s"), &Program::new("deadlines.c", ""));
+    job.start_nodes(5).start_node_elsewhere("m5", 1_000_000).attach().wait_for_checkpoints(1);
+    job.wait_until("the spare", |status| status.is_up("m5"));
+    assert_eq!(job.kill_machines(&["m1"]).wait_for_recovery().ranks_on("m5"), [1]);
+    job.stop().assert_passed();
+}
+
+#[test]
 fn python_is_replayed_from_its_start_and_from_checkpoints() {
     for (interval, seed) in [("1h", 7), ("1s", 8)] {
         let mut job = Job::run(&format!("{FIVE} {interval}"), &Program::script("interpreted.py"));

@@ -144,16 +144,17 @@ fn assert_bounds_of_mpich(line: &str) {
     assert!(stdout.lines().any(|it| it == line), "MPICH gives other bounds: {stdout}");
 }
 
-/// A known issue. Regrow follows the standard, by which such a vector is empty.
 #[test]
-#[should_panic(expected = "MPICH gives other bounds")]
 fn a_vector_of_empty_blocks_has_the_bounds_that_mpich_gives_it() {
     assert_bounds_of_mpich("vector 0 16");
 }
 
-/// A known issue. MPICH pads no struct whose members come down to one type of element.
 #[test]
-#[should_panic(expected = "MPICH gives other bounds")]
 fn so_has_a_struct_of_alike_members_that_are_not_aligned() {
     assert_bounds_of_mpich("struct 0 9");
+}
+
+#[test]
+fn so_have_empty_indexed_blocks_duplicated_members_and_a_marker_of_length_0() {
+    ["indexed 8 12", "duplicate 0 9", "marker 0 9"].into_iter().for_each(assert_bounds_of_mpich);
 }

@@ -96,7 +96,7 @@ const fn kind(number: i64) -> Option<Kind> {
     Some(match number {
         regrow_code::loader::HOOKED => Kind::Loader,
         SYS_clock_gettime | SYS_getrusage | SYS_times => Kind::Clock,
-        SYS_futex | SYS_clock_nanosleep => Kind::Deadline,
+        SYS_futex | SYS_clock_nanosleep | SYS_timer_settime | SYS_timerfd_settime => Kind::Deadline,
         SYS_nanosleep | SYS_pause | SYS_rt_sigtimedwait => Kind::Sleep,
         SYS_recvfrom | SYS_recvmsg | SYS_sendto | SYS_sendmsg | SYS_accept | SYS_accept4 | SYS_setsockopt => {
             Kind::Sleep

@@ -28,6 +28,7 @@ mod runs;
 mod spin;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
+#[cfg_attr(not(loom), expect(unsafe_code, reason = "sleeps in `select`"))]
 mod sync;
 mod tally;
 #[expect(unsafe_code, reason = "sets a socket's filter")]

@@ -3,9 +3,10 @@
 use crate::Address;
 use crate::fd;
 use crate::lane::MOST_SOCKETS_IN;
-use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::event::{FdSetElement, PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
 use rustix::net::RecvFlags;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 pub use std::sync::atomic::{AtomicU32, AtomicU64, fence};
@@ -18,10 +19,24 @@ pub fn sleep_while(_word: &AtomicU32, _value: u32, most: Duration, sockets: &[Po
     let mut polled: [_; 1 + MOST_SOCKETS_IN] = std::array::from_fn(|_| PollFd::new(&wake, PollFlags::IN));
     let len = sockets.len().min(MOST_SOCKETS_IN);
     polled[1..][..len].clone_from_slice(&sockets[..len]);
-    let _ = rustix::event::poll(&mut polled[..1 + len], Some(&timeout));
-    if !polled[0].revents().is_empty() {
+    let is_refused = rustix::event::poll(&mut polled[..1 + len], Some(&timeout)) == Err(Errno::INVAL);
+    if is_refused {
+        select(&polled[..1 + len], &timeout);
+    }
+    if is_refused || !polled[0].revents().is_empty() {
         let _ = rustix::net::recv(wake, &mut [0; 1], RecvFlags::DONTWAIT);
     }
+}
+
+/// `poll` takes no more descriptors than the program's limit on them, however many are open. `select` does.
+#[cold]
+fn select(polled: &[PollFd], timeout: &Timespec) {
+    const END: i32 = fd::WAKE + 1;
+    const _: () = assert!(fd::LANES.end <= END);
+    let mut set = [FdSetElement::default(); (END as usize).div_ceil(8 * size_of::<FdSetElement>())];
+    polled.iter().for_each(|it| rustix::event::fd_set_insert(&mut set, it.as_fd().as_raw_fd()));
+    // SAFETY: every descriptor in the set is borrowed, and so open.
+    let _ = unsafe { rustix::event::select(END, Some(&mut set), None, None, Some(timeout)) };
 }
 
 pub fn wake_rank(rank: &Address, through: BorrowedFd) {

@@ -296,3 +296,19 @@ fn bursts_of_every_length_that_lie_unexpected_outlast_faults_in_their_lanes() {
     cluster.wait_for_lanes(2, 3, NONE);
     cluster.stop().assert_passed();
 }
+
+#[test]
+fn a_wild_pointer_damages_no_message_of_a_neighbour() {
+    Job::run("-n 3 --machines 1", &Program::new("wild_pointer.c", "")).finish().assert_passed();
+}
+
+#[test]
+fn a_rank_that_has_more_lanes_than_it_may_have_descriptors_sleeps_while_it_waits() {
+    let mut cluster = Cluster::run(
+        "-n 2 --machines 3 --slots 1 -k 2 --checkpoint-every 1h",
+        &Program::new("few_descriptors.c", ""),
+    );
+    cluster.wait_for_lanes(0, 1, NONE);
+    cluster.tell("go");
+    cluster.finish().assert_passed();
+}

@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use super::Argument::{Address, Count};
 use super::shape::product;
-use super::{Argument, Datatype, Shape};
+use super::signature::Signature;
+use super::{Argument, Datatype, Recipe, Shape};
 use crate::abi::{Handles, Ints, Slot};
 use crate::attribute;
 use crate::constants::*;
@@ -37,26 +38,58 @@ enum Lengths {
 }
 
 fn block(old: &Datatype, len: i64) -> Result<Shape> {
-    old.shape.contiguous(natural(len, ERR_ARG, "A block's length")?)
+    match natural(len, ERR_ARG, "A block's length")? {
+        0 => Ok(old.shape.none()),
+        len => old.shape.contiguous(len),
+    }
 }
 
-/// As in MPICH, repeating or joining what has no bytes gives no bounds either.
-fn unless_empty(shape: Shape) -> Shape {
-    if shape.size == 0 && !shape.is_marker() { Shape::empty() } else { shape }
+/// The datatype that this one is only another name for.
+fn original(mut datatype: &Datatype) -> &Datatype {
+    while let Recipe { combiner, arguments, datatypes } = &datatype.recipe
+        && let [old] = &datatypes[..]
+        && match (*combiner, &arguments[..]) {
+            (COMBINER_DUP, _) | (COMBINER_CONTIGUOUS, [Count(1)]) => true,
+            (COMBINER_VECTOR | COMBINER_HVECTOR, [Count(1), Count(1), _]) => true,
+            (COMBINER_RESIZED | COMBINER_SUBARRAY, _) => {
+                let bounds = |it: &Shape| (it.size, it.lower_bound(), it.extent(), it.true_lower_bound());
+                bounds(&datatype.shape) == bounds(&old.shape)
+            }
+            _ => false,
+        }
+    {
+        datatype = old;
+    }
+    datatype
+}
+
+/// Whether MPICH takes them for one datatype, as it does all integers of one size but `MPI_WCHAR`.
+fn are_alike(one: &Datatype, other: &Datatype) -> bool {
+    let [one, other] = [one, other].map(original);
+    let wide = Old::new(WCHAR).get();
+    let kind = |datatype: &Datatype| match datatype.shape.signature {
+        _ if wide.as_deref().is_ok_and(|wide| std::ptr::eq(datatype, wide)) => None,
+        Signature::Uniform { element, .. } if datatype.recipe.datatypes.is_empty() => {
+            let part = element.part();
+            Some((part.is_real().then_some(part), part.size(), datatype.shape.size))
+        }
+        _ => None,
+    };
+    std::ptr::eq(one, other) || kind(one).is_some() && kind(one) == kind(other)
 }
 
 pub fn type_contiguous(count: i64, old: Old, new: New) -> Result<()> {
     let old = old.get()?;
     let shape = old.shape.contiguous(natural(count, ERR_COUNT, "The count")?)?;
-    new.create(Datatype::new(unless_empty(shape), COMBINER_CONTIGUOUS, vec![Count(count)], vec![old]))
+    new.create(Datatype::new(shape.unless_empty(), COMBINER_CONTIGUOUS, vec![Count(count)], vec![old]))
 }
 
 fn vector(combiner: i32, unit: Unit, count: i64, len: i64, stride: i64, old: Old) -> Result<Datatype> {
     let old = old.get()?;
-    let distance = if count > 1 && len > 0 { unit.bytes(stride, &old)? } else { 0 };
+    let distance = if count > 1 { unit.bytes(stride, &old)? } else { 0 };
     let shape = block(&old, len)?.repeated(natural(count, ERR_COUNT, "The count")?, distance)?;
     Ok(Datatype::new(
-        unless_empty(shape),
+        if old.shape.size == 0 { shape.unless_empty() } else { shape },
         combiner,
         vec![Count(count), Count(len), unit.argument(stride)],
         vec![old],
@@ -81,19 +114,22 @@ fn listed(
     olds: Vec<Rc<Datatype>>,
 ) -> Result<Datatype> {
     let places = places.read(count)?;
+    let has_one_length = matches!(lengths, Lengths::Same(_));
     let lengths = match lengths {
         Lengths::Same(len) => vec![len],
         Lengths::Each(lengths) => lengths.read(count)?,
     };
     let blocks = places.iter().zip(lengths.iter().cycle()).zip(olds.iter().cycle());
-    // An empty block has no place, so programs leave any number there.
-    let blocks = blocks.filter(|&((_, &len), _)| len != 0);
-    // As in MPICH, a struct whose members all have one datatype gets no padding.
+    // An empty block has no place, so programs leave any number there. In MPICH it has one if all
+    // blocks have one length, or if it is of `MPI_LB` or `MPI_UB`.
+    let blocks = blocks.filter(|&((_, &len), old)| len != 0 || has_one_length || old.shape.is_marker());
+    // As in MPICH, a struct whose members are all alike gets no padding.
     let mut members = olds.iter().filter(|old| !old.shape.is_marker());
-    let is_mixed = members.next().is_some_and(|first| members.any(|old| !Rc::ptr_eq(old, first)));
+    let is_mixed = members.next().is_some_and(|first| members.any(|old| !are_alike(old, first)));
     let blocks = blocks.map(|((&place, &len), old)| Ok(block(old, len)?.shifted(unit.bytes(place, old)?)));
     let shape = Shape::joined(&blocks.collect::<Result<Vec<_>>>()?);
-    let shape = unless_empty(if is_mixed { shape.padded() } else { shape });
+    let shape = if is_mixed { shape.padded() } else { shape };
+    let shape = if has_one_length && olds[0].shape.size > 0 { shape } else { shape.unless_empty() };
     let shape = shape.resized(shape.lower_bound(), shape.extent());
     let counts = std::iter::once(count).chain(lengths).map(Count);
     let arguments = counts.chain(places.into_iter().map(|place| unit.argument(place))).collect();

@@ -45,6 +45,10 @@ impl Element {
         }
     }
 
+    pub fn is_real(self) -> bool {
+        matches!(self, Self::F16 | Self::F32 | Self::F64 | Self::F80 | Self::F128)
+    }
+
     /// The type of a complex number's two parts, and any other element itself.
     pub fn part(self) -> Self {
         match self {

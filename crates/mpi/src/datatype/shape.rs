@@ -123,6 +123,18 @@ impl Shape {
         self.repeated(times, self.extent())
     }
 
+    /// A block of no items. As in MPICH, it has the bounds that a last item just before the first would give it.
+    pub fn none(&self) -> Self {
+        let last = -self.extent();
+        let natural = if last > 0 { self.natural.moved(last, 0) } else { self.natural.moved(0, last) };
+        Self { alignment: self.alignment, natural, marked: self.marked, ..Self::empty() }
+    }
+
+    /// As in MPICH, repeating or joining what has no bytes gives no bounds either, except by `MPI_LB` and `MPI_UB`.
+    pub fn unless_empty(self) -> Self {
+        if self.size == 0 { Self { marked: self.marked, ..Self::empty() } } else { self }
+    }
+
     pub fn joined(parts: &[Self]) -> Self {
         let union =
             |bounds: fn(&Self) -> Bounds| parts.iter().map(bounds).fold(Bounds::default(), Bounds::union);
@@ -140,7 +152,9 @@ impl Shape {
     /// With the padding that a C compiler puts at the end of a struct.
     pub fn padded(mut self) -> Self {
         let extent = self.natural.upper.unwrap_or(0) - self.natural.lower.unwrap_or(0);
-        self.natural = self.natural.moved(0, (-extent).rem_euclid(self.alignment));
+        // Like MPICH, this gives a negative extent one more unit than it needs.
+        let rest = extent % self.alignment;
+        self.natural = self.natural.moved(0, if rest == 0 { 0 } else { self.alignment - rest });
         self
     }
 

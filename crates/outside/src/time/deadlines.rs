@@ -1,13 +1,16 @@
-//! Waits until an absolute time. The program means a time on the clocks that it sees, and the kernel
+//! Waits until an absolute time, and timers that are set for one. The program means a time on the clocks that it sees, and the kernel
 //! would take it for one on its own.
 
 use super::readings::Source;
 use super::waits::attempt;
-use super::{machine_clock, source_of, timeline, timespec};
+use super::{UPTIMES, machine_clock, source_of, timeline, timespec, unrecorded};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
 use regrow_snapshot::{Attempt, running_time};
+use rustix::fs::{Mode, OFlags};
 use rustix::time::{ClockId, Timespec};
+use std::ffi::CStr;
+use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -38,6 +41,7 @@ pub fn wait(call: Syscall) -> Option<Returned> {
     }
     let (clock, argument) = match call.number {
         libc::SYS_clock_nanosleep if is_absolute => (call.int(0), 2),
+        libc::SYS_timer_settime | libc::SYS_timerfd_settime if is_absolute => return set_timer(call),
         libc::SYS_futex => (futex_clock(call.int(1))?, 3),
         _ => return None,
     };
@@ -66,6 +70,66 @@ pub fn wait(call: Syscall) -> Option<Returned> {
         SLEEPS.fetch_add(1, Relaxed);
     }
     Some(result)
+}
+
+/// A timer is given as long as it had the first time, since one that guards against a hang must not strike in replay.
+fn set_timer(call: Syscall) -> Option<Returned> {
+    let [period, deadline] = call.input::<[Timespec; 2]>(2)?;
+    // Zero switches a timer off.
+    let deadline = Duration::try_from(deadline).ok().filter(|deadline| !deadline.is_zero())?;
+    UPTIMES.get()?;
+    let clock = clock_of_timer(call)?;
+    let (source, zero) = source_of(clock)?;
+    let now = zero
+        + match REPLAYED.get(source as usize).map(|replayed| replayed.load(Relaxed)) {
+            Some(replayed @ 1..) if threads::is_recorded_thread() => Duration::from_nanos(replayed),
+            Some(_) => timeline::now_for_any_thread(),
+            None => unrecorded::read(source)?,
+        };
+    let (flags, time) = if deadline > now {
+        // No step of the machine's calendar moves a relative timer.
+        (0, deadline - now)
+    } else {
+        // A periodic one keeps its phase, and counts the periods that it has missed.
+        let mut of_kernel = timespec(Duration::ZERO);
+        let args = [clock as usize, &raw mut of_kernel as usize, 0, 0, 0, 0];
+        Syscall { number: libc::SYS_clock_gettime, args }.execute();
+        let time = Duration::try_from(of_kernel).ok()?.saturating_sub(now - deadline);
+        (libc::TIMER_ABSTIME, time.max(Duration::from_nanos(1)))
+    };
+    let setting = [period, timespec(time)];
+    Some(call.with(1, flags as usize).with(2, setting.as_ptr() as usize).execute())
+}
+
+/// It allocates nothing, since signal handlers set timers.
+fn clock_of_timer(call: Syscall) -> Option<i32> {
+    /// What the C library makes of `CLOCK_PROCESS_CPUTIME_ID`.
+    const OWN_PROCESS: i32 = -6;
+    let (is_descriptor, id) = (call.number == libc::SYS_timerfd_settime, call.int(0));
+    let mut path = [0; 40];
+    match is_descriptor {
+        true => write!(&mut path[..], "/proc/self/fdinfo/{id}").ok()?,
+        false => write!(&mut path[..], "/proc/self/timers").ok()?,
+    }
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let file = rustix::fs::open(CStr::from_bytes_until_nul(&path).ok()?, flags, Mode::empty()).ok()?;
+    let (mut text, mut len, mut is_meant) = ([0; 512], 0, is_descriptor);
+    while let read @ 1.. = rustix::io::read(&file, &mut text[len..]).ok()? {
+        len += read;
+        while let Some(end) = text[..len].iter().position(|&byte| byte == b'\n') {
+            match str::from_utf8(&text[..end]).ok()?.split_once(": ") {
+                Some(("ID", value)) => is_meant = value.parse() == Ok(id),
+                Some(("ClockID" | "clockid", value)) if is_meant => {
+                    let clock = value.parse().ok()?;
+                    return Some(if clock == OWN_PROCESS { libc::CLOCK_PROCESS_CPUTIME_ID } else { clock });
+                }
+                _ => {}
+            }
+            text.copy_within(end + 1..len, 0);
+            len -= end + 1;
+        }
+    }
+    None
 }
 
 /// Makes a call that takes a deadline, with one that is `left` from now. The job's time follows the machine's

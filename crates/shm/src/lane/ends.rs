@@ -1,6 +1,7 @@
 //! The two ends of one stream in a lane. The rank moves each on by a compare-and-swap, which fails once the daemon has
 //! closed it. Neither ever waits for the other.
 
+use super::frame::fold;
 use crate::sync::{AtomicU64, fence};
 use regrow_protocol::Mark;
 use regrow_protocol::machine::OutletState;
@@ -74,7 +75,8 @@ impl Outlet {
     }
 }
 
-/// A mark is two words. So the rank writes it beside the last one, and commits it by counting.
+/// A mark is two words. So the rank writes it beside the last one, and commits it by counting. Beside the digest is a
+/// check, since a daemon that believed a neighbour's wild store would leave a gap in the stream.
 #[derive(Default)]
 #[repr(C, align(128))]
 pub struct Inlet {
@@ -90,11 +92,11 @@ impl Inlet {
         // A daemon that sees these stores must see the last commit too, and so know that it has read the wrong mark.
         fence(Release);
         position.store(mark.position, Relaxed);
-        digest.store(mark.digest.into(), Relaxed);
+        digest.store(sealed(mark, commits + 1), Relaxed);
         self.commits.compare_exchange(commits, commits + 1, AcqRel, Relaxed).is_ok()
     }
 
-    /// The latest mark that was committed. The outer `None` is for a rank that moves too fast for that to be read.
+    /// The latest mark that was committed. The outer `None` is for one that is damaged, or moves too fast to be read.
     pub fn taken(&self) -> Option<Option<Mark>> {
         const TRIES: usize = if cfg!(loom) { 1 } else { 1000 };
         (0..TRIES).find_map(|_| self.try_read())
@@ -110,6 +112,29 @@ impl Inlet {
         let [position, digest] = self.marks[commits as usize % 2].each_ref().map(|word| word.load(Relaxed));
         fence(Acquire);
         let mark = (commits > 0).then_some(Mark { position: position & !CLOSED, digest: digest as u32 });
-        (self.commits.load(Relaxed) & !CLOSED == commits).then_some(mark)
+        let is_whole = mark.is_none_or(|mark| sealed(mark, commits) == digest);
+        (is_whole && self.commits.load(Relaxed) & !CLOSED == commits).then_some(mark)
+    }
+}
+
+/// Zeros do not pass for a mark.
+#[inline]
+fn sealed(mark: Mark, commits: u64) -> u64 {
+    u64::from(!fold(mark.position ^ commits.rotate_left(32), mark.digest)) << 32 | u64::from(mark.digest)
+}
+
+#[cfg(all(test, not(loom)))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wild_store_into_an_inlet_is_not_taken_for_a_mark() {
+        for word in 0..3 {
+            let (inlet, mark) = (Inlet::default(), Mark::START.after(b"taken"));
+            assert!(inlet.commit(mark));
+            assert_eq!(inlet.taken(), Some(Some(mark)));
+            [&inlet.commits, &inlet.marks[1][0], &inlet.marks[1][1]][word].fetch_add(1001, Relaxed);
+            assert_eq!((inlet.taken(), inlet.close()), (None, None));
+        }
     }
 }

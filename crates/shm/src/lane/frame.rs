@@ -1,4 +1,4 @@
-//! What goes through a lane's socket.
+//! What goes through a lane's socket, and its rings.
 //!
 //! ```text
 //! 0          8        11       12                 16
@@ -44,7 +44,7 @@ impl<'a> Frame<'a> {
     }
 }
 
-fn fold(position: u64, shape: u32) -> u32 {
+pub(super) fn fold(position: u64, shape: u32) -> u32 {
     let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mix(mix(mix(position)) ^ u64::from(shape)) >> 32) as u32
 }

@@ -29,7 +29,7 @@ pub fn memory(bytes: &[u8]) {
         outlet.note_shipped_by_daemon(outlet.bytes_shipped());
         let state = outlet.state();
         assert!(state.shipped <= state.claimed && outlet.close() == state);
-        let mark = inlet.taken().expect("nothing moves");
+        let mark = inlet.taken().flatten();
         assert_eq!(inlet.close(), mark);
         // The target `daemon` takes it from there.
         assert!(state.claimed <= FURTHEST && mark.is_none_or(|mark| mark.position <= FURTHEST));

@@ -4,7 +4,8 @@
 //! | header, with the ends of each stream | an unfinished frame | ring of stream 0 | ring of stream 1 | ...
 //! ```
 //!
-//! A record in a ring is a position in the stream, followed by the bytes from there.
+//! A record in a ring is a [frame](super::frame). Every rank on the lane can write all of this memory, so nothing in it
+//! is believed without its checksum.
 
 use super::ends::{Inlet, Outlet};
 use super::frame::{HEADER, LONGEST_PIECE};
@@ -33,7 +34,7 @@ const RETIRED: u32 = 2;
 
 /// What a piece costs of its stream's credit.
 pub(super) const fn cost(len: usize) -> u64 {
-    footprint(size_of::<u64>() + len) as u64
+    footprint(HEADER + len) as u64
 }
 
 /// The credit with which a stream starts. A ring wastes less than one record where it wraps.

@@ -24,6 +24,10 @@ struct Lane {
     source: Rank,
     index: usize,
     ring: Reader,
+    /// A copy of the oldest frame in the ring. Other ranks could change the original after it was checked.
+    oldest: Vec<u8>,
+    /// Once that has been checked: its position in the stream, and where the ring goes on.
+    checked: Option<(u64, u64)>,
     /// Whether the oldest piece in the ring cannot be taken yet.
     is_blocked: bool,
     /// The credit that the sender could have, and what was last put in the lane's memory.
@@ -90,8 +94,18 @@ impl Receiving {
             self.buffer.resize(LONGEST_READ, 0);
         }
         let (ring, credit) = (ring(index).reader(), FIRST_CREDIT);
-        let mut lane =
-            Lane { source, index, ring, is_blocked: false, credit, credit_given: 0, connection, memory };
+        let mut lane = Lane {
+            source,
+            index,
+            ring,
+            oldest: Vec::new(),
+            checked: None,
+            is_blocked: false,
+            credit,
+            credit_given: 0,
+            connection,
+            memory,
+        };
         lane.give_credit();
         self.lanes.push(lane);
         self.list_sockets();
@@ -131,15 +145,15 @@ impl Receiving {
             self.turn = if self.turn + 1 < self.lanes.len() { self.turn + 1 } else { 0 };
             let lane = &mut self.lanes[self.turn];
             lane.is_blocked = false;
-            while let Some((record, next)) =
-                lane.ring.peek().inspect_err(|_| lane.memory.note_broken()).unwrap_or_else(|_| {
+            while let Some((at, next)) =
+                lane.peek().inspect_err(|_| lane.memory.note_broken()).unwrap_or_else(|_| {
                     lane.is_blocked = true;
                     None
                 })
             {
-                let (at, bytes) = record.split_first_chunk().unwrap_or((&[0xff; 8], &[]));
+                let bytes = &lane.oldest[HEADER..];
                 let len = bytes.len();
-                match self.merger.fit(lane.source, u64::from_le_bytes(*at), bytes) {
+                match self.merger.fit(lane.source, at, bytes) {
                     Fit::Stale => lane.pass(next, len),
                     Fit::Next(fresh, end) if lane.memory.stream(lane.index).inlet.commit(end) => {
                         self.merger.advance(lane.source, end);
@@ -170,13 +184,21 @@ impl Receiving {
         if self.polled.is_empty() {
             return;
         }
-        if rustix::event::poll(&mut self.polled, Some(&Timespec::default())) == Ok(0) {
+        // It fails if the program has lowered its limit on descriptors below their number, and then all are tried.
+        let ready = rustix::event::poll(&mut self.polled, Some(&Timespec::default()));
+        if !matches!(ready, Ok(1..)) {
             let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
-            return lanes.find(|lane| lane.untold() >= CREDIT_STEP).into_iter().for_each(Lane::tell_credit);
+            lanes.find(|lane| lane.untold() >= CREDIT_STEP).into_iter().for_each(Lane::tell_credit);
+        }
+        if ready == Ok(0) {
+            return;
         }
         let mut has_ended = false;
-        for (_, &index) in
-            self.polled.iter().zip(&self.polled_lanes).filter(|(it, _)| !it.revents().is_empty())
+        for (_, &index) in self
+            .polled
+            .iter()
+            .zip(&self.polled_lanes)
+            .filter(|(it, _)| ready.is_err() || !it.revents().is_empty())
         {
             let Lane { connection: Some(connection), memory, index: own, .. } = &mut self.lanes[index] else {
                 continue;
@@ -211,7 +233,22 @@ impl Receiving {
 
 impl Lane {
     #[inline]
+    fn peek(&mut self) -> Result<Option<(u64, u64)>, Corrupt> {
+        if self.checked.is_none()
+            && let Some((record, next)) = self.ring.peek()?
+        {
+            record.clone_into(&mut self.oldest);
+            let mut rest = &self.oldest[..];
+            let frame = Frame::split_off(&mut rest, MOST_STREAMS)?;
+            let frame = frame.filter(|frame| frame.stream == self.index && rest.is_empty()).ok_or(Corrupt)?;
+            self.checked = Some((frame.position, next));
+        }
+        Ok(self.checked)
+    }
+
+    #[inline]
     fn pass(&mut self, next: u64, len: usize) {
+        self.checked = None;
         self.ring.advance(next);
         self.credit += cost(len);
         if self.credit >= self.credit_given + CREDIT_STEP / 4 {
@@ -267,10 +304,10 @@ impl Connection {
             Ok(_) | Err(_) => return Err(Corrupt),
         };
         let (mut rest, mut stirred) = (&buffer[..end], 0u64);
-        while let Some(frame) = Frame::split_off(&mut rest, self.rings.len())? {
+        while let (unsplit, Some(frame)) = (rest, Frame::split_off(&mut rest, self.rings.len())?) {
             let (ring, _) = &mut self.rings[frame.stream];
             ring.resume();
-            if !ring.push([&frame.position.to_le_bytes(), frame.bytes]) {
+            if !ring.push([&unsplit[..HEADER + frame.bytes.len()]]) {
                 return Err(Corrupt);
             }
             stirred |= 1 << frame.stream;

@@ -313,7 +313,8 @@ fn copy_to_ring(
         stream.credit = shared.credit().load(Acquire);
     }
     while let Some((at, place)) = stream.claim(memory, cleared) {
-        if !ring.push([&at.to_le_bytes(), log.written(place)]) {
+        let frame = Frame { stream: stream.index, position: at, bytes: log.written(place) };
+        if !ring.push([&frame.header(), frame.bytes]) {
             shared.outlet.close();
             return memory.note_broken();
         }
